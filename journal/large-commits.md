@@ -119,6 +119,6 @@ A tail that follows the link has [since been enough](bucket-queues.md).
 
 ## Left open
 
-- The large database's own claim still reads its commits and writes them again. Its debt is now capped at 256 MB on any size of node.
+- The large database's own claim still reads its commits, and writes them again [unless that is slow](bugs/failover_moves_commits_twice.md). Its debt is now capped at 256 MB on any size of node.
 - A layer is still built and merged in memory, and can be as large as its database.
 - A claim spills only after the seal has ended. It could upload during the sealer's wait.

@@ -1,19 +1,21 @@
 //! `entities/<hash>/<name>`: who owns a database, and the top of its state.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::envelope::{BORROWING_VERSION, VERSION, unwrap, wrap};
 use crate::{
     Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, PackedPage, PageNo, Stored,
 };
-use crate::{TermId, TxId, keys};
+use crate::{Damage, TermId, TxId, keys};
 
 /// A record that would hold more than this sends the colder part to a layer.
 pub const MAX_INLINE_BYTES: usize = 160 << 10;
 /// What stays in the record then.
 const HOT_BYTES: usize = 64 << 10;
 
-/// The database's state is its layers, then the pages here, then the commits after `txid` that bear
-/// `epoch` in the log of `owner`.
+/// The database's state is its layers, then the pages here, then the commits that it has `borrowed`, and
+/// then the later ones that bear `epoch` in the log of `owner`.
 ///
 /// The record carries the newest and hottest pages itself. So the read that a wake needs anyway
 /// brings them along, and a small database is one object that is checkpointed by one write.
@@ -47,6 +49,18 @@ pub struct DatabaseRecord {
     pub pages: Vec<(PageNo, PackedPage)>,
     /// Oldest first, and all newer than those in layers.
     pub idempotency_records: Vec<IdempotencyBlock>,
+    /// Oldest first. Only a claim's record has any, and only as it is stored: a replay takes them in.
+    #[serde(skip)]
+    pub borrowed: Vec<Borrowed>,
+}
+
+/// Commits that a claim has left in a sealed term's log, because to write them again would have taken too long.
+/// They begin after the record's `txid`, or after those that were borrowed before them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Borrowed {
+    pub term: TermId,
+    pub epoch: Epoch,
+    pub last: TxId,
 }
 
 impl DatabaseRecord {
@@ -68,7 +82,13 @@ impl DatabaseRecord {
             layers: Vec::new(),
             pages: Vec::new(),
             idempotency_records: Vec::new(),
+            borrowed: Vec::new(),
         }
+    }
+
+    /// The last transaction that it holds or has borrowed. Its owner's log goes on from there.
+    pub fn last_txid(&self) -> TxId {
+        self.borrowed.last().map_or(self.txid, |borrowed| borrowed.last)
     }
 
     pub fn names(&self, layer: LayerId) -> bool {
@@ -108,6 +128,26 @@ impl DatabaseRecord {
 
 impl Stored for DatabaseRecord {
     const KIND: [u8; 4] = *b"enty";
+
+    fn encode(&self) -> Bytes {
+        if self.borrowed.is_empty() {
+            return wrap(Self::KIND, VERSION, self);
+        }
+        assert!(self.owner.is_some(), "a release holds all of its database's commits");
+        wrap(Self::KIND, BORROWING_VERSION, &(self, &self.borrowed))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, Damage> {
+        match unwrap(Self::KIND, VERSION, bytes) {
+            Err(Damage::Newer(BORROWING_VERSION)) => {}
+            plain => return plain,
+        }
+        let (record, borrowed): (Self, Vec<Borrowed>) =
+            unwrap(Self::KIND, BORROWING_VERSION, bytes)?;
+        let ends = std::iter::once(record.txid).chain(borrowed.iter().map(|it| it.last));
+        let is_sound = record.owner.is_some() && ends.is_sorted_by(|a, b| a < b);
+        is_sound.then_some(Self { borrowed, ..record }).ok_or(Damage::Malformed)
+    }
 }
 
 /// What must outlast the loss of a database's record. Until there is some, its creation marker is empty.

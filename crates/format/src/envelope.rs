@@ -8,7 +8,10 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-const VERSION: u8 = 2;
+pub(crate) const VERSION: u8 = 2;
+/// Of a database's record that [borrows](crate::Borrowed) commits, and of nothing else. A build that
+/// does not know of those must neither claim the database nor sweep their log.
+pub(crate) const BORROWING_VERSION: u8 = 3;
 
 /// Why stored bytes cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -17,7 +20,7 @@ pub enum Damage {
     Checksum,
     #[error("it is not the object that belongs there")]
     Misplaced,
-    #[error("it has format version {0}, and this node only knows {VERSION}: upgrade the node")]
+    #[error("it has format version {0}, which this node does not know: upgrade the node")]
     Newer(u8),
     #[error(
         "it has format version {0}, and this build only reads {VERSION}: export the databases \
@@ -46,20 +49,32 @@ pub trait Stored: Serialize + DeserializeOwned {
     const KIND: [u8; 4];
 
     fn encode(&self) -> Bytes {
-        let mut bytes = Self::KIND.to_vec();
-        bytes.push(VERSION);
-        postcard::to_io(self, &mut bytes).expect("writing to memory cannot fail");
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        bytes.into()
+        wrap(Self::KIND, VERSION, self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
-        match checked(bytes)?.strip_prefix(&Self::KIND).ok_or(Damage::Misplaced)? {
-            [VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| Damage::Malformed),
-            [version, ..] if *version > VERSION => Err(Damage::Newer(*version)),
-            [version, ..] => Err(Damage::Obsolete(*version)),
-            [] => Err(Damage::Malformed),
-        }
+        unwrap(Self::KIND, VERSION, bytes)
+    }
+}
+
+pub(crate) fn wrap(kind: [u8; 4], version: u8, body: &impl Serialize) -> Bytes {
+    let mut bytes = kind.to_vec();
+    bytes.push(version);
+    postcard::to_io(body, &mut bytes).expect("writing to memory cannot fail");
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes.into()
+}
+
+pub(crate) fn unwrap<T: DeserializeOwned>(
+    kind: [u8; 4],
+    version: u8,
+    bytes: &[u8],
+) -> Result<T, Damage> {
+    match *checked(bytes)?.strip_prefix(&kind).ok_or(Damage::Misplaced)? {
+        [found, ..] if found > version => Err(Damage::Newer(found)),
+        [found, ..] if found < version => Err(Damage::Obsolete(found)),
+        [_, ref body @ ..] => postcard::from_bytes(body).map_err(|_| Damage::Malformed),
+        [] => Err(Damage::Malformed),
     }
 }
 
@@ -84,7 +99,8 @@ pub fn appended<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
 
 /// The first fields of a structure, unchecked.
 pub(crate) fn peek<T: DeserializeOwned>(kind: [u8; 4], start: &[u8]) -> Option<T> {
-    postcard::from_bytes(start.strip_prefix(&kind)?.strip_prefix(&[VERSION])?).ok()
+    let [VERSION | BORROWING_VERSION, body @ ..] = start.strip_prefix(&kind)? else { return None };
+    postcard::from_bytes(body).ok()
 }
 
 #[cfg(test)]

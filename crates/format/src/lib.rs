@@ -30,7 +30,7 @@ pub use crash::{
     Activity, Crash, CrashId, CrashRecord, CrashState, Evidence, Fingerprint, Sender, SenderSet,
     SqlPrint, TokenId,
 };
-pub use database::{CreationMarker, DatabaseRecord, MAX_INLINE_BYTES, RecordHead};
+pub use database::{Borrowed, CreationMarker, DatabaseRecord, MAX_INLINE_BYTES, RecordHead};
 pub use envelope::{Damage, Stored, appended, is_intact};
 pub use idempotency::{
     Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey, Step,

@@ -54,6 +54,11 @@ fn database() -> DatabaseRecord {
     }
 }
 
+fn borrowing_database() -> DatabaseRecord {
+    let borrowed = vec![Borrowed { term: TermId(8), epoch: Epoch(9), last: TxId(10) }];
+    DatabaseRecord { borrowed, ..database() }
+}
+
 fn log_record() -> LogRecord {
     let mut changes = ChangesBuilder::new(2);
     changes.whole(PageNo(1), &empty_database());
@@ -161,6 +166,7 @@ fn specimens() -> Vec<(String, Bytes)> {
         (keys::pack(pack_id()), bundle::encode(Label::Pack(pack_id()), [pointer].iter())),
         (keys::overflow_object(TERM, 5), overflow.remove(0)),
         (keys::database(&name()), database().encode()),
+        (keys::database(&name()), borrowing_database().encode()),
         (keys::creation_marker(&name()), Bytes::new()),
         (
             keys::creation_marker(&name()),
@@ -183,6 +189,15 @@ fn a_terms_record_that_ends_before_its_needless_versions_has_none() {
     let mut short = whole[..whole.len() - 5].to_vec();
     short.extend(crc32fast::hash(&short).to_le_bytes());
     assert_eq!(TermRecord::decode(&short), Ok(record));
+}
+
+#[test]
+fn only_a_record_that_borrows_is_of_a_version_that_earlier_builds_leave_alone() {
+    for (record, version) in [(database(), 2), (borrowing_database(), 3)] {
+        let bytes = record.encode();
+        assert_eq!(RecordHead::of(&bytes).unwrap().owner, record.owner);
+        assert_eq!((bytes[4], DatabaseRecord::decode(&bytes)), (version, Ok(record)));
+    }
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub struct Config {
     pub slice_bytes: usize,
     /// A larger layer is stored as several objects, and no database's record is as large.
     pub part_bytes: u32,
+    /// A claim borrows a dead term's commits if they are so many bytes, and it took so long to read them.
+    pub borrow_from: (usize, Duration),
     /// What the whole fleet may ask of the bucket.
     pub bucket_writes_per_s: f64,
     pub bucket_reads_per_s: f64,
@@ -50,6 +52,7 @@ impl Config {
             disk_bytes: 4096 << 20,
             slice_bytes: 16 << 20,
             part_bytes: roost_format::PART_BYTES,
+            borrow_from: (1 << 20, Duration::from_secs(2)),
             bucket_writes_per_s: 3500.0,
             bucket_reads_per_s: 5500.0,
             sleep_after: Duration::from_secs(60),

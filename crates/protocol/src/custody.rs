@@ -40,6 +40,8 @@ pub enum Custody {
     Record,
     /// The record still names the log's term as its owner, in the commit's epoch.
     Log,
+    /// A later epoch has begun, whose claim has left the commit in the log.
+    Borrowed,
 }
 
 impl Custody {
@@ -50,7 +52,10 @@ impl Custody {
         record: Option<&DatabaseRecord>,
     ) -> Result<Self, Damage> {
         let record = record.ok_or(Damage::Missing)?;
-        // Whoever began a later epoch took in all that was durable of this one.
+        if record.borrowed.iter().any(|it| it.term == term) {
+            return Ok(Self::Borrowed);
+        }
+        // Otherwise whoever began a later epoch took in all that was durable of this one.
         if record.epoch > logged.epoch {
             return Ok(Self::Record);
         }

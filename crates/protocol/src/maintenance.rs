@@ -31,6 +31,8 @@ pub struct Standing {
     /// Since its record was last written.
     pub since_swap: Duration,
     pub uncheckpointed_bytes: u64,
+    /// A dead term cannot be swept until it has been checkpointed.
+    pub has_borrowed: bool,
     /// An earlier job is still under way.
     pub is_in_maintenance: bool,
     /// No transaction or transfer would be lost if its epoch ended.
@@ -101,7 +103,8 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
     let moves = moves(&awake, limits);
     let staying =
         awake.into_iter().filter(|(index, _)| moves.iter().all(|(moved, _)| moved != index));
-    let staying = staying.map(|(index, database)| (index, database.uncheckpointed_bytes));
+    let least = |it: &Standing| if it.has_borrowed { limits.checkpoint_at_bytes + 1 } else { 0 };
+    let staying = staying.map(|(index, it)| (index, it.uncheckpointed_bytes.max(least(it))));
     let staying = staying.filter(|&(_, bytes)| bytes > 0).collect();
     let mut kinds = [checkpoints(staying, unattended_bytes, limits), sleeps, moves];
     kinds.rotate_left((round % 3) as usize);
@@ -147,7 +150,7 @@ fn checkpoints(
     let due = candidates.into_iter().take_while(|&(_, bytes)| {
         let is_due = unattended_bytes > limits.uncheckpointed_target_bytes
             || bytes > limits.checkpoint_at_bytes;
-        unattended_bytes -= bytes;
+        unattended_bytes = unattended_bytes.saturating_sub(bytes);
         is_due
     });
     due.map(|(index, _)| (index, Job::Checkpoint)).collect()

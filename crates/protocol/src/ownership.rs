@@ -32,7 +32,8 @@ pub enum LostSwap {
     /// Someone has put an earlier record back. The owner knows better, and may write over it.
     SetBack,
     /// It was a release, and a later epoch has begun. Either the release landed and was claimed at
-    /// once, or the owner has been sealed. Either way the next owner has all that was durable.
+    /// once, or the owner has been sealed. Either way the next owner has all that was durable, and
+    /// has borrowed none of it. So the owner may delete its overflow objects, sealed or not.
     Overtaken,
     /// Another has changed a record that the owner holds, so the owner must give up its term.
     Contradicted,
@@ -41,11 +42,14 @@ pub enum LostSwap {
 impl LostSwap {
     /// `sent` is the owner's record, and `found` what was read in its place.
     pub fn of(sent: &DatabaseRecord, found: Option<&DatabaseRecord>) -> Self {
+        let is_past = |found: &DatabaseRecord| {
+            found.epoch > sent.epoch && found.borrowed.iter().all(|it| it.epoch != sent.epoch)
+        };
         match found {
             Some(found) if (found.epoch, found.revision) < (sent.epoch, sent.revision) => {
                 Self::SetBack
             }
-            Some(found) if sent.owner.is_none() && found.epoch > sent.epoch => Self::Overtaken,
+            Some(found) if sent.owner.is_none() && is_past(found) => Self::Overtaken,
             _ => Self::Contradicted,
         }
     }

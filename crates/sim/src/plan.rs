@@ -75,6 +75,7 @@ impl Plan {
                 disk_bytes: dice.magnitude(1e5..16e6) as u64,
                 slice_bytes: (cache_bytes / 32).max(256 << 10) as usize,
                 part_bytes: dice.pick(&[100_000, 100_000, 300_000, 1_000_000, PART_BYTES]),
+                borrow_from: dice.pick(&[(0, Duration::ZERO), Config::new("", "").borrow_from]),
                 bucket_writes_per_s: nodes as f64 * dice.magnitude(30.0..200.0),
                 bucket_reads_per_s: nodes as f64 * dice.magnitude(50.0..300.0),
                 sleep_after: dice.seconds(0.3..60.0),

@@ -59,6 +59,7 @@ const RARE_PATHS: &[&str] = &[
     "pair: a late copy of a refused request",
     "pair: a repeat's reply was deleted",
     "step: Aged",
+    "step: BorrowedTwice",
     "step: CellReused",
     "step: CellReusedBySeal",
     "step: CheckpointedBySealedTerm",

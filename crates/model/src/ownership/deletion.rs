@@ -26,7 +26,8 @@ impl Ownership {
         }
         let kept = if self.has(Flaw::DeletionStartsAfresh) { Set::EMPTY } else { held.database };
         let (base, database) = (held.base, kept | Set::of(number));
-        let deleted = Record { revision: base.revision + 1, owner: None, database, ..base };
+        let (revision, borrowed) = (base.revision + 1, Set::EMPTY);
+        let deleted = Record { revision, owner: None, database, borrowed, ..base };
         next.step(Step::Delete(me), |s| {
             s.commits[number] =
                 Some(Commit { term: me as u8, epoch: base.epoch, database, is_deletion: true });

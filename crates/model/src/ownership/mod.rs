@@ -30,6 +30,8 @@ pub struct Ownership {
     pub checkpoints: u8,
     pub sweeps: bool,
     pub deletes: bool,
+    /// A claim may borrow commits, and a sealed owner deletes those that it takes to be checkpointed.
+    pub borrows: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -49,6 +51,8 @@ pub enum Flaw {
     DeletionStartsAfresh,
     DeletionKeepsTheEpochOpen,
     LostDeletionIsAcknowledged,
+    SweepIgnoresBorrowers,
+    LenderTakesItsReleaseForOvertaken,
 }
 
 /// The number is that of a term.
@@ -110,14 +114,19 @@ impl Ownership {
             Seat::Read(read) => {
                 let mut claim = |database| {
                     let is_kept = self.has(Flaw::ClaimKeepsTheReplayInMemory);
-                    let claimed = Record {
-                        epoch: read.epoch + 1,
-                        revision: 0,
-                        owner: Some(me as u8),
-                        database: if is_kept { read.database } else { database },
-                    };
-                    let seat = Seat::Claiming(Swap::new(read, claimed), database);
-                    next.step(Step::Claim(me), |s| s.terms[me].seat = seat);
+                    let in_logs = read.borrowed | (database - read.database);
+                    let borrowed = (self.borrows && !in_logs.is_empty()).then_some(in_logs);
+                    for borrowed in borrowed.into_iter().chain([Set::EMPTY]) {
+                        let claimed = Record {
+                            epoch: read.epoch + 1,
+                            revision: 0,
+                            owner: Some(me as u8),
+                            database: if is_kept { read.database } else { database },
+                            borrowed,
+                        };
+                        let seat = Seat::Claiming(Swap::new(read, claimed), database);
+                        next.step(Step::Claim(me), |s| s.terms[me].seat = seat);
+                    }
                 };
                 match read.owner.map(usize::from).filter(|&owner| owner != me) {
                     None => claim(read.database),
@@ -186,8 +195,8 @@ impl Ownership {
     fn checkpoint(&self, me: usize, held: OpenDatabase, now: &State, next: &mut Next<'_, Self>) {
         let Some(mut swap) = held.checkpoint else {
             let mut send = |step, owner, database| {
-                let record =
-                    Record { revision: held.base.revision + 1, owner, database, ..held.base };
+                let (revision, borrowed) = (held.base.revision + 1, Set::EMPTY);
+                let record = Record { revision, owner, database, borrowed, ..held.base };
                 next.step(step, |s| {
                     let checkpoint = Some(Swap::new(held.base, record));
                     s.terms[me].seat = Seat::Held(OpenDatabase { checkpoint, ..held });
@@ -212,6 +221,7 @@ impl Ownership {
         for written in swap.outcomes(now.record).chain(refused) {
             let was_claimed = held.is_releasing()
                 && now.record.epoch > swap.to.epoch
+                && (!now.is_lender(me) || self.has(Flaw::LenderTakesItsReleaseForOvertaken))
                 && !self.has(Flaw::LostReleaseIsAContradiction);
             next.step(Step::Hear(me, written), |s| {
                 if written == Written::Won || self.has(Flaw::LostDeletionIsAcknowledged) {
@@ -225,6 +235,8 @@ impl Ownership {
                 }
                 if term.phase == Phase::Open {
                     term.checkpointed |= swap.to.database & term.log;
+                } else if self.borrows {
+                    term.log = term.log - swap.to.database;
                 }
                 let rebased = OpenDatabase { base: swap.to, checkpoint: None, ..held };
                 term.seat = if held.is_releasing() { Seat::Empty } else { Seat::Held(rebased) };
@@ -243,10 +255,15 @@ impl Ownership {
             Sweep::Idle => {
                 for dead in (0..self.terms).filter(|&t| now.terms[t].phase == Phase::Sealed) {
                     let read = now.record;
-                    let database = now.replay(read, now.terms[dead].log);
-                    let is_settled = read.owner != Some(dead as u8) || database == read.database;
-                    let settled =
-                        Record { epoch: read.epoch + 1, revision: 0, owner: None, database };
+                    let is_lender = now.is_lender(dead) && !self.has(Flaw::SweepIgnoresBorrowers);
+                    let owner = read.owner.map(|owner| now.terms[usize::from(owner)]);
+                    if is_lender && owner.is_some_and(|owner| owner.phase == Phase::Open) {
+                        continue;
+                    }
+                    let database = now.recoverable();
+                    let is_settled =
+                        !is_lender && (read.owner != Some(dead as u8) || database == read.database);
+                    let settled = Record { epoch: read.epoch + 1, database, ..Record::default() };
                     let sweep = if is_settled || self.has(Flaw::SweepWithoutSettling) {
                         Sweep::Settled(dead as u8)
                     } else {

@@ -27,6 +27,8 @@ pub struct Record {
     pub revision: u8,
     pub owner: Option<u8>,
     pub database: Set,
+    /// Those of its commits that a claim has left in their terms' logs.
+    pub borrowed: Set,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -127,7 +129,20 @@ impl State {
     pub fn recoverable(&self) -> Set {
         let owner = self.record.owner.map(|owner| self.terms[usize::from(owner)]);
         let log = owner.filter(|owner| owner.phase != Phase::Swept).map(|owner| owner.log);
-        self.replay(self.record, log.unwrap_or_default())
+        self.replay(self.record, log.unwrap_or_default()) - self.gone(self.record.borrowed)
+    }
+
+    /// Those of `commits` that can no longer be read from their terms' logs.
+    pub fn gone(&self, commits: Set) -> Set {
+        let is_gone = |&(number, commit): &(usize, Commit)| {
+            let term = self.terms[usize::from(commit.term)];
+            term.phase == Phase::Swept || !term.log.contains(number)
+        };
+        self.commits_in(commits).filter(is_gone).map(|(number, _)| number).collect()
+    }
+
+    pub fn is_lender(&self, term: usize) -> bool {
+        self.commits_in(self.record.borrowed).any(|(_, commit)| usize::from(commit.term) == term)
     }
 
     /// Whether each commit in it was made on top of exactly those before it.

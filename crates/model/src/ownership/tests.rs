@@ -8,6 +8,7 @@ const TWO_TERMS: Ownership = Ownership {
     checkpoints: 2,
     sweeps: true,
     deletes: false,
+    borrows: false,
     flaw: None,
 };
 const THREE_TERMS: Ownership = Ownership {
@@ -17,9 +18,11 @@ const THREE_TERMS: Ownership = Ownership {
     checkpoints: 1,
     sweeps: false,
     deletes: false,
+    borrows: false,
     flaw: None,
 };
 const DELETING: Ownership = Ownership { deletes: true, checkpoints: 1, ..TWO_TERMS };
+const BORROWING: Ownership = Ownership { borrows: true, commits: 2, ..DELETING };
 
 const NEEDS_THREE_TERMS: &str = "a third term serves the commits of two that never checkpointed";
 const NEED_DELETIONS: [&str; 2] = [
@@ -72,6 +75,24 @@ fn every_flaw_is_caught() {
 #[test]
 fn a_database_keeps_one_history_through_deletion_and_re_creation() {
     assert_holds(DELETING, &[NEEDS_THREE_TERMS]);
+}
+
+#[test]
+fn a_database_keeps_one_history_when_claims_borrow_commits() {
+    assert_holds(BORROWING, &[NEEDS_THREE_TERMS, NEED_DELETIONS[0]]);
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_database_keeps_one_history_when_three_terms_borrow_and_are_swept() {
+    assert_holds(Ownership { sweeps: true, borrows: true, ..THREE_TERMS }, &NEED_DELETIONS);
+}
+
+#[test]
+fn every_flaw_of_borrowing_is_caught() {
+    for flaw in [Flaw::SweepIgnoresBorrowers, Flaw::LenderTakesItsReleaseForOvertaken] {
+        assert_breaks(Ownership { flaw: Some(flaw), ..BORROWING }, DURABLE);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The owner's part in an export, a fork, an import or a deletion.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::channel::oneshot;
 use roost_breaks::broken;
@@ -182,8 +183,10 @@ async fn snapshot(
     database: &Arc<OpenDatabase>,
 ) -> Result<DatabaseRecord, Failure> {
     let wanted = database.engine.txid();
+    let is_behind =
+        move |it: &OpenDatabase| it.image().record.txid < wanted || it.has_borrowed.load(Relaxed);
     let catch_up = async move |term: Arc<Term>, lock: MaintenanceLock| {
-        if lock.image().record.txid < wanted {
+        if is_behind(&lock) {
             let now = term.tasks.now();
             term.tasks.sleep(lock.standing(now).last_swap + MIN_SWAP_GAP - now).await;
             let bytes = lock.standing(now).uncheckpointed_bytes;
@@ -194,7 +197,7 @@ async fn snapshot(
             }
         }
     };
-    if database.image().record.txid < wanted && !broken!(AnExportSkipsTheCheckpoint) {
+    if is_behind(database) && !broken!(AnExportSkipsTheCheckpoint) {
         let _memory = database.memory_to_checkpoint()?;
         see_through(term, database, catch_up).await?;
     }

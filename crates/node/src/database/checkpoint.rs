@@ -128,6 +128,7 @@ pub(super) async fn checkpoint(
         layers: Vec::new(),
         pages: hottest_first(&old, changed, cut.page_count),
         idempotency_records: database.idempotency_blocks(base.first_inline_block..end_block),
+        borrowed: Vec::new(),
     };
     record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));
     marker::make_sure(service, &mut record).await;

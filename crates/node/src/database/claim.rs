@@ -2,7 +2,11 @@
 //!
 //! A claim from a sealed term first replays that term's commits into the record that it writes, or
 //! if they are too large for that, into a [layer](super::spill) beneath it.
-//! So a record never depends on more than one log, however many owners die in a row.
+//!
+//! On a narrow link that would take as long again as reading them did. The claim then *borrows* them: it
+//! writes the record as it found it, with a note of where they are, and serves from what it has replayed.
+//! Its first checkpoint, which is due at once, writes them. Only two could delete them meanwhile. The
+//! sweep [waits](settle), and their sealed owner learns of the note from the swap that it loses.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +15,8 @@ use std::time::Duration;
 use futures::future::join;
 use roost_breaks::broken;
 use roost_format::{
-    Age, Damage, DatabaseName, DatabaseRecord, Stored, TermId, TermRecord, TermState, keys,
+    Age, Borrowed, Damage, DatabaseName, DatabaseRecord, LogRecord, Stored, TermId, TermRecord,
+    TermState, keys,
 };
 use roost_protocol::custody::{Custody, Logged};
 use roost_protocol::misses;
@@ -27,6 +32,7 @@ use super::spill::Spill;
 use super::table::Absent;
 use super::{Service, Term, marker, quota};
 use crate::cluster::messages::Released;
+use crate::config::Config;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
@@ -39,6 +45,8 @@ use crate::world::{Condition, Version};
 
 const SEAL_EXPECTED: Duration = Duration::from_secs(1);
 const NEXT_TERM_EXPECTED: Duration = Duration::from_secs(5);
+/// If more owners than this die in a row before a checkpoint, the next writes all their commits.
+const MOST_LENDERS: usize = 4;
 
 /// What leads to a wake.
 pub(super) enum Lead {
@@ -108,16 +116,16 @@ pub(super) async fn wake(
         let claim = async {
             let dead = ownership::predecessor(&record, term.id);
             let why = dead.map_or(Purpose::Client(account), |_| Purpose::Recovery(account));
-            let commits = match dead {
-                None => 0,
-                Some(dead) => {
-                    let inherited = inherit(service, why, dead, &mut record, &mut steps);
-                    match unless(is_misled(), inherited).await.ok_or(Absent::HomeMoved)? {
-                        Ok(commits) => commits,
-                        Err(Unreadable::Stale) => return Ok(None),
-                        Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),
-                    }
-                }
+            let found = dead.map(|_| record.clone());
+            let inherited = inherit(service, why, dead, &mut record, &mut steps);
+            let inherited = match dead {
+                None => inherited.await,
+                Some(_) => unless(is_misled(), inherited).await.ok_or(Absent::HomeMoved)?,
+            };
+            let Replayed { commits, reading } = match inherited {
+                Ok(replayed) => replayed,
+                Err(Unreadable::Stale) => return Ok(None),
+                Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),
             };
             if commits > 0 {
                 drop(memory.take());
@@ -126,18 +134,27 @@ pub(super) async fn wake(
             if broken!(ReusedEpoch) && previous.is_some() {
                 record.revision = 0;
             }
-            let spill = Box::pin(Spill::write(term, why, &mut record)).await;
+            let mut borrower = found.and_then(|it| borrow(&service.config, it, &record, reading));
+            let spill = match borrower {
+                None => Box::pin(Spill::write(term, why, &mut record)).await,
+                Some(_) => None,
+            };
+            let stored = borrower.as_mut().unwrap_or(&mut record);
             // Once the swap has been sent, it must be seen through.
-            let turn = service.store.turn(why, record.inline_bytes() as u64);
+            let turn = service.store.turn(why, stored.inline_bytes() as u64);
             let _turn = unless(is_over_its_share(), turn).await.ok_or_else(over_its_share)?;
-            let version = take(term, &mut record, when).await;
+            let version = take(term, stored, when).await;
             steps.end("swap");
-            Ok(version.map(|version| (version, commits, spill.map(Spill::named))))
+            if let Some(DatabaseRecord { epoch, owner, revision, serial, wakes, .. }) = borrower {
+                (record.epoch, record.owner, record.revision) = (epoch, owner, revision);
+                (record.serial, record.wakes) = (serial, wakes);
+            }
+            Ok(version.map(|it| (it, commits, spill.map(Spill::named), borrower.is_some())))
         };
         match join(claim, heads).await {
             (Ok(None), _) => {}
             (Err(absent), _) => return Err(absent),
-            (Ok(Some((version, commits, spilled))), Ok(mut layers)) => {
+            (Ok(Some((version, commits, spilled, has_borrowed))), Ok(mut layers)) => {
                 if let Some((layer, idempotency_records)) = spilled {
                     layers.insert(
                         0,
@@ -145,13 +162,14 @@ pub(super) async fn wake(
                     );
                 }
                 steps.end("layers");
-                tracing::debug!(%name, commits, bytes = record.inline_bytes(), ms = %steps, "claimed");
+                tracing::debug!(%name, commits, bytes = record.inline_bytes(), has_borrowed, ms = %steps, "claimed");
                 if is_failover {
                     service.storage.prefetcher.make_way(service.tasks.now());
                 }
                 let age = record.age;
                 let database =
                     OpenDatabase::new(term, account.clone(), record, version, layers, unread);
+                database.has_borrowed.store(has_borrowed, Relaxed);
                 database.may_be_overcharged.store(previous.is_some(), Relaxed);
                 term.wal.epochs.lock().note(name, database.epoch, &database.gate);
                 marker::mark_soon(term, &database, is_new);
@@ -170,6 +188,24 @@ pub(super) async fn wake(
             }
         }
     }
+}
+
+/// The record as it was `found`, with the commits that have been `replayed` onto it borrowed. `None` if
+/// it is quick enough to write them.
+fn borrow(
+    config: &Config,
+    mut found: DatabaseRecord,
+    replayed: &DatabaseRecord,
+    reading: Duration,
+) -> Option<DatabaseRecord> {
+    if replayed.txid > found.last_txid() {
+        let (term, epoch) = (found.owner?, found.epoch);
+        found.borrowed.push(Borrowed { term, epoch, last: replayed.txid });
+    }
+    let (bytes, time) = config.borrow_from;
+    let is_slow =
+        replayed.inline_bytes().saturating_sub(found.inline_bytes()) >= bytes && reading >= time;
+    (is_slow && (1..=MOST_LENDERS).contains(&found.borrowed.len())).then_some(found)
 }
 
 /// Returns if a wake is still queued for the bucket when the time of its last request is nearly up. The
@@ -207,18 +243,28 @@ async fn is_in_office(service: &Service, owner: TermId) -> bool {
 
 /// Makes sure that a database needs nothing from the log of `dead`, in which `newest` is its last
 /// commit. Success is the evidence on which that log is deleted: either the record has moved past
-/// the commit, or a swap of ours has moved it.
+/// the commit, or a swap of ours has moved it. False if a living owner has borrowed the commit.
 pub(crate) async fn settle(
     service: &Service,
     name: &DatabaseName,
     dead: TermId,
     newest: Logged,
-) -> Result<(), Damaged> {
+) -> Result<bool, Damaged> {
     loop {
         let (mut record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
         let found = (when != Condition::Absent).then_some(&record);
         let custody =
             Custody::of(newest, dead, found).map_err(Damaged::at(&keys::database(name)))?;
+        if custody == Custody::Borrowed
+            && let Some(owner) = record.owner
+            && service.cluster.peer(owner).await.is_some()
+        {
+            // Its claim may have landed for a wake that was given up, and then no checkpoint is due.
+            if let Some(ledgers) = service.ledgers() {
+                ledgers.wake(Account::own(name)).await;
+            }
+            return Ok(false);
+        }
         if custody == Custody::Record
             || broken!(SweepForgetsCommits)
             || release(service, &mut record, when).await?
@@ -226,7 +272,7 @@ pub(crate) async fn settle(
             if record.owner.is_none_or(|owner| owner == dead) {
                 quota::wake_if_hoarding(service, &record).await;
             }
-            return Ok(());
+            return Ok(true);
         }
     }
 }
@@ -238,14 +284,11 @@ pub(super) async fn release(
     record: &mut DatabaseRecord,
     when: Condition,
 ) -> Result<bool, Damaged> {
-    if let Some(dead) = record.owner {
-        match inherit(service, Purpose::Cleanup, dead, record, &mut Steps::begin(&service.tasks))
-            .await
-        {
-            Ok(_) => {}
-            Err(Unreadable::Stale) => return Ok(false),
-            Err(Unreadable::Damaged(damaged)) => return Err(damaged),
-        }
+    let mut steps = Steps::begin(&service.tasks);
+    match inherit(service, Purpose::Cleanup, record.owner, record, &mut steps).await {
+        Ok(_) => {}
+        Err(Unreadable::Stale) => return Ok(false),
+        Err(Unreadable::Damaged(damaged)) => return Err(damaged),
     }
     if !Spill::is_needed(record, &service.config) {
         return Ok(swap_to_released(service, record, when).await);
@@ -308,17 +351,57 @@ async fn swap(
     service.store.write(why, &keys::database(&record.name), record.encode(), when).await
 }
 
-/// Brings `record` up to the end of the log of `dead`, and waits for that to be sealed. Returns how
-/// many commits it took.
+#[derive(Default)]
+pub(super) struct Replayed {
+    commits: usize,
+    reading: Duration,
+}
+
+/// Takes into `record` what it has borrowed, brings it up to the end of the log of `dead`, and waits for
+/// that to be sealed.
 ///
 /// All the work is done while the sealer waits out the last read lease, so only the swap is left after that.
 pub(super) async fn inherit(
     service: &Service,
     why: Purpose<'_>,
-    dead: TermId,
+    dead: Option<TermId>,
     record: &mut DatabaseRecord,
     steps: &mut Steps<'_>,
-) -> Result<usize, Unreadable> {
+) -> Result<Replayed, Unreadable> {
+    let Some(owner) = dead.or(record.owner.filter(|_| !record.borrowed.is_empty())) else {
+        return Ok(Replayed::default());
+    };
+    let (commits, reading) = if dead.is_some() {
+        read_log(service, why, owner, record, steps).await?
+    } else {
+        // An earlier claim of this term's, which served nothing.
+        let borrowed = service.recovery_logs.following(&service.store, why, owner, record, vec![]);
+        (Box::pin(borrowed).await?, Duration::ZERO)
+    };
+    steps.end("packs");
+    let payer = why.account().cloned().unwrap_or_else(|| Account::own(&record.name));
+    let memory = Charges::to_replay(&service.tasks, &service.memory.holder(&payer), &commits).await;
+    let replayed = replay(&service.tasks, record, &commits).await;
+    drop(memory);
+    steps.end("replay");
+    replayed.map_err(|damage| Unreadable::Damaged(Damaged { key: keys::packs(owner), damage }))?;
+    let replayed = Replayed { commits: commits.len(), reading };
+    drop(commits);
+    if let Some(dead) = dead {
+        reached(service, dead, TermState::Sealed).await?;
+        steps.end("seal");
+    }
+    Ok(replayed)
+}
+
+/// The commits that follow `record`, and how long it took to read them once `dead` was fenced.
+async fn read_log(
+    service: &Service,
+    why: Purpose<'_>,
+    dead: TermId,
+    record: &DatabaseRecord,
+    steps: &mut Steps<'_>,
+) -> Result<(Vec<LogRecord>, Duration), Unreadable> {
     let Some(known) = service.cluster.roster.record(dead) else {
         let missing = || Unreadable::Damaged(Damaged::at(&keys::term(dead))(Damage::Missing));
         return Err(service
@@ -348,24 +431,12 @@ pub(super) async fn inherit(
         if fenced.superseded.includes(record) {
             return Err(Box::pin(why_superseded(&service.store, why, record)).await);
         }
-        service
-            .recovery_logs
-            .commits(&service.cluster, &service.storage.caches, why, &fenced, record)
-            .await
+        let Service { recovery_logs, cluster, storage, tasks, .. } = service;
+        let began = tasks.now();
+        let commits = recovery_logs.commits(cluster, &storage.caches, why, &fenced, record).await?;
+        Ok((commits, tasks.now() - began))
     };
-    let commits = unless(read_ahead, read).await.expect("reading ahead never ends")?;
-    steps.end("packs");
-    let payer = why.account().cloned().unwrap_or_else(|| Account::own(&record.name));
-    let memory = Charges::to_replay(&service.tasks, &service.memory.holder(&payer), &commits).await;
-    let replayed = replay(&service.tasks, record, &commits).await;
-    drop(memory);
-    steps.end("replay");
-    replayed.map_err(|damage| Unreadable::Damaged(Damaged { key: keys::packs(dead), damage }))?;
-    let count = commits.len();
-    drop(commits);
-    reached(service, dead, TermState::Sealed).await?;
-    steps.end("seal");
-    Ok(count)
+    unless(read_ahead, read).await.expect("reading ahead never ends")
 }
 
 /// Usually the record was replaced just after it was read. If it is still there, it has been put

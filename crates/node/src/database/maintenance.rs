@@ -1,6 +1,7 @@
 //! The round that looks after all of a term's databases, so that none needs a timer of its own.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -92,6 +93,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
             request_gap: standing.request_gap,
             since_swap: now - standing.last_swap,
             uncheckpointed_bytes: standing.uncheckpointed_bytes,
+            has_borrowed: database.has_borrowed.load(Relaxed),
             is_in_maintenance: standing.is_in_maintenance,
             may_sleep: !standing.is_pinned
                 && (must_end || !database.engine.has_open_transactions())

@@ -1,7 +1,7 @@
 //! A database that this term owns, and what happens to each of its requests.
 
 use std::ops::{Deref, Range};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ pub(super) struct OpenDatabase {
     asking_quota: tokio::sync::Mutex<()>,
     /// Its tenant's ledger has been asked to change its charge, or its last owner died and may have asked.
     pub may_be_overcharged: AtomicBool,
+    /// Its claim has borrowed commits, so its image has more than the record in the bucket.
+    pub has_borrowed: AtomicBool,
     /// An import may have had its charge raised, and cannot succeed after this.
     pub must_end_by: Mutex<Option<Instant>>,
     /// For the replies that keep it awake.
@@ -249,6 +251,7 @@ impl OpenDatabase {
             }),
             asking_quota: tokio::sync::Mutex::new(()),
             may_be_overcharged: AtomicBool::new(false),
+            has_borrowed: AtomicBool::new(false),
             must_end_by: Mutex::default(),
             has_deferred_search: AtomicBool::new(false),
             hoard_at_last_merge: AtomicU64::new(0),
@@ -423,6 +426,7 @@ impl OpenDatabase {
         state.standing.uncheckpointed_bytes -= saved_bytes;
         state.logged_bytes -= std::mem::take(&mut state.logged_bytes_at_cut);
         state.standing.last_swap = now;
+        self.has_borrowed.store(false, Ordering::Relaxed);
         state.charge_writes();
     }
 

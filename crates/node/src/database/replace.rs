@@ -134,6 +134,7 @@ pub(super) async fn replaced(
         page_count: contents.page_count,
         layers: contents.layers.clone(),
         pages: contents.pages.clone(),
+        borrowed: Vec::new(),
         ..last
     }
 }

@@ -235,7 +235,8 @@ impl Remains {
         replacement: &Replacement,
     ) -> Result<Option<Answer>, Failure> {
         let (service, why, record) = (&term.service, Purpose::Client(account), &mut self.record);
-        if let Some(dead) = predecessor(record, term.id).filter(|_| self.lost == Lost::Layers) {
+        if self.lost == Lost::Layers {
+            let dead = predecessor(record, term.id);
             match inherit(service, why, dead, record, &mut Steps::begin(&term.tasks)).await {
                 Ok(_) => {}
                 Err(Unreadable::Stale) => return Err(changing()),

@@ -182,10 +182,13 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
     let searched: Vec<_> =
         stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).collect().await;
     unread?;
-    settled.into_iter().collect::<Result<(), _>>()?;
+    let settled = settled.into_iter().collect::<Result<Vec<_>, _>>()?;
     if let Some(loss) = record.losses.first() {
         // What is left of the segment stays where it is, for whoever comes to repair it.
         return Err(Damaged::at(&record.key_of(loss.slot))(Damage::Checksum));
+    }
+    if settled.contains(&false) {
+        return Ok(false);
     }
 
     // A term's few requests of its own wait for no turn. After many deaths on a short budget, its

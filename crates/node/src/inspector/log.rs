@@ -12,8 +12,7 @@ use roost_protocol::seal::Tail;
 
 use super::{Inspector, WHY};
 use crate::request::Damaged;
-use crate::storage::store::Store;
-use crate::wal::recovery::Unreadable;
+use crate::wal::recovery::{Unreadable, read_term};
 use crate::wal::{Survey, behind_fence, is_free, seal_for};
 use crate::world::Condition;
 
@@ -95,7 +94,7 @@ impl Inspector {
             return Ok(false);
         }
         let term = log.record.member.term;
-        let now = read_term(&self.store, term).await?;
+        let now = read_term(&self.store, WHY, term).await?;
         if names_it(&now) {
             return Ok(false);
         }
@@ -111,12 +110,12 @@ impl Inspector {
     }
 
     async fn read_log(&self, term: TermId) -> Result<Log, Damaged> {
-        let record = read_term(&self.store, term).await?;
+        let record = read_term(&self.store, WHY, term).await?;
         if record.state >= TermState::Fenced {
             return Ok(Log { record, tail: None });
         }
         let tail = Arc::new(self.read_tail(&record).await);
-        Ok(Log::renewed(Some(tail), read_term(&self.store, term).await?))
+        Ok(Log::renewed(Some(tail), read_term(&self.store, WHY, term).await?))
     }
 
     /// It goes at most once round the ring, which is as far as the log reached when `record` was read.
@@ -165,15 +164,5 @@ impl Inspector {
             }
             contents.retain(|slot, _| !doubted.contains(slot));
         }
-    }
-}
-
-/// A term's record is written before anything names the term, and is never deleted.
-pub(super) async fn read_term(store: &Store, term: TermId) -> Result<TermRecord, Damaged> {
-    let key = keys::term(term);
-    match store.read::<TermRecord>(WHY, &key).await? {
-        Some((record, _)) if record.member.term == term => Ok(record),
-        Some(_) => Err(Damaged::at(&key)(Damage::Misplaced)),
-        None => Err(Damaged::at(&key)(Damage::Missing)),
     }
 }

@@ -4,11 +4,11 @@ use futures::{StreamExt, stream};
 use roost_format::{DatabaseName, Epoch, LayerRef, PAGE_BYTES, TxId, keys};
 use serde::{Deserialize, Serialize};
 
-use super::log::read_term;
 use super::{Inspector, WHY};
 use crate::request::{Damaged, Failure};
 use crate::storage::record::read_record;
 use crate::storage::store::Store;
+use crate::wal::recovery::read_term;
 use crate::world::Condition;
 
 const LAYERS_AT_ONCE: usize = 16;
@@ -78,7 +78,7 @@ pub(crate) async fn outline(store: &Store, name: &DatabaseName) -> Result<Outlin
     };
     let mut owner = None;
     if let Some(term) = record.owner {
-        let (node, state) = match read_term(store, term).await {
+        let (node, state) = match read_term(store, WHY, term).await {
             Ok(held) => (Some(held.member.name), format!("{:?}", held.state).to_lowercase()),
             Err(damaged) => (None, damaged.to_string()),
         };

@@ -60,6 +60,7 @@ pub(crate) async fn read_record_or_mark(
 }
 
 /// The first change to a page after a checkpoint is logged whole, so this reads no layer.
+/// `log` begins with the commits that the record has borrowed.
 pub(crate) async fn replay(
     tasks: &Tasks,
     record: &mut DatabaseRecord,
@@ -78,6 +79,8 @@ pub(crate) async fn replay(
             tasks.yield_now().await;
         }
     }
+    assert!(record.txid >= record.last_txid(), "a replay takes in all that was borrowed");
+    record.borrowed.clear();
     idempotency_records.close_block();
     record
         .idempotency_records

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use quick_cache::UnitWeighter;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Damage, DatabaseRecord, LogRecord, Overflow, PackId, PackRef, TermId, TermRecord, keys,
+    Borrowed, Damage, DatabaseRecord, LogRecord, Overflow, PackId, PackRef, TermId, TermRecord,
+    TxId, keys,
 };
 use roost_protocol::shares::{Share, Shares};
 use tokio::sync::Notify;
@@ -99,8 +100,8 @@ impl RecoveryLogs {
         }
     }
 
-    /// Those of `term`'s `records` that follow `database`, in order, with their overflow read back.
-    /// It stops at the first that is missing, since nothing after a gap was ever durable.
+    /// What `database` has borrowed, and then those of `term`'s `records` that follow, in order, with
+    /// their overflow read back.
     pub async fn following(
         &self,
         store: &Store,
@@ -109,20 +110,11 @@ impl RecoveryLogs {
         database: &DatabaseRecord,
         records: Vec<LogRecord>,
     ) -> Result<Vec<LogRecord>, Unreadable> {
-        let mut by_txid: BTreeMap<_, _> = records.into_iter().map(|r| (r.txid, r)).collect();
-        let txids = std::iter::successors(Some(database.txid.next()), |txid| Some(txid.next()));
-        let mut commits: Vec<_> = txids.map_while(|txid| by_txid.remove(&txid)).collect();
-        let follow = async |pointer: &mut LogRecord| {
-            *pointer = self.follow(store, why, term, pointer).await?;
-            Ok::<_, Damaged>(())
-        };
-        let erased = Damaged::at(&keys::packs(term))(Damage::Missing);
-        let intact = if commits.iter().any(LogRecord::is_blank) { Err(erased) } else { Ok(()) };
-        let pointers = commits.iter_mut().filter(|commit| commit.overflow().is_some());
-        let reads: Vec<_> = pointers.map(&follow).collect();
-        match try_join_all(reads).await.and(intact) {
-            Ok(()) => Ok(commits),
-            // Commits are erased, and overflow objects deleted, only after a swap of the database's record.
+        let borrowed = Box::pin(self.borrowed(store, why, database));
+        let own = self.run_after(store, why, term, database.last_txid(), records);
+        match try_join(borrowed, own).await {
+            Ok((borrowed, own)) => Ok(borrowed.into_iter().chain(own).collect()),
+            // Commits are erased or deleted only after a swap of the database's record.
             Err(damaged) => {
                 let key = keys::database(&database.name);
                 let now = store.read::<DatabaseRecord>(why, &key).await.ok().flatten();
@@ -132,6 +124,54 @@ impl RecoveryLogs {
                 Err(if is_stale { Unreadable::Stale } else { Unreadable::Damaged(damaged) })
             }
         }
+    }
+
+    /// The record says where each run ends, so one that ends sooner is damage.
+    async fn borrowed(
+        &self,
+        store: &Store,
+        why: Purpose<'_>,
+        database: &DatabaseRecord,
+    ) -> Result<Vec<LogRecord>, Damaged> {
+        let (mut commits, mut txid) = (Vec::new(), database.txid);
+        for &Borrowed { term, epoch, last } in &database.borrowed {
+            let lender = read_term(store, why, term).await?;
+            let before =
+                DatabaseRecord { epoch, txid, ..DatabaseRecord::unused(database.name.clone()) };
+            let mut records = self.packed(store, None, why, &lender, &before).await?;
+            records.retain(|record| record.txid <= last);
+            commits.extend(self.run_after(store, why, term, txid, records).await?);
+            if commits.last().is_none_or(|commit| commit.txid != last) {
+                return Err(Damaged::at(&keys::packs(term))(Damage::Missing));
+            }
+            txid = last;
+        }
+        Ok(commits)
+    }
+
+    /// It stops at the first commit that is missing, since nothing after a gap was ever durable.
+    async fn run_after(
+        &self,
+        store: &Store,
+        why: Purpose<'_>,
+        term: TermId,
+        txid: TxId,
+        records: Vec<LogRecord>,
+    ) -> Result<Vec<LogRecord>, Damaged> {
+        let mut by_txid: BTreeMap<_, _> = records.into_iter().map(|r| (r.txid, r)).collect();
+        let txids = std::iter::successors(Some(txid.next()), |txid| Some(txid.next()));
+        let mut commits: Vec<_> = txids.map_while(|txid| by_txid.remove(&txid)).collect();
+        if commits.iter().any(LogRecord::is_blank) {
+            return Err(Damaged::at(&keys::packs(term))(Damage::Missing));
+        }
+        let follow = async |pointer: &mut LogRecord| {
+            *pointer = self.follow(store, why, term, pointer).await?;
+            Ok::<_, Damaged>(())
+        };
+        let pointers = commits.iter_mut().filter(|commit| commit.overflow().is_some());
+        let reads: Vec<_> = pointers.map(&follow).collect();
+        try_join_all(reads).await?;
+        Ok(commits)
     }
 
     /// The commit that a pointer in `term`'s log points to.
@@ -214,6 +254,20 @@ impl RecoveryLogs {
             });
         }
         Ok(records)
+    }
+}
+
+/// A term's record is written before anything names the term, and is never deleted.
+pub(crate) async fn read_term(
+    store: &Store,
+    why: Purpose<'_>,
+    term: TermId,
+) -> Result<TermRecord, Damaged> {
+    let key = keys::term(term);
+    match store.read::<TermRecord>(why, &key).await? {
+        Some((record, _)) if record.member.term == term => Ok(record),
+        Some(_) => Err(Damaged::at(&key)(Damage::Misplaced)),
+        None => Err(Damaged::at(&key)(Damage::Missing)),
     }
 }
 

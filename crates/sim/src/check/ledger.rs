@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Cell, Damage, DatabaseName, DatabaseRecord, DeferredSearch, LayerRef, LogRecord,
-    PlacementRecord, Slot, Stored, TermId, TermRecord, TermState, TxId, keys,
+    Borrowed, Cell, Damage, DatabaseName, DatabaseRecord, DeferredSearch, Epoch, LayerRef,
+    LogRecord, PlacementRecord, Slot, Stored, TermId, TermRecord, TermState, TxId, keys,
 };
 
 /// One write or deletion that has taken effect.
@@ -183,9 +183,19 @@ impl Ledger {
     /// The last transaction that a successor would find, if every node died now.
     pub fn recoverable(&self, name: &DatabaseName) -> TxId {
         let Some(database) = self.databases.get(name) else { return TxId(0) };
-        let Some(term) = database.owner.and_then(|owner| self.terms.get(&owner)) else {
-            return database.txid;
-        };
+        let mut txid = database.txid;
+        for &Borrowed { term, epoch, last } in &database.borrowed {
+            txid = self.end_of_run(term, name, epoch, txid);
+            if txid != last {
+                return txid;
+            }
+        }
+        database.owner.map_or(txid, |owner| self.end_of_run(owner, name, database.epoch, txid))
+    }
+
+    /// The last of the commits that follow `txid` in a term's log with no gap.
+    fn end_of_run(&self, term: TermId, name: &DatabaseName, epoch: Epoch, txid: TxId) -> TxId {
+        let Some(term) = self.terms.get(&term) else { return txid };
         let packs = term.packs.iter().filter_map(|pack| self.packs.get(&keys::pack(pack.id)));
         // Once the term is fenced, only the slots that its sealer could not read are read again.
         let is_read = |slot: Slot| {
@@ -195,18 +205,18 @@ impl Ledger {
         let tail = tail.filter_map(|(slot, segment)| is_read(slot).then_some(segment));
         let bundles: Vec<_> = packs.chain(tail).collect();
         let runs = bundles.iter().flat_map(|bundle| &bundle.runs);
-        let runs = runs.filter(|run| run.epoch == database.epoch && run.name == *name);
+        let runs = runs.filter(|run| run.epoch == epoch && run.name == *name);
         let spans: BTreeSet<_> = runs.map(|run| (run.first, run.last)).collect();
         let extend = |end: TxId, (first, last): (TxId, TxId)| {
             if first <= end.next() { end.max(last) } else { end }
         };
         let pointers = bundles.iter().flat_map(|bundle| &bundle.pointers);
         let dangling = pointers.filter(|pointer| {
-            (pointer.epoch, &pointer.name) == (database.epoch, name)
-                && pointer.txid > database.txid
+            (pointer.epoch, &pointer.name) == (epoch, name)
+                && pointer.txid > txid
                 && self.objects_of(term.member.term, pointer).is_none()
         });
-        let end = spans.into_iter().fold(database.txid, extend);
+        let end = spans.into_iter().fold(txid, extend);
         dangling.map(|pointer| TxId(pointer.txid.0 - 1)).fold(end, TxId::min)
     }
 

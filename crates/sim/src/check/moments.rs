@@ -25,7 +25,11 @@ pub enum Moment {
     Claimed,
     /// A claim from a sealed term whose log held commits.
     Inherited,
-    /// The same, by a sweep.
+    /// The same, if it leaves them there.
+    Borrowed,
+    /// And if its predecessor had done so too, and had made commits of its own.
+    BorrowedTwice,
+    /// A claim by a sweep.
     Settled,
     /// A claim or a replacement whose record would have been too large, and names a new layer.
     Spilled,
@@ -106,7 +110,9 @@ fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
         |record: &DatabaseRecord| record.owner.is_some_and(|term| ledger.is_sealed(term));
     let moments = [
         (Moment::Claimed, is_claim && is_held),
-        (Moment::Inherited, is_claim && is_held && new.txid > old.txid),
+        (Moment::Inherited, is_claim && is_held && new.last_txid() > old.txid),
+        (Moment::Borrowed, !new.borrowed.is_empty()),
+        (Moment::BorrowedTwice, new.borrowed.len() > 1),
         (Moment::Settled, is_claim && !is_held),
         (Moment::Spilled, is_claim && top.is_some()),
         (Moment::LayerInParts, top.is_some_and(|layer| layer.parts().count() > 1)),

@@ -48,8 +48,8 @@ fn checkpoints(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let is_claim = old.is_none_or(|old| old.epoch != new.epoch);
     let is_replacement = new.replaced != old.map_or(TxId(0), |old| old.replaced);
     let holds = match (is_claim, is_replacement) {
-        (true, false) => new.txid == durable,
-        (false, false) => new.txid <= durable,
+        (true, false) => new.last_txid() == durable,
+        (false, false) => new.txid <= durable && new.borrowed.is_empty(),
         // It is a transaction of its own, which follows all others of its epoch and ends it.
         (false, true) => [new.txid, new.replaced] == [durable.next(); 2] && new.owner.is_none(),
         (true, true) => false,

@@ -39,9 +39,8 @@ fn a_large_commit_at_the_end_of_a_log_delays_neither_the_seal_nor_other_database
     });
 }
 
-/// A known issue: its successor writes the commit again. Reading it takes under 12 s.
+/// Reading it takes under 12 s, and writing it again would take as long.
 #[test]
-#[should_panic(expected = "too late for P5")]
 fn a_database_with_a_large_commit_is_back_in_time_if_reading_that_once_allows_it() {
     play(2, config(), async |stage| {
         neighbours_on_a_narrow_bucket(&stage, 1.25e6).await;

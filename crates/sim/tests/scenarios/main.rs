@@ -2,6 +2,7 @@
 
 mod absence;
 mod backlog;
+mod borrowing;
 mod bucket_shares;
 mod copies;
 mod cost;

@@ -69,7 +69,8 @@ fn a_newer_record_is_written_over_by_neither_its_owner_nor_a_claim_nor_a_sweep()
             if !is_awake {
                 stage.until_asleep(0).await;
             }
-            let newer = shift(&stage, &record, 1);
+            // A record of the next version is one that has borrowed commits.
+            let newer = shift(&stage, &record, 2);
             stage.sim.sleep(seconds(100)).await;
             expect_damage(&stage, "upgrade the node").await;
             assert_eq!(stage.bucket.bytes(&record), newer);

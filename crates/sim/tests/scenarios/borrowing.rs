@@ -1,0 +1,138 @@
+//! A claim that leaves a dead term's commits where they are. They must stay there until a record holds them.
+
+use std::time::Duration;
+
+use futures::future::join;
+use roost_format::keys;
+use roost_node::{Config, Inspector};
+use roost_sim::check::Moment;
+use roost_sim::clients::Effect;
+use roost_sim::world::{BucketFault, Cut, InForce, Machine, Requests};
+
+use crate::damage::{REMOVE, expect_damage};
+use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
+
+/// It goes to an overflow object, and its checkpoint needs a layer.
+const LARGE: Effect = Effect::Blob { bytes: 300_000 };
+
+fn borrowing() -> Config {
+    Config { borrow_from: (0, Duration::ZERO), ..config() }
+}
+
+/// No checkpoint can end until the result is dropped.
+async fn borrow(stage: &Stage) -> InForce {
+    let no_layers = stage.bucket.inject(None, BucketFault::Hang(Requests::Under("layers/")));
+    stage.write(0, LARGE).await;
+    stage.crash(stage.owner(0));
+    stage.write(0, ROW).await;
+    assert_eq!(lenders(stage), 1);
+    no_layers
+}
+
+fn lenders(stage: &Stage) -> usize {
+    stage.audit.record(&name(0)).unwrap().borrowed.len()
+}
+
+async fn until_swept(stage: &Stage) {
+    stage.until(|| stage.bucket.keys("overflow/").is_empty()).await;
+    assert_eq!(lenders(stage), 0);
+    stage.read_back(1).await;
+}
+
+#[test]
+fn a_log_is_swept_only_once_its_borrower_has_made_a_checkpoint_which_is_due_at_once() {
+    play(2, Config { sleep_after: seconds(9000), ..borrowing() }, async |stage| {
+        let no_layers = borrow(&stage).await;
+        stage.sim.sleep(seconds(60)).await;
+        assert_eq!(stage.times(Moment::Swept), 0);
+        drop(no_layers);
+        until_swept(&stage).await;
+    });
+}
+
+#[test]
+fn owners_that_die_in_a_row_borrow_from_each_other_and_a_sweep_takes_all_of_it_in() {
+    play(4, borrowing(), async |stage| {
+        let no_layers = borrow(&stage).await;
+        stage.crash(stage.owner(0));
+        stage.write(0, LARGE).await;
+        assert_eq!(lenders(&stage), 2);
+        let replay = |inspector: Inspector| async move { inspector.check_database(&name(0)).await };
+        let verdict = stage.inspect(Machine(9), 1000.0, replay).await;
+        assert_eq!(verdict.damaged, []);
+        stage.crash(stage.owner(0));
+        drop(no_layers);
+        stage.until_asleep(0).await;
+        assert_eq!(stage.audit.record(&name(0)).unwrap().txid, verdict.state.unwrap().record.txid);
+        until_swept(&stage).await;
+    });
+}
+
+/// It has not heard that it is sealed, and a release that is overtaken frees its overflow objects.
+#[test]
+fn a_sealed_owner_whose_release_loses_to_a_borrower_deletes_nothing() {
+    play(2, Config { sleep_after: seconds(1), ..borrowing() }, async |stage| {
+        stage.write(0, LARGE).await;
+        let (owner, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
+        let stall = |on, prefix| stage.bucket.inject(Some(on), BucketFault::StallUnder(prefix));
+        let (no_swap, no_layers) = (stall(owner, "entities/"), stall(others[0], "layers/"));
+        stage.audit.next(Moment::LayerWritten).await;
+        let unaware = (
+            [stall(owner, "log/"), stall(owner, "terms/")],
+            stage.network.split(&[owner], &others, Cut::Silent),
+        );
+        let wake = stage.request(others[0], pipeline(0, r#"{"requests":[]}"#));
+        join(wake, stage.until(|| lenders(&stage) == 1)).await.0.unwrap();
+        drop(no_swap);
+        stage.sim.sleep(seconds(3)).await;
+        assert!(!stage.bucket.keys("overflow/").is_empty());
+        drop((unaware, no_layers));
+        until_swept(&stage).await;
+    });
+}
+
+#[test]
+fn borrowed_commits_that_are_lost_stop_the_database_until_it_is_deleted() {
+    for kind in [keys::overflow, keys::packs, keys::term] {
+        play(3, borrowing(), move |stage| async move {
+            let no_layers = borrow(&stage).await;
+            let lender = stage.audit.record(&name(0)).unwrap().borrowed[0].term;
+            stage.crash(stage.owner(0));
+            let prefix = kind(lender);
+            let mut lost = stage.bucket.keys(&prefix[..=prefix.find('/').unwrap()]);
+            lost.retain(|key| key.starts_with(&prefix));
+            lost.iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
+            drop(no_layers);
+            expect_damage(&stage, &prefix).await;
+            stage.delete(0).await.unwrap();
+            assert_eq!(lenders(&stage), 0);
+        });
+    }
+}
+
+#[test]
+fn an_export_has_what_was_borrowed_and_a_deletion_gives_it_up() {
+    for is_deleted in [false, true] {
+        play(2, borrowing(), move |stage| async move {
+            stage.write(0, LARGE).await;
+            stage.crash(stage.owner(0));
+            if is_deleted {
+                stage.delete(0).await.unwrap();
+            } else {
+                assert!(stage.export(0).await.unwrap().len() > 300_000);
+            }
+            assert_eq!((stage.times(Moment::Borrowed), lenders(&stage)), (1, 0));
+            stage.until(|| stage.bucket.keys("overflow/").is_empty()).await;
+        });
+    }
+}
+
+#[test]
+fn a_claim_on_a_fast_link_borrows_nothing() {
+    play(2, config(), async |stage| {
+        stage.write(0, Effect::Blob { bytes: 2_000_000 }).await;
+        stage.crash(stage.owner(0));
+        stage.write(0, ROW).await;
+        assert_eq!([Moment::Inherited, Moment::Borrowed].map(|it| stage.times(it)), [1, 0]);
+    });
+}
