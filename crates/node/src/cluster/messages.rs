@@ -18,7 +18,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::admin::{AdminOp, Answer};
 use super::policy::revoking::Revocation;
 use crate::request::{Description, Failure};
-use crate::storage::store::{Excerpt, TimeLimit, Trial};
+use crate::storage::store::{Excerpt, Parcel, TimeLimit, Trial};
 use crate::storage::warm::Wanted;
 use crate::world::{Instant, Version};
 
@@ -78,6 +78,8 @@ pub(crate) enum Message {
     Holds(DatabaseName),
     /// This has lost a swap, so hold back its token's edits of the rules.
     Revoking(Revocation),
+    /// This write of mine is overdue. Send a copy. Answered with the object's version, if that has won.
+    Carry(Box<Parcel>),
 }
 
 /// A record that has just been written, and its version in the bucket.

@@ -1,6 +1,7 @@
 //! The other nodes: who they are and how to reach them.
 
 pub(crate) mod admin;
+mod carrier;
 pub(crate) mod dialling;
 pub(crate) mod envelope;
 pub(crate) mod identity;
@@ -58,6 +59,7 @@ impl Cluster {
             demand: Mutex::default(),
         });
         cluster.store.set_witness(witness::peers_of(&cluster));
+        cluster.store.set_carrier(carrier::peers_of(&cluster));
         cluster
     }
 

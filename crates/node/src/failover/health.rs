@@ -264,6 +264,7 @@ fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Op
     let mut state = failover.health.state.lock();
     let was_unwell = state.health.is_unwell();
     state.health.handle_round(round, failover.tasks.now());
+    failover.store.set_route_in_doubt(!state.health.is_clear());
     // While any evidence stands, only its own trial can clear it.
     if trial.is_some() || state.health.is_clear() {
         state.trial = trial;

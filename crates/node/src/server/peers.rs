@@ -108,6 +108,11 @@ impl Node {
                 Reply::of(&handover::handle_claim(&server.service, to, tenant, *released))
             }
             Message::Holds(name) => Reply::of(&database::salvage::is_held(&server.service, &name)),
+            Message::Carry(parcel) => {
+                let carried = unless(hang_up, Box::pin(server.store.carry(*parcel)));
+                let won = server.tasks.within(server.config.patience, carried).await;
+                Reply::of(&won.flatten().flatten())
+            }
             Message::Relay { address, envelope } => {
                 let answer =
                     unless(hang_up, envelope::relay(&server.cluster, &address, envelope)).await;

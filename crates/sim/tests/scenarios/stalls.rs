@@ -225,9 +225,8 @@ fn a_large_upload_is_tried_as_soon_as_it_is_overdue_and_not_when_its_next_copy_i
     });
 }
 
-/// A known issue: a trial that is lost cannot be told from one that crawls, until its time is up.
+/// A trial that is lost cannot be told from one that crawls, so the commit goes by way of a peer meanwhile.
 #[test]
-#[should_panic(expected = "too late for P5")]
 fn a_node_whose_narrow_link_begins_to_swallow_large_writes_hands_over_in_time() {
     play(3, config(), async |stage| {
         stage.bucket.set_climate(Climate { link_bytes_per_s: 1e6, ..Climate::steady(ROUND_TRIP) });
@@ -235,6 +234,20 @@ fn a_node_whose_narrow_link_begins_to_swallow_large_writes_hands_over_in_time() 
         let fault = Hang(Requests::WritesOver { bytes: 1 << 20 });
         let _fault = stage.bucket.inject(Some(stage.owner(0)), fault);
         let wait = wait_for(&stage, Effect::Blob { bytes: 700_000 }).await;
+        assert!(wait < seconds(20), "too late for P5: {wait:?}");
+    });
+}
+
+/// A known issue: on such a link even the first trial ends too late.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_commit_gets_through_in_time_though_a_very_narrow_link_swallows_it() {
+    play(3, config(), async |stage| {
+        stage.bucket.set_climate(Climate { link_bytes_per_s: 5e5, ..Climate::steady(ROUND_TRIP) });
+        stage.write(0, Effect::Blob { bytes: 400_000 }).await;
+        let fault = Hang(Requests::WritesOver { bytes: 1 << 20 });
+        let _fault = stage.bucket.inject(Some(stage.owner(0)), fault);
+        let wait = wait_for(&stage, Effect::Blob { bytes: 1_400_000 }).await;
         assert!(wait < seconds(20), "too late for P5: {wait:?}");
     });
 }

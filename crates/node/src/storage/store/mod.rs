@@ -1,17 +1,20 @@
 //! The bucket as the rest of the node uses it: one scheduler, one way to retry, and one way to write.
 
 mod confirm;
+mod detour;
 mod layers;
 mod queues;
 mod retry;
 mod trial;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::Label;
@@ -24,6 +27,8 @@ use roost_protocol::scheduler::tuning::bucket::{
 use roost_protocol::seal_progress::SealProgress;
 
 pub(crate) use self::confirm::{Excerpt, Fingerprint, Witness};
+use self::detour::Detours;
+pub(crate) use self::detour::{Carrier, Parcel};
 pub(crate) use self::layers::LayerWritten;
 use self::queues::{LinkQueue, Permit, RateQueue, Turn};
 use self::retry::Cost;
@@ -71,6 +76,8 @@ pub(crate) struct Store {
     /// Of any object. A trial needs one that the store takes for well formed.
     some_version: OnceLock<Version>,
     witness: OnceLock<Witness>,
+    carrier: OnceLock<Carrier>,
+    detours: Detours,
     damage_logged: Mutex<Option<Instant>>,
 }
 
@@ -96,6 +103,8 @@ impl Store {
             seals: Mutex::default(),
             some_version: OnceLock::new(),
             witness: OnceLock::new(),
+            carrier: OnceLock::new(),
+            detours: Detours::default(),
             damage_logged: Mutex::default(),
         }
     }
@@ -271,13 +280,21 @@ impl Store {
             copies.fetch_add(1, Ordering::Relaxed);
             self.write_once(why.runtime(), key, &bytes, &when, progress)
         };
-        let written = match self.persist(why, key, cost, send).await {
+        let detour = async {
+            if cost.is_large_upload() && why.runtime() == Runtime::Requests {
+                return Box::pin(self.detour(why, (key, &bytes, &when), &copies)).await;
+            }
+            std::future::pending().await
+        };
+        let direct = self.persist(why, key, cost, send);
+        let first = select(pin!(direct), pin!(detour)).await.factor_first().0;
+        let written = match first {
             Written::Lost(Some(found)) => {
                 Box::pin(self.confirm_loss(why, key, &bytes, found)).await
             }
             written => written,
         };
-        (written, copies.into_inner() > 1)
+        (written, copies.load(Ordering::Relaxed) > 1)
     }
 
     /// One attempt at a slot of our own log, where later segments make up for a failure.

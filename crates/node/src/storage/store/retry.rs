@@ -325,7 +325,7 @@ impl<'a> Cost<'a> {
         self.verb() == Verb::Get
     }
 
-    fn is_large_upload(&self) -> bool {
+    pub fn is_large_upload(&self) -> bool {
         !self.is_read() && self.bytes >= MOST_IN_FLIGHT
     }
 
