@@ -28,7 +28,8 @@ pub struct Padding {
     /// Each is a size, and when it ceases to count.
     wanted: (usize, Instant),
     passed: (usize, Instant),
-    trial_ends: Instant,
+    /// A trial has neither passed nor been lost yet. A second would only lengthen the queue that it is in.
+    is_trying: bool,
 }
 
 impl Padding {
@@ -46,14 +47,17 @@ impl Padding {
             self.handle_lost(bytes, now);
             return None;
         }
-        (now >= self.trial_ends).then(|| {
-            self.trial_ends = now + TRIAL_LIMIT;
-            bytes
-        })
+        (!std::mem::replace(&mut self.is_trying, true)).then_some(bytes)
+    }
+
+    /// No trial was sent after all, since even a bare ping had to queue.
+    pub fn handle_full_link(&mut self) {
+        self.is_trying = false;
     }
 
     /// A trial of so many bytes has been lost, be it this node's or another's.
     pub fn handle_lost(&mut self, bytes: usize, now: Instant) {
+        self.is_trying = false;
         let bytes = bytes.min(MOST_BYTES);
         if bytes > current(self.passed, now) {
             self.wanted = (bytes.max(self.bytes(now)), now + LAPSES_AFTER);
@@ -85,6 +89,15 @@ mod tests {
         let mut padding = Padding::default();
         let trials = [1, 2].map(|now| padding.handle_overdue(1 << 30, at(now)));
         assert_eq!((trials, padding.bytes(at(2))), ([Some(MOST_BYTES), None], 0));
+    }
+
+    #[test]
+    fn no_second_trial_begins_however_long_the_first_queues() {
+        let mut padding = Padding::default();
+        padding.handle_overdue(1, at(1));
+        assert_eq!(padding.handle_overdue(1, at(60)), None);
+        padding.handle_lost(1, at(60));
+        assert_eq!(padding.handle_overdue(1, at(80)), Some(LEAST_BYTES));
     }
 
     #[test]

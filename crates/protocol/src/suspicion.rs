@@ -18,7 +18,7 @@ pub const RANK_STEP: Duration = Duration::from_secs(2);
 const SILENCE_IF_UNREACHABLE: Duration = Duration::from_millis(1400);
 const SILENCE_IF_UNPROVEN: Duration = Duration::from_secs(3);
 const ISOLATION: Duration = Duration::from_millis(3500);
-/// For a peer whose answers have been late. It leaves time for a failover.
+/// For a peer whose answers have been late, or that is still heard from. It leaves time for a failover.
 const LONGEST_ISOLATION: Duration = Duration::from_secs(10);
 /// One count is not enough. When our own cut heals, most peers answer again a moment before the
 /// rest, who by then have been silent for long.
@@ -105,6 +105,14 @@ impl Suspicion {
     pub fn handle_late_answer(&mut self, sent: Instant, now: Instant) {
         self.unreachable = self.unreachable.map(|_| (now, 0));
         self.isolation = ((now - sent) * 3).clamp(self.isolation, LONGEST_ISOLATION);
+    }
+
+    /// A message from the peer has reached some node on our side, at most `silence` before `now`. If that was after it
+    /// ceased to answer, its link may only be full, and it is given as long as a failover can spare.
+    pub fn handle_sign_of_life(&mut self, now: Instant, silence: Duration) {
+        if self.unreachable.is_some_and(|(since, _)| silence < now - since) {
+            self.isolation = LONGEST_ISOLATION;
+        }
     }
 
     /// A look costs dozens of reads, so there is one at first, and then only when silence would convict.

@@ -111,6 +111,7 @@ fn read_reply<T: DeserializeOwned>(
     match decode(reply).ok_or(CallError::Broken)? {
         Ok(answer) => {
             cluster.outbound.note_answer();
+            cluster.roster.note_heard(asked, cluster.tasks.now());
             Ok(answer)
         }
         Err(Refusal::Misaddressed(Some(other))) if standing(cluster, other) == Standing::Member => {
@@ -153,7 +154,10 @@ pub(crate) async fn open(cluster: &Arc<Cluster>, bytes: &[u8]) -> Result<Envelop
         sender = Box::pin(settled_standing(cluster, from)).await;
     }
     match sender {
-        Standing::Member => Ok(envelope),
+        Standing::Member => {
+            cluster.roster.note_heard(from, cluster.tasks.now());
+            Ok(envelope)
+        }
         Standing::Stranger => refuse(Refusal::Stranger),
         Standing::Pending | Standing::Unknown => refuse(Refusal::Undecided),
     }

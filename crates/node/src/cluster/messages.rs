@@ -80,6 +80,8 @@ pub(crate) enum Message {
     Revoking(Revocation),
     /// This write of mine is overdue. Send a copy. Answered with the object's version, if that has won.
     Carry(Box<Parcel>),
+    /// This term does not answer me. Answered with how long ago you last heard from it, if ever.
+    Silent(TermId),
 }
 
 /// A record that has just been written, and its version in the bucket.

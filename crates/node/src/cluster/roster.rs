@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{
@@ -39,6 +40,8 @@ pub(crate) struct Peer {
     pub throttle: Arc<Throttle>,
     /// How far its log had come when it last answered a probe.
     pub landed_to: Mutex<Option<Slot>>,
+    /// When a message or an answer of its last arrived.
+    pub heard_at: Mutex<Option<Instant>>,
     /// It has answered that this node is a stranger to it.
     foreign: AtomicBool,
     route: Mutex<Route>,
@@ -66,6 +69,7 @@ impl Peer {
             clock: Mutex::default(),
             throttle: Arc::default(),
             landed_to: Mutex::default(),
+            heard_at: Mutex::default(),
             foreign: AtomicBool::new(false),
         }
     }
@@ -190,6 +194,17 @@ impl Roster {
 
     pub fn peer(&self, term: TermId) -> Option<Arc<Peer>> {
         self.known.lock().open.get(&term).cloned()
+    }
+
+    pub fn note_heard(&self, term: TermId, now: Instant) {
+        if let Some(peer) = self.known.lock().open.get(&term) {
+            *peer.heard_at.lock() = Some(now);
+        }
+    }
+
+    /// How long ago a term that is open was last heard from.
+    pub fn silence_of(&self, term: TermId, now: Instant) -> Option<Duration> {
+        Some(now - (*self.peer(term)?.heard_at.lock())?)
     }
 
     pub fn open_terms(&self) -> Vec<Arc<Peer>> {

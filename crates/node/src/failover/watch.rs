@@ -157,7 +157,8 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let keep_counting = async {
         loop {
             if is_our_turn(watcher, subject, began) && suspicion.lock().is_unreachable() {
-                let outnumbered = is_outnumbered(watcher, peer, &tiebreak).await;
+                let count = is_outnumbered(watcher, peer, &tiebreak);
+                let (outnumbered, ()) = join(count, ask_who_hears(watcher, peer, &suspicion)).await;
                 suspicion.lock().handle_count(outnumbered);
             }
             watcher.tasks.sleep(PING_EVERY).await;
@@ -240,6 +241,27 @@ async fn keep_listening(watcher: &Watcher, peer: &Peer, suspicion: &Mutex<Suspic
         let answers = join(bare.by_ref().count(), padded.by_ref().count());
         watcher.tasks.within(PING_EVERY, answers.then(|_| std::future::pending::<()>())).await;
     }
+}
+
+/// A burst of large calls can keep every answer from this node for seconds. But a link that is full carries
+/// something to somebody, and one that is cut does not.
+async fn ask_who_hears(watcher: &Watcher, subject: &Peer, suspicion: &Mutex<Suspicion>) {
+    let (cluster, term) = (&watcher.failover.cluster, subject.member.term);
+    // Small messages prove nothing of a path that loses large ones.
+    if padding_for(cluster, subject) > 0 {
+        return;
+    }
+    let (asked, message) = (watcher.tasks.now(), Message::Silent(term));
+    let note = |silence: Option<Duration>| {
+        silence.inspect(|&silence| suspicion.lock().handle_sign_of_life(asked, silence));
+    };
+    note(cluster.roster.silence_of(term, asked));
+    let mut others = cluster.roster.open_terms();
+    others.retain(|peer| peer.is_reachable() && ![watcher.id, term].contains(&peer.member.term));
+    let hear = async |peer: &Arc<Peer>| {
+        note(ask(cluster, &peer.member, None, &message).await.unwrap_or(None));
+    };
+    watcher.tasks.within(HEAD_START, join_all(others.iter().map(&hear))).await;
 }
 
 /// The watchers ahead of this node may have no large call to make, and their bare pings may pass.

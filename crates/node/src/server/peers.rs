@@ -113,6 +113,9 @@ impl Node {
                 let won = server.tasks.within(server.config.patience, carried).await;
                 Reply::of(&won.flatten().flatten())
             }
+            Message::Silent(term) => {
+                Reply::of(&server.cluster.roster.silence_of(term, server.tasks.now()))
+            }
             Message::Relay { address, envelope } => {
                 let answer =
                     unless(hang_up, envelope::relay(&server.cluster, &address, envelope)).await;

@@ -317,9 +317,40 @@ fn large_calls_that_fill_a_very_narrow_link_seal_nobody() {
     fill_a_narrow_link(12, 250e3);
 }
 
-/// A known issue: until a first answer comes, a ping that queues cannot be told from one that is lost.
+/// No ping is answered meanwhile, but the node is heard from.
 #[test]
-#[should_panic(expected = "a sound node was sealed")]
 fn a_burst_that_fills_a_link_for_seven_seconds_at_once_seals_nobody() {
     fill_a_narrow_link(7, 50e3);
+}
+
+/// A known issue: a node that has answered no watcher for 10 s is sealed, whatever else is heard from it.
+#[test]
+#[should_panic(expected = "a sound node was sealed")]
+fn a_burst_that_fills_a_link_for_fourteen_seconds_at_once_seals_nobody() {
+    fill_a_narrow_link(7, 25e3);
+}
+
+#[test]
+fn a_burst_of_large_answers_seals_nobody() {
+    play(7, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let owner = stage.owner(0);
+        let _narrow = stage.network.narrow(50e3, owner);
+        let ask = |via| wait_for_large(&stage, via, [0, 45_000]);
+        join_all(stage.all_but(owner).into_iter().map(ask)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 0, "a sound node was sealed");
+    });
+}
+
+/// Its own messages get out, so it is given as long as one whose link is full.
+#[test]
+fn a_node_that_is_heard_and_cannot_hear_is_sealed_in_time() {
+    play(5, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let (owner, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
+        let cut = |&from| stage.network.cut(from, owner, Cut::Silent);
+        let _cuts = Vec::from_iter(others.iter().map(cut));
+        let wait = stage.write_all(1, Manner::once_via(others[0])).await;
+        assert!(wait < seconds(16), "{wait:?}");
+    });
 }
