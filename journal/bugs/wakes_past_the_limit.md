@@ -7,6 +7,11 @@ A fleet whose memory is full gets there at half the rate, since [each wake then 
 
 **Cause.** A claim is a conditional write of the database's own record, and the bucket's writes have a limit. Its queue is fair among tenants, so a tenant that asks for less than the others is served. When all ask for as little, some must wait.
 
-**Fix.** None for a write: no commit may be acknowledged before its claim has landed, so 300 first commits need 300 writes, and 30 s. A read could be answered from a released record with no claim, which has not been built.
+**Fix.** None is possible for a write. A database is owned only through a swap of its own record, and no commit may be acknowledged before that has landed. So *n* first commits need *n* writes,
+a bucket that takes *w* a second can answer at most 20*w* of them in a request's 20 s, and the rest must be told to come back. Here an equal share is one write in 30 s, so each tenant that is refused has asked for more than its share.
+The refusal changes nothing, and one that is sent again is served in its turn.
+
+A read could be answered from a released record with no claim. That is a second way to serve a database, with streams and batons that have no owner, and has not been built.
 
 **Test.** `no_tenant_is_refused_its_only_wake_however_many_others_want_one`, in the simulator's `bucket_shares.rs`, is expected to fail.
+`first_commits_past_the_buckets_limit_are_refused_and_then_served` shows that no tenant starves.

@@ -105,3 +105,12 @@ fn no_tenant_is_refused_its_only_wake_however_many_others_want_one() {
         assert!(!ends.iter().any(is_refused), "a tenant was refused its only wake");
     });
 }
+
+#[test]
+fn first_commits_past_the_buckets_limit_are_refused_and_then_served() {
+    play_seeds(1, 1, Config { bucket_writes_per_s: 10.0, ..config() }, async |stage| {
+        let longest = stage.write_all(300, Manner::DOGGED).await;
+        // Each needs a claim and a creation marker, and the log has its part.
+        assert!((seconds(30)..seconds(150)).contains(&longest), "{longest:?}");
+    });
+}
