@@ -39,6 +39,7 @@ const PATCHES: &[&str] = &[
     "patches/joined-tables.patch",
     "patches/added-checks.patch",
     "patches/check-in-parts.patch",
+    "patches/fts3-stat.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -850,3 +850,14 @@ async fn nothing_tells_that_another_stream_has_opened_the_temp_database() {
         assert_eq!(answers.first_chunk::<2>(), answers.last_chunk(), "{read}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_fts3_table_looks_for_its_settings_only_if_their_table_is_there() {
+    let (db, insert) = (TestDatabase::new(), "INSERT INTO f VALUES ('a')");
+    db.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts3(x)", insert, insert]).await;
+    let optimized = db.client().sql("SELECT optimize(f) IS NULL FROM f").await;
+    let undone = ["SAVEPOINT p", "INSERT INTO f (f) VALUES ('merge=100,2')", "ROLLBACK TO p"];
+    let sql = [&["BEGIN", insert][..], &undone, &["COMMIT"]].concat();
+    let committed = db.client().all(&sql).await.remove(5);
+    assert_eq!([optimized, committed], ["0;0", ""]);
+}

@@ -1,0 +1,26 @@
+# Another attack on SQL
+
+The claims under attack: the sandbox holds, a stream knows whether it is in a transaction, whatever SQL can build can be imported, and SQL can neither end a node nor take memory unpaid.
+Earlier attacks are recorded with [each bug](bugs/README.md). This one went where they had not.
+
+| what was tried | result |
+|---|---|
+| About 32,000 random scripts on our SQLite alone, most with its own assertions on and 5,500 under AddressSanitizer. They had every form of `ALTER TABLE`, the new ones for constraints too, savepoints, triggers, flags, full-text tables and R-trees, in three encodings. Most had failed allocations and interrupts. A twin ran only the statements that succeeded, and each file had an import's integrity check. | No crash, no failed assertion, no lost or half-written row. [fts3_stat_unknown](bugs/fts3_stat_unknown.md). |
+| 318 such scripts on a real node, with `vec0` tables too, beside descriptions, skipped steps and other streams, each then exported and imported | Nothing |
+| 36 writes meant to fail part of the way through in a transaction, and 36 that make a full-text table flush under `query_only` | Each applied whole or not at all, or its client was told that the transaction was lost |
+| 445 R-trees with infinite and extreme coordinates; 46 odd definitions for `ADD COLUMN` | All passed an import's check |
+| What `ALTER TABLE` or many requests can add up to, against the limits of an import | [grown_object_refused](bugs/grown_object_refused.md), [schema_size_hidden](bugs/schema_size_hidden.md), [check_holds_too_much](bugs/check_holds_too_much.md) |
+| What the engine itself holds or does between calls into SQLite | [paused_with_unpaid_memory](bugs/paused_with_unpaid_memory.md), [named_parameters_never_stop](bugs/named_parameters_never_stop.md) |
+| SQLite's internal functions and registers in `ADD CHECK`, whose text SQLite parses again as its own | All refused |
+| 21 files with a forged `sqlite_stat1`, `sqlite_stat4` or `sqlite_sequence`, such as a virtual table | They are imported, since those names are not made again. `ANALYZE` or `AUTOINCREMENT` may then fail in that database. Nothing crashed. |
+| The refusals that say a transaction is rolled back | Only read. Each drops the stream's connection. |
+
+The random scripts found next to nothing, and all the rest came from asking where a limit is measured, and by whom.
+
+**False alarms.** With its assertions on, FTS5 fails the check of a table with prefixes and no content of its own that was given a row id twice. The build that we use does not.
+A failed statement can change when a full-text table writes its terms out, and so what `fts4aux` and `PRAGMA optimize` see.
+
+**Left as it is in stock SQLite.** A client's own table with an inner table's name, such as `f_content`, stays read-only after `DROP TABLE f` until the stream has a new connection. A write to it fails with an error.
+And FTS3 still takes a client's `f_stat` for its own.
+
+**Not tried.** WebSockets. And an FTS4 index of hundreds of megabytes whose segments each begin with a huge list of positions, all of which its check reads at once.
