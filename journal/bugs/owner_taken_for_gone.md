@@ -24,7 +24,7 @@ For the fence without a record: `nor_does_one_whose_log_has_lost_its_end_too`, `
 
 **Cost.** Format: an open term's record has one more field, of up to 480 versions, or about 18 KB on S3. It is the last, and earlier builds pass over it, so the version stays. A term that such a build holds or seals is not fenced in this way.
 Speed: one small read for each write to the log that was left in doubt, for which a watermark waits up to 0.3 s, and one more read for a segment whose cell held something unexpected.
-The first replacement behind a lost record reads the whole ring and makes up to 1,024 writes, and each later one 512 small reads. On a large fleet's budget the first may have to be sent again, and goes on where it stopped.
+The first replacement behind a lost record reads the whole ring and makes up to 1,024 writes, and each later one 512 small reads. On a large fleet's budget the first may have to be sent again, and goes on where it stopped. Those writes wait their turn as its tenant's.
 A fence's seal is a new layout, which earlier builds take for a loss. They destroy nothing, and this build mends it, so the version stays.
 A store that cannot copy an object leaves the replacement with `DAMAGED` while any cell is unreadable, until that is removed. The copy has run on the test bucket, SeaweedFS and Azurite, and on no real cloud.
 

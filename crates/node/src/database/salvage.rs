@@ -305,7 +305,7 @@ impl Remains {
         // Their holders may be alive, and a read lease comes from the log alone.
         if !unrecorded.is_empty() {
             let fence = async |&lost: &TermId| {
-                fence_without_record(cluster, lost).await.map_err(|it| unfenced(lost, &it))
+                fence_without_record(cluster, why, lost).await.map_err(|it| unfenced(lost, &it))
             };
             join_all(unrecorded.iter().map(&fence)).await.into_iter().collect::<Result<(), _>>()?;
             term.tasks.sleep(config.lease).await;

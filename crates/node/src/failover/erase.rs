@@ -56,7 +56,7 @@ pub(super) async fn erase_deleted(cluster: &Cluster, dead: TermId, sealed: Optio
     }
     // A fence sets the segments aside, where the next attempt finds them.
     if is_unsealable && !doomed.is_empty() {
-        _ = fence_without_record(cluster, dead).await;
+        _ = fence_without_record(cluster, WHY, dead).await;
     }
     let Some(sealed) = sealed.filter(|_| !doomed.is_empty()) else { return };
     // Every commit that a sealed log still needs is in its packs, unless one of those is damaged.

@@ -22,37 +22,46 @@ use crate::runtime::purpose::Purpose;
 use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Object, Version};
 
-const WHY: Purpose<'static> = Purpose::Seal;
 const CELLS_AT_ONCE: usize = 64;
 /// A fence that cannot read an earlier one's seal sets that aside in its turn.
 const MOST_FENCES: usize = 100;
 
-/// The holder can land no segment after this, and so get no new read lease.
+/// The holder can land no segment after this, and so get no new read lease. It takes up to two
+/// writes for each cell, which is too many to go ahead of other databases' as a seal's do.
 ///
 /// It fails at an object that cannot be read, if the store does not copy it.
-pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) -> Result<(), Damaged> {
+pub(crate) async fn fence_without_record(
+    cluster: &Cluster,
+    why: Purpose<'_>,
+    term: TermId,
+) -> Result<(), Damaged> {
     let ring = cluster.config.ring;
-    let cells = (0..ring.cells()).map(|slot| seal_cell(cluster, term, ring.cell(Slot(slot))));
+    let cells = (0..ring.cells()).map(|slot| seal_cell(cluster, why, term, ring.cell(Slot(slot))));
     stream::iter(Vec::from_iter(cells)).buffer_unordered(CELLS_AT_ONCE).try_collect().await
 }
 
-async fn seal_cell(cluster: &Cluster, term: TermId, cell: Cell) -> Result<(), Damaged> {
+async fn seal_cell(
+    cluster: &Cluster,
+    why: Purpose<'_>,
+    term: TermId,
+    cell: Cell,
+) -> Result<(), Damaged> {
     let (store, key) = (&cluster.store, keys::cell(term, cell));
     loop {
-        let (displaced, when) = match store.get_checked(WHY, &key, None, bundle::check).await {
+        let (displaced, when) = match store.get_checked(why, &key, None, bundle::check).await {
             None => (Displaced::Nothing, Condition::Absent),
             Some((found, Ok(()))) if Label::of(&found.bytes) == Ok(Label::Seal) => return Ok(()),
             Some((found, checked)) => {
                 let number = cluster.tasks.random();
                 let aside = keys::set_aside(&key, number);
-                if !set_aside(store, &key, &aside, &found, checked).await {
+                if !set_aside(store, why, &key, &aside, &found, checked).await {
                     return Err(Damaged { key, damage: checked.err().unwrap_or(Damage::Changing) });
                 }
                 let version = found.version.0.clone();
                 (Displaced::Object { number, version }, Condition::Matches(found.version))
             }
         };
-        if let Written::Won(_) = store.write(WHY, &key, displaced.seal(), when).await {
+        if let Written::Won(_) = store.write(why, &key, displaced.seal(), when).await {
             return Ok(());
         }
     }
@@ -60,19 +69,20 @@ async fn seal_cell(cluster: &Cluster, term: TermId, cell: Cell) -> Result<(), Da
 
 async fn set_aside(
     store: &Store,
+    why: Purpose<'_>,
     key: &str,
     aside: &str,
     found: &Object,
     checked: Result<(), Damage>,
 ) -> bool {
     if checked.is_ok() {
-        let written = store.write(WHY, aside, found.bytes.clone(), Condition::Absent).await;
+        let written = store.write(why, aside, found.bytes.clone(), Condition::Absent).await;
         return matches!(written, Written::Won(_));
     }
     // Only the copy itself shows that the store has made one.
     let length = found.bytes.len();
-    store.copy(WHY, key, aside).await;
-    let copy = store.get(WHY, aside, Some(0..length as u64 + 1)).await;
+    store.copy(why, key, aside).await;
+    let copy = store.get(why, aside, Some(0..length as u64 + 1)).await;
     copy.is_some_and(|copy| copy.bytes.len() == length)
 }
 

@@ -283,6 +283,28 @@ fn a_fence_behind_a_bad_cache_destroys_no_other_databases_commits() {
     }
 }
 
+/// The node has the share of one among eighty, so the fence takes longer than a request may.
+#[test]
+fn a_fence_holds_up_no_other_tenant_and_goes_on_where_it_stopped() {
+    let config = Config { bucket_writes_per_s: 44.0, sleep_after: seconds(900), ..config() };
+    play(1, config, async |stage| {
+        stage.write(0, ROW).await;
+        stage.sim.sleep(seconds(450)).await;
+        let term = keys::term(term_of_the_first(&stage));
+        replace_the_node(&stage, || stage.bucket.tamper(&term, REMOVE)).await;
+        let delete = async { while stage.delete(0).await.is_err() {} };
+        let create = async {
+            for database in 1..5 {
+                stage.sim.sleep(seconds(2)).await;
+                let ((), took) = stage.timed(stage.write(database, ROW)).await;
+                assert!(took < seconds(2), "{took:?}");
+            }
+        };
+        let (_, took) = stage.timed(join(delete, create)).await;
+        assert!(took < seconds(120), "{took:?}");
+    });
+}
+
 /// The keys of a log's cells, by the slots that they hold.
 fn cells_in_order(stage: &Stage, term: TermId) -> Vec<String> {
     let mut cells = stage.bucket.keys(&keys::log(term));
