@@ -12,3 +12,6 @@ A command exited with 1, which means "refused", after a proxy's 504 that had a `
 **Test.** `test_a_200_that_is_not_a_nodes_acknowledges_nothing_and_replaces_no_backup`, `test_an_export_that_a_proxy_has_ended_early_replaces_no_backup` and `no_answer_of_a_proxys_own_is_taken_for_a_nodes`. Each fails without the fix.
 
 **Cost.** After an attempt in doubt, a command exits with 6 for the rarer refusals that do bind their key, such as `SCHEMA_TOO_LARGE`.
+
+**What failed.** The first check believed every header's size, and so refused the export of an imported file whose size SQLite knows to be stale (`test_an_export_is_whole_though_its_header_has_a_size_that_sqlite_ignores`).
+Such a file, if a proxy that states no length ends it between two pages, still passes for whole.

@@ -226,3 +226,14 @@ def test_an_export_that_a_proxy_has_ended_early_replaces_no_backup(
     with pytest.raises(roost.NotExecuted):
         proxied.database(db.name).export_file(tmp_path / "backup")
     assert not [*tmp_path.iterdir()]
+
+
+def test_an_export_is_whole_though_its_header_has_a_size_that_sqlite_ignores(
+    db: roost.Database, tmp_path: Path
+) -> None:
+    db.export_file(file := tmp_path / "file")
+    stale = bytearray(file.read_bytes())
+    stale[28:32], stale[92:96] = (9999).to_bytes(4), b"\xff" * 4
+    file.write_bytes(stale)
+    db.import_file(file)
+    db.export_file(file)

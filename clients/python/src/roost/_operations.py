@@ -21,6 +21,7 @@ from ._plan import FilePath, Plan
 # A node holds a request for 20 s across a failover, so one that is silent for longer is stuck.
 HOLD_PATIENCE_S = 25.0
 _MISSING = ("NO_SUCH_DATABASE",)
+_PAGE_BYTES = 4096
 
 
 @dataclass(frozen=True)
@@ -133,8 +134,10 @@ def _is_whole_export(file: BinaryIO, response: httpx.Response) -> bool:
         return "Roost-Txid" in response.headers and response.headers.get("Content-Length") == "0"
     file.seek(0)
     header = file.read(100)
-    page_bytes, pages = int.from_bytes(header[16:18]), int.from_bytes(header[28:32])
-    return header.startswith(b"SQLite format 3\0") and size >= max(pages * page_bytes, 512)
+    # SQLite believes the number of pages only if these two counters agree.
+    pages = int.from_bytes(header[28:32]) if header[24:28] == header[92:96] else 1
+    is_sqlite = header.startswith(b"SQLite format 3\0") and size % _PAGE_BYTES == 0
+    return is_sqlite and size >= pages * _PAGE_BYTES
 
 
 def _log_beside(file: Path) -> Path | None:
