@@ -283,9 +283,9 @@ fn a_fence_behind_a_bad_cache_destroys_no_other_databases_commits() {
     }
 }
 
-/// The node has the share of one among eighty, so the fence takes longer than a request may.
+/// The node has the share of one among eighty.
 #[test]
-fn a_fence_holds_up_no_other_tenant_and_goes_on_where_it_stopped() {
+fn a_fence_on_a_small_budget_ends_and_holds_up_no_other_tenant() {
     let config = Config { bucket_writes_per_s: 44.0, sleep_after: seconds(900), ..config() };
     play(1, config, async |stage| {
         stage.write(0, ROW).await;
