@@ -5,7 +5,7 @@ Earlier attacks are recorded with [each bug](bugs/README.md). This one went wher
 
 | what was tried | result |
 |---|---|
-| About 32,000 random scripts on our SQLite alone, most with its own assertions on and 5,500 under AddressSanitizer. They had every form of `ALTER TABLE`, the new ones for constraints too, savepoints, triggers, flags, full-text tables and R-trees, in three encodings. Most had failed allocations and interrupts. A twin ran only the statements that succeeded, and each file had an import's integrity check. | No crash, no failed assertion, no lost or half-written row. [fts3_stat_unknown](bugs/fts3_stat_unknown.md). |
+| About 44,000 random scripts on our SQLite alone, most with its own assertions on and 5,500 under AddressSanitizer. They had every form of `ALTER TABLE`, the new ones for constraints too, savepoints, triggers, flags, full-text tables and R-trees, in three encodings. Most had failed allocations and interrupts. A twin ran only the statements that succeeded, and each file had an import's integrity check. | No crash and no failed assertion. [fts3_stat_unknown](bugs/fts3_stat_unknown.md), and in one script of the last thousands, [schema_outlives_rollback](bugs/schema_outlives_rollback.md). |
 | 318 such scripts on a real node, with `vec0` tables too, beside descriptions, skipped steps and other streams, each then exported and imported | Nothing |
 | 36 writes meant to fail part of the way through in a transaction, and 36 that make a full-text table flush under `query_only` | Each applied whole or not at all, or its client was told that the transaction was lost |
 | 445 R-trees with infinite and extreme coordinates; 46 odd definitions for `ADD COLUMN` | All passed an import's check |
@@ -15,12 +15,14 @@ Earlier attacks are recorded with [each bug](bugs/README.md). This one went wher
 | 21 files with a forged `sqlite_stat1`, `sqlite_stat4` or `sqlite_sequence`, such as a virtual table | They are imported, since those names are not made again. `ANALYZE` or `AUTOINCREMENT` may then fail in that database. Nothing crashed. |
 | The refusals that say a transaction is rolled back | Only read. Each drops the stream's connection. |
 
-The random scripts found next to nothing, and all the rest came from asking where a limit is measured, and by whom.
+The worst bug came up once in all those scripts, so more of them may well find more. The others came from asking where a limit is measured, and by whom.
 
 **False alarms.** With its assertions on, FTS5 fails the check of a table with prefixes and no content of its own that was given a row id twice. The build that we use does not.
 A failed statement can change when a full-text table writes its terms out, and so what `fts4aux` and `PRAGMA optimize` see.
 
 **Left as it is in stock SQLite.** A client's own table with an inner table's name, such as `f_content`, stays read-only after `DROP TABLE f` until the stream has a new connection. A write to it fails with an error.
 And FTS3 still takes a client's `f_stat` for its own.
+
+**Not traced.** In one script the `COMMIT` failed, with "SQL logic error", of a transaction that had written to an FTS3 table with `automerge` and then renamed it.
 
 **Not tried.** WebSockets. And an FTS4 index of hundreds of megabytes whose segments each begin with a huge list of positions, all of which its check reads at once.

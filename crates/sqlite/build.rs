@@ -40,6 +40,7 @@ const PATCHES: &[&str] = &[
     "patches/added-checks.patch",
     "patches/check-in-parts.patch",
     "patches/fts3-stat.patch",
+    "patches/uncommitted-schema.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

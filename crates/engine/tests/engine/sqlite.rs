@@ -861,3 +861,31 @@ async fn an_fts3_table_looks_for_its_settings_only_if_their_table_is_there() {
     let committed = db.client().all(&sql).await.remove(5);
     assert_eq!([optimized, committed], ["0;0", ""]);
 }
+
+/// It fails as it parses the schema again, so all that follows it parses that anew.
+const FAILING_ALTER: &str = "ALTER TABLE t ADD y AS (no_such_column)";
+
+#[tokio::test(start_paused = true)]
+async fn a_search_index_forgets_what_was_rolled_back_after_a_failed_alter_table() {
+    for (begin, undo) in [("BEGIN", "ROLLBACK"), ("SAVEPOINT p", "ROLLBACK TO p")] {
+        let mut client = TestDatabase::with_table().await.client();
+        client.all_ok(&["CREATE VIRTUAL TABLE f USING fts5(x)"]).await;
+        let (search, insert) = ("SELECT count(*) FROM f('a')", "INSERT INTO f VALUES ('a')");
+        let outcomes = client.all(&[begin, insert, FAILING_ALTER, search, undo, insert]).await;
+        assert_eq!(outcomes[2..4], ["SQLITE_ERROR", "1"]);
+        assert_eq!(client.all(&[search, "PRAGMA integrity_check"]).await, ["1", "ok"], "{undo}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_was_rolled_back_after_a_failed_alter_table_is_not_taken_for_another() {
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
+    client.all_ok(&["CREATE TEMP TABLE keeps_its_connection (x)"]).await;
+    client
+        .all(&["BEGIN", "CREATE TABLE a (x)", FAILING_ALTER, "SELECT * FROM a", "ROLLBACK"])
+        .await;
+    db.client().all_ok(&["CREATE TABLE b AS SELECT 7 AS x"]).await;
+    let outcome = client.sql("DELETE FROM a").await;
+    assert_eq!([outcome, db.client().sql("SELECT x FROM b").await], ["SQLITE_ERROR", "7"]);
+}
