@@ -18,19 +18,21 @@ When that comes again it needs one of four places for each thread, and if it is 
 That left two cases, which were mended later.
 
 - **Retries with other bodies,** as with a new baton or a timestamp in each, were not known again. Once an account's new requests have been dropped twice in a row, its next now needs a place when it has had a quarter of the offloaded time
-  that the last one had. If there is none it is undone at once, so it never waits while it holds the writer's turn. Its 429 is held back in proportion to the crowd, since each such attempt costs 10 ms or more. One success ends this.
+  that the last one had. If there is none it is undone at once, so it never waits while it holds the writer's turn. Its 429 is held back in proportion to the crowd, since each such attempt costs 10 ms or more. A success ends this, unless it took over a second and the account has more like it.
 - **The runaways of two tenants could take all the places.** The CPU is shared by tenant, so a tenant that has no place now gets one unless there are as many *tenants* as places.
   From then on they take turns: one that has had a place gets no other before those that it kept waiting.
 
 **Test.** In the simulator's `cpu.rs`: `slow_queries_that_are_too_many_to_end_together_end_in_turn`, `queries_that_each_need_a_whole_thread_end_in_turn`
 and `slow_queries_whose_clients_give_up_early_end_in_turn_and_hold_up_no_small_commit`. The twelve nodes of one thread, on 4 cores, read all 2,000 databases in 65 s with the first fix, where a build without it left 822 unread.
-For the two later cases, `slow_queries_whose_retries_have_other_bodies_end_in_turn` with the three after it, `the_reruns_of_two_tenants_runaways_get_no_other_tenants_rerun_refused`, and the tests in `places.rs`. They were not tried on real nodes.
+For the two later cases, `slow_queries_whose_retries_have_other_bodies_end_in_turn` with the three after it, `the_reruns_of_two_tenants_runaways_get_no_other_tenants_rerun_refused`, and the tests in `places.rs`.
+On a real node of two threads, on crowded cores, 100 clients sent a query of 0.2 s with another body each time, and gave each attempt 4 s. All were answered in 33 s, in one run. In runs where the query took 0.4 s, a build without the fix answered none in a minute.
 
-**Cost.** A lock for each request, and one for each offloaded slice. The first attempts are still lost, and with other bodies the second too. A slow request that was dropped for another reason, such as a stall of the bucket, is a rerun too,
+**Cost.** A lock for each request, and one for each offloaded slice. The first attempts are still lost, and with other bodies the second too. Those still cost 10 ms each, so a crowd whose clients come back 100 times a second for each thread leaves no time for the rest. A slow request that was dropped for another reason, such as a stall of the bucket, is a rerun too,
 and a rerun keeps its place while it waits for a page or the writer's turn. An account whose new requests keep being dropped can get 429 for another slow request of its own.
 A request that has been dropped twice waits for its tenant's turn at a whole thread, which may be 10 s for each tenant ahead of it. A place can stay empty for 10 s, for a tenant that does not come back.
 
-**What failed.** Nothing else was built. Finishing each tenant's oldest slow request first would not do, since without tokens each database is a tenant, and a thousand tenants' oldest are still too many.
+**What failed.** At first a rerun with another body ran an offloaded slice before it was known. On that node, with the query of 0.4 s, only 10 were answered in one run and 65 in another, probably because those slices took most of the time. Holding the refusals back four times as long did not help.
+Nothing else was built. Finishing each tenant's oldest slow request first would not do, since without tokens each database is a tenant, and a thousand tenants' oldest are still too many.
 Finishing the node's oldest first gives each its turn just as its client leaves, and puts every slow query behind others' runaways.
 
 **Attacked,** in its first form, by reading. The 429 comes after the look for the key and before any SQL, binds no key, and is not passed on while an earlier attempt is in doubt.

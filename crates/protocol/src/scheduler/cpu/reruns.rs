@@ -137,8 +137,19 @@ impl Reruns {
         if attempt.has_known_body {
             self.dropped.remove(&(attempt.sender.clone(), attempt.body_hash));
         }
-        if self.streaks.get(&attempt.sender).is_some_and(|streak| streak.is_like(had.offloaded)) {
-            self.streaks.remove(&attempt.sender);
+        match self.streaks.get_mut(&attempt.sender) {
+            // Its sender has more like it, which would all begin together again.
+            Some(streak)
+                if had.offloaded > LONGEST_WAIT
+                    && streak.last > attempt.began
+                    && attempt.has_place =>
+            {
+                streak.lane = Some(Lane::Few);
+            }
+            Some(streak) if streak.is_like(had.offloaded) => {
+                self.streaks.remove(&attempt.sender);
+            }
+            _ => {}
         }
     }
 
@@ -153,7 +164,7 @@ impl Reruns {
         }
         let lane = if attempt.has_place { Lane::Alone } else { attempt.lane.unwrap_or(Lane::Few) };
         self.dropped.insert((attempt.sender.clone(), attempt.body_hash), (lane, now));
-        if !attempt.has_known_body && !had.offloaded.is_zero() {
+        if was_cut_short || !attempt.has_known_body && !had.offloaded.is_zero() {
             let new = Streak { first: now, last: now, lane: None, had: had.offloaded };
             let streak = self.streaks.entry(attempt.sender.clone()).or_insert(new);
             (streak.last, streak.had) = (now, had.offloaded);
@@ -180,8 +191,9 @@ impl Reruns {
 }
 
 impl Streak {
+    /// The next slice counts too, so in a large crowd none is spent on finding out.
     fn is_like(&self, offloaded: Duration) -> bool {
-        offloaded > self.had / RERUN_SHOWS_AT
+        offloaded + OFFLOADED_SLICE > self.had / RERUN_SHOWS_AT
     }
 }
 
