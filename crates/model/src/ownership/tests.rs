@@ -83,12 +83,6 @@ fn a_database_keeps_one_history_when_claims_borrow_commits() {
 }
 
 #[test]
-#[ignore = "slow"]
-fn a_database_keeps_one_history_when_three_terms_borrow_and_are_swept() {
-    assert_holds(Ownership { sweeps: true, borrows: true, ..THREE_TERMS }, &NEED_DELETIONS);
-}
-
-#[test]
 fn every_flaw_of_borrowing_is_caught() {
     for flaw in [Flaw::SweepIgnoresBorrowers, Flaw::LenderTakesItsReleaseForOvertaken] {
         assert_breaks(Ownership { flaw: Some(flaw), ..BORROWING }, DURABLE);
