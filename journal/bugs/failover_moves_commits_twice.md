@@ -11,7 +11,7 @@ Every reader of a log goes through `RecoveryLogs::following`, which puts them fi
 So does a sealed owner, which used to delete its overflow objects whenever a later epoch had beaten its release. That would have lost commits, and the model has it as a flaw.
 
 **Test.** `a_database_with_a_large_commit_is_back_in_time_if_reading_that_once_allows_it` in the simulator's `large.rs`, and all of `borrowing.rs`. In half of the seeds every claim borrows that can.
-The ownership model has borrowing claims, with two terms. With three and the sweep it had not ended after five minutes on a busy machine, and is left out. The seeds seldom keep one from its checkpoint until the sweep, so that wait rests on the model and the scenarios. Of 1,000 new storms 428 had such a claim, and 97 one that borrowed from two logs. None failed, nor did any of 1,000 lasting seeds.
+The ownership model has borrowing claims, with two terms. With three and the sweep it passed once, in 323 s of a debug build on a busy machine, and is left out of the tests. The seeds seldom keep one from its checkpoint until the sweep, so that wait rests on the model and the scenarios. Of 1,000 new storms 428 had such a claim, and 97 one that borrowed from two logs. None failed, nor did any of 1,000 lasting seeds.
 
 **Cost.** Such a record is of format version 3. Until the checkpoint, a node of an earlier build answers `DAMAGED` for that database and does not sweep the log. The replayed pages stay in memory
 until then too, and the sweep may come two minutes later. The commits are still read once, so P5 still needs a link that can do that in about 15 s.
