@@ -95,3 +95,43 @@ On `ea4c990`, 50 of them were played again with seed 9205, above all those of se
 In `peak-kill` the commits' p50 had crept from 123 to 169 ms by a quarter of a minute before the kill. From about the kill on it was over 16 s, and the fleet had not recovered when the run ended two minutes later.
 Nodes, bucket and generator took 30.6 of the 32 cores, and the generator fell 54 s behind. So the machine was too small, and this looks like the collapse of the starved runs above, which shedding by request has not ended.
 `b536d18` once passed this test on another machine of 32 cores, and was not run on this one. Whether the fixes' cost in CPU made the difference is not known.
+
+## At `19f6f64`
+
+Each run had 8 cores of a busy machine, unless it says otherwise. None showed a lost write, a wrong answer or the seal of a healthy node.
+
+| run | result |
+|---|---|
+| the saved check of the promises, seed 9501 | 76 held, and none was broken. 55,027 writes, 22 faults, and a longest wait of 10.0 s. With no fault near, only the greedy and the rate-limited were refused. |
+| the present one with `--more-faults`, seed 9504, on crowded cores | **Failed:** three calm requests of 245,368 [got 429 too soon](bugs/waiting_writers_called_slow.md). Every other check held. |
+| `neighbours` | Passed, with every mark. No calm request was refused, and the largest node held 2,318 MiB of its 3,072. |
+| `too-many` | Passed, with every mark. The longest wait was 1.4 s, and the largest node held 1,914 MiB. |
+| `overload-one`, `--capacity 354`, not measured again | No violation. Goodput was 1.04 of capacity, and the others' p99 went from 172 to 174 ms. It recovered in 86 s, and so missed its mark of 55. |
+| `zone`, on 24 crowded cores, of which it got 8 | **Failed,** with 59,774 violations, all P5's lateness, and 1,059,097 requests unanswered. |
+| `brownout`, likewise | **Failed,** with 1,021,514 requests unanswered and no violation. |
+| `zone --scale 0.4` | **Failed,** with 21,227 violations, all P5's lateness, and 276,810 requests unanswered. |
+| `brownout --scale 0.4` | No violation, and every request was answered. It missed its mark of 22 s, with 27.8. |
+| the full audit, seed 9502, beside `hostile.py --long`, seed 9503 | Both passed. The longest failover took 10.1 s, and a bystander of the hostile tenant waited 1.1 s at most. |
+| `greed.py files`, four times | All held. |
+| the slow scripts, on crowded cores | All held: commit_repeated_late, damaged_cannot_be_deleted, frozen_repeat, frozen_socket, given_up_database, late_layer, quarantine_trap, replies_escape_quota, slow_import_repeat and young_transaction_expires. |
+
+**`zone` and `brownout` at full size collapsed in their warm-up,** before any fault, so they say nothing about their faults. Commits fell to none and stayed there, and nearly every failed attempt was a timeout and not a refusal.
+It is the collapse of `peak-kill` above. Scaled to 0.4, `zone` has ten nodes and still kills eight, which leaves two threads for 8,000 requests a second. They served under a quarter of that.
+
+**`greed.py files`** served no import in two earlier runs on a crowded machine. That needs no stall: the 32 imports share the CPU equally, and so end together. In three more runs, on crowded cores, each import was timed.
+Three or four were refused for memory, and all the rest were served, between seconds 8 and 14, or between 14 and 18 on a single core. A machine that is slower still serves none in the scene's 20 s.
+
+**The check of the promises has grown** by late copies of requests that failed or did nothing, imports and deletions under writers, changes of rules and their late copies, requests past their date, and another tenant's use of a key.
+On `b536d18` (seed 9505, 130 s) each of these found its bug, except the replacements under writers, which have only been seen to catch a doctored record.
+
+## At `6771126` and `cf92b9d`
+
+| commit | run | result |
+|---|---|---|
+| `6771126` | the check of the promises, seed 1, on crowded cores | 78 held, and none was broken. The longest wait was 9.2 s. |
+| `cf92b9d` | the same with `--more-faults`, seed 9507 | 78 held, and none was broken. 103,250 writes, 35 faults, and a longest wait of 16.5 s. |
+| `cf92b9d` | `zone` with its 24 nodes, and 0.3 of its databases and load | Passed. 5,923 databases moved, and waited 2.3 s at most. |
+| `cf92b9d` | 22 of the scenes of `shares.py`, seed 9506, two at a time | All passed. No calm request got 429, and the longest gap in a database's writes was 9.2 s. |
+
+Those scenes were `quota-tricks`, `weak-tokens`, `largest-requests`, `guest-*`, `hoarded-*-4`, `imports-quiet`, `frames-quiet`, `waiters-drains` and `moves-kill-source`; `exports`, `stops`, `mixed`, `runaways`, `blobs` and `bursts` with kills;
+`forks`, `memory` and `long-replies` with freezes; and `quota` and `crowd` with cuts. The other three hundred or so were not played.
