@@ -15,7 +15,7 @@ use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, REQUEST_BYTES};
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connections::Connection;
 use crate::handler::Reply;
@@ -41,6 +41,24 @@ pub async fn until_hoarding(holder: &Holder) {
     sleep(LOOK_AT_CLIENTS_EVERY).await;
     while !holder.is_hoarding() {
         sleep(LOOK_AT_CLIENTS_EVERY).await;
+    }
+}
+
+/// The same for a body. A client that is ahead of the node may send thousands of heads before any of their
+/// bodies, and a timer for each would leave no time to read those. So one of them looks out for all.
+async fn until_hoarding_body(holder: &Holder, connection: &Connection) {
+    let mut next_look = Instant::now() + LOOK_AT_CLIENTS_EVERY;
+    loop {
+        let lookout = connection.lookout.lock().await;
+        while !holder.may_anyone_be_hoarding() {
+            sleep(LOOK_AT_CLIENTS_EVERY).await;
+        }
+        drop(lookout);
+        sleep_until(next_look).await;
+        if holder.is_hoarding() {
+            return;
+        }
+        next_look = Instant::now() + LOOK_AT_CLIENTS_EVERY;
     }
 }
 
@@ -150,7 +168,7 @@ pub async fn collect(
 ) -> Result<Bytes, Problem> {
     let (mut bytes, mut unread) = (Vec::new(), None);
     let holder = charge.holder().clone();
-    let mut hoarding = pin!(until_hoarding(&holder));
+    let mut hoarding = pin!(until_hoarding_body(&holder, connection));
     // Only a wait for its client is held against it, and not one for memory.
     while let Some(frame) = tokio::select! {
         biased;
@@ -219,6 +237,8 @@ pub async fn discard(body: &mut impl Chunks, refusal: StatusCode) {
 mod tests {
     use std::convert::Infallible;
     use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::task::Poll;
 
     use futures::{Stream, StreamExt};
     use http_body_util::Full;
@@ -343,6 +363,29 @@ mod tests {
         };
         let mut body = Full::new(Bytes::from("{}"));
         assert!(tokio::join!(read(&calm, &mut body), shrink).0.is_ok(), "its body is refused");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bodies_that_have_yet_to_come_cost_no_time_while_memory_is_plentiful() {
+        let (ledger, polls) = (ledger(), Arc::new(AtomicUsize::new(0)));
+        let connection = connections(&ledger, 10)();
+        let wait = |number| {
+            let (holder, connection) = (holder(&ledger, number), connection.clone());
+            let polls = polls.clone();
+            let mut late = streamed(stream::poll_fn(move |_| {
+                polls.fetch_add(1, Relaxed);
+                Poll::Pending
+            }));
+            tokio::spawn(async move { super::read(&holder, &connection, &mut late).await.err() })
+        };
+        let readers = Vec::from_iter((0..1_000).map(wait));
+        sleep(BODY_TIMEOUT / 2).await;
+        assert!(polls.load(Relaxed) < 2_000, "{polls:?}");
+
+        let _hoard = holder(&ledger, 500).charge(Use::Requests, 1 << 30);
+        sleep(2 * LOOK_AT_CLIENTS_EVERY).await;
+        let ended = readers.iter().enumerate().filter(|(_, reader)| reader.is_finished());
+        assert_eq!(Vec::from_iter(ended.map(|(number, _)| number)), [500]);
     }
 
     #[tokio::test]

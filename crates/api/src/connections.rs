@@ -122,6 +122,7 @@ impl Connections {
             unread_bodies,
             tls_buffer_bytes: AtomicUsize::new(0),
             upgrade,
+            lookout: tokio::sync::Mutex::default(),
         })
     }
 
@@ -211,6 +212,8 @@ pub struct Connection {
     tls_buffer_bytes: AtomicUsize,
     /// What it is to become, once HTTP has finished with it.
     pub upgrade: Mutex<Option<Upgrade>>,
+    /// Of the requests that wait for their bodies, the one that holds this watches the node's memory.
+    pub lookout: tokio::sync::Mutex<()>,
 }
 
 impl Connection {

@@ -130,6 +130,15 @@ impl Holder {
             || self.may_keep_requests().is_err()
     }
 
+    /// If not, no holder [is](Self::is_hoarding).
+    pub fn may_anyone_be_hoarding(&self) -> bool {
+        let (ledger, node) = (self.ledger(), self.ledger().node.read());
+        let free = ledger.free_for(Use::Requests, &node);
+        node.of(Use::Requests) > free.saturating_mul(RECLAIM_AT_OF_FREE)
+            || free < ledger.capacity_bytes / FREE_AT_LEAST
+            || ledger.deficit_bytes() > 0
+    }
+
     fn tenant_bytes(&self) -> usize {
         self.0.parent.tenant.balance.read().sum()
     }
