@@ -94,7 +94,7 @@ On `ea4c990`, 50 of them were played again with seed 9205, above all those of se
 
 In `peak-kill` the commits' p50 had crept from 123 to 169 ms by a quarter of a minute before the kill. From about the kill on it was over 16 s, and the fleet had not recovered when the run ended two minutes later.
 Nodes, bucket and generator took 30.6 of the 32 cores, and the generator fell 54 s behind. So the machine was too small, and this looks like the collapse of the starved runs above, which shedding by request has not ended.
-`b536d18` once passed this test on another machine of 32 cores, and was not run on this one. Whether the fixes' cost in CPU made the difference is not known.
+`b536d18` once passed this test on another machine of 32 cores, and collapsed when it was later run on this one. [The bug's page](bugs/retry_collapse.md) has the causes.
 
 ## At `19f6f64`
 

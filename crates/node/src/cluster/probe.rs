@@ -49,7 +49,10 @@ pub(crate) fn padding_for(cluster: &Cluster, peer: &Peer) -> usize {
 
 /// Has the watch ask how the peer is, and tries whether a ping as large as the unanswered call reaches it.
 pub(crate) fn note_overdue(cluster: &Arc<Cluster>, peer: &Peer, call_bytes: usize) {
-    cluster.roster.suspect(peer);
+    // Its answers say how it is. In an overload every node would ping every other, and through relays too.
+    if !peer.throttle.is_owner_busy(cluster.tasks.now()) {
+        cluster.roster.suspect(peer);
+    }
     let trial = peer.padding.lock().handle_overdue(call_bytes, cluster.tasks.now());
     if let Some(bytes) = trial
         && let Some(peer) = cluster.roster.peer(peer.member.term)

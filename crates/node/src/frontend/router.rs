@@ -236,22 +236,22 @@ impl Journey<'_> {
     async fn wait_if_throttled(&self, peer: &Peer) -> Result<Option<Place>, Failure> {
         let tasks = &self.frontend.tasks;
         // Those that are held back may be waiting for the transaction that this request would end.
-        let is_held_back = peer.throttle.holds_back(&self.account, tasks.now())
-            && matches!(&self.work, Work::Sql(sql) if !continues_a_stream(&sql.body));
-        if !is_held_back {
+        let may_wait = || matches!(&self.work, Work::Sql(sql) if !continues_a_stream(&sql.body));
+        let Some(class) = peer.throttle.class_of(&self.account, tasks.now()).filter(|_| may_wait())
+        else {
             return Ok(None);
-        }
-        let place = peer.throttle.place(tasks, &self.account);
+        };
+        let place = peer.throttle.place(tasks, class, &self.account);
         tasks.within(self.time_to_wait(), place).await.map(Some).ok_or_else(too_busy)
     }
 
     async fn attempt(&mut self, peer: &Peer, place: Option<Place>) -> Outcome {
-        let (had_a_place, mut feedback) = (place.is_some(), Feedback::default());
+        let (class, mut feedback) = (place.as_ref().map(|it| it.class), Feedback::default());
         let mut keep_place = pin!(Place::keep(place));
         self.attempt_under_way = true;
         let outcome = unless(&mut keep_place, self.call(peer, &mut feedback)).await;
         self.attempt_under_way = false;
-        peer.throttle.note(&self.frontend.tasks, &self.account, feedback, had_a_place);
+        peer.throttle.note(&self.frontend.tasks, &self.account, feedback, class);
         let outcome = outcome.expect("keeping a place never ends");
         if let Outcome::TermOver = outcome {
             self.frontend.cluster.roster.suspect(peer);

@@ -17,6 +17,7 @@ use roost_format::{
     Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, Reason, Tenant,
 };
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::cpu::Class;
 use roost_protocol::scheduler::memory::Ledger;
 
 use self::observe::{History, LatestRanking};
@@ -253,7 +254,8 @@ impl Node {
     pub fn is_throttled(&self, account: &Account) -> bool {
         let view = self.0.cluster.roster.view();
         let now = self.0.tasks.now();
-        view.home(&account.database).is_some_and(|home| home.throttle.holds_back(account, now))
+        let class = view.home(&account.database).and_then(|it| it.throttle.class_of(account, now));
+        class == Some(Class::Throttled)
     }
 
     /// Whether a client would do well to send its requests here.

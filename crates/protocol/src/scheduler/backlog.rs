@@ -64,8 +64,27 @@ impl<W: Waiter> Backlog<W> {
     ///
     /// Until the account is [charged](Self::charge), it has still had least.
     pub fn pop(&mut self, end: impl Fn(&W) -> End) -> Option<(Account, W)> {
+        self.pop_from(End::Front, end)
+    }
+
+    /// The same, but `end` also chooses among the accounts that have not had their share. For that it
+    /// is shown the front of the first one's line.
+    pub fn pop_among_equals(&mut self, end: impl Fn(&W) -> End) -> Option<(Account, W)> {
         loop {
-            let (account, ()) = self.accounts.pop()?;
+            let first = self.accounts.first_account()?;
+            let line = self.lines.get_mut(&first).expect("a queued account has a line");
+            while line.pop_front_if(|waiter| waiter.is_gone()).is_some() {}
+            if let Some(among_accounts) = line.front().map(&end) {
+                return self.pop_from(among_accounts, end);
+            }
+            self.lines.remove(&first);
+            self.accounts.pop();
+        }
+    }
+
+    fn pop_from(&mut self, among_accounts: End, end: impl Fn(&W) -> End) -> Option<(Account, W)> {
+        loop {
+            let (account, ()) = self.accounts.pop_from(among_accounts)?;
             let line = self.lines.get_mut(&account).expect("a queued account has a line");
             while line.pop_front_if(|waiter| waiter.is_gone()).is_some() {}
             while line.pop_back_if(|waiter| waiter.is_gone()).is_some() {}

@@ -53,6 +53,7 @@ struct Shared {
     narrow_links: Faults<(Machine, f64)>,
     /// When such a link will have carried what is queued, for each machine and direction.
     busy_until: Mutex<BTreeMap<(Machine, bool), Duration>>,
+    short_messages: Mutex<u64>,
     /// The chance that a message is slow, and the same that its connection breaks.
     trouble: Mutex<f64>,
     /// With `None`, it is drawn for each call.
@@ -70,6 +71,7 @@ impl Network {
             black_holes,
             narrow_links: Faults::default(),
             busy_until: Mutex::default(),
+            short_messages: Mutex::default(),
             trouble,
             dropped,
         }))
@@ -100,6 +102,11 @@ impl Network {
     /// Its messages queue, in the order in which they were sent.
     pub fn narrow(&self, bytes_per_s: f64, machine: Machine) -> InForce {
         self.0.narrow_links.add(&self.0.sim, (machine, bytes_per_s))
+    }
+
+    /// How many have been sent that are too short to be a client's request. Nearly all are pings.
+    pub fn short_messages(&self) -> u64 {
+        *self.0.short_messages.lock()
     }
 
     pub fn set_trouble(&self, probability: f64) {
@@ -134,6 +141,7 @@ impl Network {
         message: Bytes,
         hang_up: HangUp,
     ) -> Result<Bytes, CallError> {
+        *self.0.short_messages.lock() += u64::from(message.len() < 64);
         self.until_carried([from, to], message.len()).await;
         self.travel(from, to, &[&self.0.cuts, &self.0.blocked_dials]).await?;
         let answer = match self.listener(to) {

@@ -170,6 +170,77 @@ fn an_overload_of_many_databases_ends_when_its_work_is_done_and_spares_their_nei
     play(4, fixed(), async |stage| overload(&stage, 60).await);
 }
 
+/// Sends queries of so many `rows` at twice the rate that the owner can answer, and each is another
+/// tenant's. Taking a call costs the owner a good part of running it. It is given twice the time that they need.
+async fn crowd(stage: &Stage, rows: u64) {
+    let (per_poll, per_stopwatch_reading) =
+        (Duration::from_micros(1_500), Duration::from_micros(90));
+    let (cost, time) = (CpuCost { per_poll, per_stopwatch_reading }, seconds(10));
+    let (databases, others) = (prepare(stage, 4).await, stage.all_but(OWNER));
+    stage.host(OWNER).unwrap().set_cpu_cost(cost);
+    let ask = |number: usize| {
+        let request = count_to(rows, Some(&format!("t{number}")), databases[number % 4]);
+        let (own, others) = (stage.clone(), others.clone());
+        let client = async move {
+            let attempt = || own.request(own.sim.dice().pick(&others), request.clone());
+            while !matches!(own.sim.within(ATTEMPT_TIMEOUT, attempt()).await, Some(Ok(_))) {}
+        };
+        stage.sim.call(Process::WORLD, None, client.boxed())
+    };
+    let measure = async |client: usize| {
+        for number in 0..25 {
+            ask(25 * client + number).await;
+        }
+    };
+    let each = stage.timed(join_all((0..8).map(&measure))).await.1 / 200;
+
+    let (began, mut clients) = (stage.sim.now(), Vec::new());
+    while stage.sim.now() < began + time {
+        clients.push(ask(200 + clients.len()));
+        stage.sim.sleep(each / 2).await;
+    }
+    let answered = stage.sim.within(3 * time, join_all(clients)).await;
+    assert_eq!(stage.times(Moment::SealBegun), 0);
+    assert!(answered.is_some(), "the crowd is not worked off");
+}
+
+#[test]
+fn a_crowd_of_small_tenants_keeps_its_owner_at_useful_work() {
+    play(4, fixed(), async |stage| crowd(&stage, 100).await);
+}
+
+/// A known issue: a request that has had its burst waits behind every newcomer, and only first turns are reported.
+#[test]
+#[should_panic(expected = "the crowd is not worked off")]
+fn a_crowd_of_tenants_whose_requests_outlast_a_burst_keeps_its_owner_at_useful_work() {
+    play(4, fixed(), async |stage| crowd(&stage, 500).await);
+}
+
+async fn pings_during(stage: &Stage, work: impl Future) -> u64 {
+    let before = stage.network.short_messages();
+    work.await;
+    stage.network.short_messages() - before
+}
+
+#[test]
+fn an_owner_that_says_it_is_busy_is_not_pinged_for_each_call_that_is_overdue() {
+    play(2, fixed(), async |stage| {
+        let (owned, via) = (prepare(&stage, 2).await, stage.all_but(OWNER)[0]);
+        let (locked, time) = (name(owned[0]), seconds(4));
+        let usual = pings_during(&stage, stage.sim.sleep(time)).await;
+        let capacity = capacity_per_s(&stage, &owned[1..]).await;
+        let write = async |number: u32| {
+            stage.sim.sleep(ROUND_TRIP * 3 + ROUND_TRIP * number / 4).await;
+            stage.clients.write(&locked, ROW, Manner::once_via(via)).await.unwrap();
+        };
+        let transaction = stage.clients.transact(&locked, ROW, time, Manner::once_via(OWNER));
+        let overdue = join(transaction, join_all((0..30).map(&write)));
+        let overload = flood(&stage, &owned[1..], 2 * capacity, 2 * time);
+        let pings = beside(overload, pings_during(&stage, overdue)).await;
+        assert!(pings < usual * 3 / 2, "{pings}, against {usual}");
+    });
+}
+
 #[test]
 fn writes_that_are_sent_back_and_retried_apply_once_although_their_overloaded_owner_dies() {
     play(4, fixed(), async |stage| {

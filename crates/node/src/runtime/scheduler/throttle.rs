@@ -1,11 +1,11 @@
-//! Runs the [`Window`] that a node keeps for each owner, itself included.
+//! Runs the [`Windows`] that a node keeps for each owner, itself included.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::cpu::{Feedback, Window};
+use roost_protocol::scheduler::cpu::{Class, Feedback, Windows};
 use roost_protocol::scheduler::tuning::cpu::LONGEST_WAIT;
 
 use super::handoff::Handoff;
@@ -13,25 +13,30 @@ use crate::runtime::tasks::Tasks;
 use crate::world::Instant;
 
 #[derive(Default)]
-pub(crate) struct Throttle(Mutex<Window<Handoff<Place>>>);
+pub(crate) struct Throttle(Mutex<Windows<Handoff<Place>>>);
 
-/// For one call in the window. Dropping it frees it.
+/// For one call in a window. Dropping it frees it.
 pub(crate) struct Place {
+    pub class: Class,
     throttle: Arc<Throttle>,
     tasks: Tasks,
 }
 
 impl Throttle {
-    pub fn holds_back(&self, account: &Account, now: Instant) -> bool {
-        self.0.lock().is_throttled(account, now)
+    pub fn class_of(&self, account: &Account, now: Instant) -> Option<Class> {
+        self.0.lock().class_of(account, now)
     }
 
-    pub async fn place(self: &Arc<Self>, tasks: &Tasks, account: &Account) -> Place {
+    pub fn is_owner_busy(&self, now: Instant) -> bool {
+        self.0.lock().is_owner_busy(now)
+    }
+
+    pub async fn place(self: &Arc<Self>, tasks: &Tasks, class: Class, account: &Account) -> Place {
         let (handoff, queued) = Handoff::new();
         {
-            let mut window = self.0.lock();
-            window.push(account, handoff, tasks.now());
-            self.give_places(tasks, window);
+            let mut windows = self.0.lock();
+            windows.push(class, account, handoff, tasks.now());
+            self.give_places(tasks, windows);
         }
         queued.await.expect("a waiter is dropped only once it is gone")
     }
@@ -41,23 +46,23 @@ impl Throttle {
         tasks: &Tasks,
         account: &Account,
         feedback: Feedback,
-        had_a_place: bool,
+        place: Option<Class>,
     ) {
-        let mut window = self.0.lock();
-        window.handle_feedback(account, feedback, had_a_place, tasks.now());
-        self.give_places(tasks, window);
+        let mut windows = self.0.lock();
+        windows.handle_feedback(account, feedback, place, tasks.now());
+        self.give_places(tasks, windows);
     }
 
     fn give_places(
         self: &Arc<Self>,
         tasks: &Tasks,
-        mut window: MutexGuard<'_, Window<Handoff<Place>>>,
+        mut windows: MutexGuard<'_, Windows<Handoff<Place>>>,
     ) {
         let now = tasks.now();
-        let due: Vec<_> = std::iter::from_fn(|| window.next_place(now)).collect();
-        drop(window);
-        for handoff in due {
-            handoff.give(Place { throttle: self.clone(), tasks: tasks.clone() });
+        let due: Vec<_> = std::iter::from_fn(|| windows.next_place(now)).collect();
+        drop(windows);
+        for (handoff, class) in due {
+            handoff.give(Place { class, throttle: self.clone(), tasks: tasks.clone() });
         }
     }
 }
@@ -75,8 +80,8 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let mut window = self.throttle.0.lock();
-        window.handle_place_freed();
-        self.throttle.give_places(&self.tasks, window);
+        let mut windows = self.throttle.0.lock();
+        windows.handle_place_freed(self.class);
+        self.throttle.give_places(&self.tasks, windows);
     }
 }

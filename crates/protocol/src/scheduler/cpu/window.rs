@@ -8,6 +8,11 @@
 //! owner's queue is fair, so only an account that wants more than its share waits long. Such an
 //! account is *throttled*: its calls pass through a window, which grows or shrinks so that they wait
 //! about [`TARGET_WAIT`] at the owner, as in TCP Vegas. All other calls go around the window.
+//!
+//! That does nothing against a *crowd*: so many accounts that each wants little, and this node seldom
+//! sees one twice. Then even their first calls wait long. While most do, they pass a second window. It has
+//! places of its own, which a throttled account cannot hold, and it opens as long as a third of its calls
+//! do not wait. So a calm tenant, which goes first here as it does at the owner, gets the room that it needs.
 
 use std::time::Duration;
 
@@ -17,7 +22,9 @@ use serde::{Deserialize, Serialize};
 use crate::Instant;
 use crate::scheduler::Account;
 use crate::scheduler::backlog::{Backlog, End, Waiter};
-use crate::scheduler::tuning::cpu::{LONGEST_WAIT, SMALLEST_SLICE, SMALLEST_WINDOW, TARGET_WAIT};
+use crate::scheduler::tuning::cpu::{
+    CROWD_MEMORY, CROWDED_AFTER, LONGEST_WAIT, SLICE, SMALLEST_SLICE, SMALLEST_WINDOW, TARGET_WAIT,
+};
 
 /// What a call met at the owner.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -28,10 +35,40 @@ pub struct Feedback {
     pub used: Duration,
 }
 
-pub struct Window<W> {
+/// Which of an owner's two windows a call passes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    Throttled,
+    Crowd,
+}
+
+pub struct Windows<W> {
     /// When each throttled account last had a call wait too long.
     throttled: FxHashMap<Account, Instant>,
+    /// The latest of those times.
+    last_long_wait: Option<Instant>,
     last_swept: Instant,
+    of_throttled: Window<W>,
+    crowding: Crowding,
+    of_crowd: Window<W>,
+}
+
+/// How the calls of accounts that are not throttled fare.
+#[derive(Default)]
+struct Crowding {
+    /// A moving average, in which no one call counts for much.
+    usual_wait: Duration,
+    spell: Option<Spell>,
+}
+
+/// A time in which their usual wait is long.
+struct Spell {
+    began: Instant,
+    seen: Instant,
+    is_crowded: bool,
+}
+
+struct Window<W> {
     backlog: Backlog<Held<W>>,
     size: f64,
     in_flight: usize,
@@ -48,79 +85,154 @@ impl<W: Waiter> Waiter for Held<W> {
     }
 }
 
-impl<W> Default for Window<W> {
+impl<W> Default for Windows<W> {
     fn default() -> Self {
-        let (throttled, last_swept, backlog) = Default::default();
-        Self { throttled, last_swept, backlog, size: SMALLEST_WINDOW, in_flight: 0 }
+        let (throttled, last_swept, of_throttled, crowding, of_crowd) = Default::default();
+        Self { throttled, last_long_wait: None, last_swept, of_throttled, crowding, of_crowd }
     }
 }
 
-impl<W: Waiter> Window<W> {
-    /// If so, a call must be [pushed](Self::push), and wait for a place.
-    pub fn is_throttled(&mut self, account: &Account, now: Instant) -> bool {
+impl<W> Default for Window<W> {
+    fn default() -> Self {
+        Self { backlog: Backlog::default(), size: SMALLEST_WINDOW, in_flight: 0 }
+    }
+}
+
+impl<W: Waiter> Windows<W> {
+    fn is_throttled(&mut self, account: &Account, now: Instant) -> bool {
         let is_recent = |since: &Instant| now - *since < LONGEST_WAIT;
         if !is_recent(&self.last_swept) {
             self.last_swept = now;
             self.throttled.retain(|_, since| is_recent(since));
-            if self.throttled.is_empty() && self.backlog.is_empty() {
-                (self.throttled, self.size) = (FxHashMap::default(), SMALLEST_WINDOW);
+            if self.throttled.is_empty() && self.of_throttled.backlog.is_empty() {
+                (self.throttled, self.of_throttled.size) = (FxHashMap::default(), SMALLEST_WINDOW);
             }
         }
-        self.throttled.get(account).is_some_and(is_recent) || self.backlog.has(account)
+        self.throttled.get(account).is_some_and(is_recent) || self.of_throttled.backlog.has(account)
     }
 
-    pub fn push(&mut self, account: &Account, waiter: W, now: Instant) {
-        self.backlog.push(account, End::Back, Held { waiter, since: now });
+    /// If there is one, a call must be [pushed](Self::push), and wait for a place.
+    pub fn class_of(&mut self, account: &Account, now: Instant) -> Option<Class> {
+        if self.is_throttled(account, now) {
+            return Some(Class::Throttled);
+        }
+        self.crowding.is_crowded(now).then_some(Class::Crowd)
+    }
+
+    /// Whether the owner has just answered a call, and said that it had to wait.
+    pub fn is_owner_busy(&self, now: Instant) -> bool {
+        self.last_long_wait.is_some_and(|at| now - at < LONGEST_WAIT)
+    }
+
+    pub fn push(&mut self, class: Class, account: &Account, waiter: W, now: Instant) {
+        self.window(class).backlog.push(account, End::Back, Held { waiter, since: now });
     }
 
     /// Who has a place now. Call it after any change, until it is `None`.
-    pub fn next_place(&mut self, now: Instant) -> Option<W> {
-        if self.in_flight as f64 >= self.size {
-            return None;
+    pub fn next_place(&mut self, now: Instant) -> Option<(W, Class)> {
+        if self.of_throttled.has_room()
+            && let Some(waiter) = self.of_throttled.take_place(now)
+        {
+            return Some((waiter, Class::Throttled));
         }
-        // Adaptive LIFO.
+        if self.of_crowd.has_room() || !self.crowding.is_crowded(now) {
+            return Some((self.of_crowd.take_place(now)?, Class::Crowd));
+        }
+        None
+    }
+
+    pub fn handle_place_freed(&mut self, class: Class) {
+        self.window(class).in_flight -= 1;
+    }
+
+    /// For the answer to any call, whether or not it had a `place`.
+    pub fn handle_feedback(
+        &mut self,
+        account: &Account,
+        feedback @ Feedback { waited, used }: Feedback,
+        place: Option<Class>,
+        now: Instant,
+    ) {
+        if waited > TARGET_WAIT {
+            self.throttled.insert(account.clone(), now);
+            self.last_long_wait = Some(now);
+        }
+        // Otherwise it has not been in the owner's queue, and says nothing of that.
+        if place != Some(Class::Throttled) && !(waited + used).is_zero() {
+            self.crowding.handle_wait(waited, now);
+        }
+        if let Some(class) = place {
+            self.window(class).handle_feedback(account, feedback);
+        } else if waited > TARGET_WAIT && waited < LONGEST_WAIT {
+            // The owner did run it, so each window starts from what the owner has been taking. A
+            // short stall throttles thousands of accounts, which must not then queue for a few places.
+            self.of_throttled.size += 1.0;
+            self.of_crowd.size += 1.0;
+        }
+        if self.crowding.spell.is_none() {
+            self.of_crowd.size = SMALLEST_WINDOW;
+        }
+    }
+
+    fn window(&mut self, class: Class) -> &mut Window<W> {
+        match class {
+            Class::Throttled => &mut self.of_throttled,
+            Class::Crowd => &mut self.of_crowd,
+        }
+    }
+}
+
+impl Crowding {
+    fn is_crowded(&mut self, now: Instant) -> bool {
+        self.spell.take_if(|spell| now - spell.seen > CROWD_MEMORY);
+        self.spell.as_ref().is_some_and(|spell| spell.is_crowded)
+    }
+
+    fn handle_wait(&mut self, waited: Duration, now: Instant) {
+        self.usual_wait = (self.usual_wait * 7 + waited.min(TARGET_WAIT * 3 / 2)) / 8;
+        // Once there is a window, it keeps the wait near the target.
+        let long = if self.is_crowded(now) { TARGET_WAIT / 2 } else { TARGET_WAIT };
+        if self.usual_wait > long {
+            let spell =
+                self.spell.get_or_insert(Spell { began: now, seen: now, is_crowded: false });
+            (spell.seen, spell.is_crowded) = (now, now - spell.began >= CROWDED_AFTER);
+        } else {
+            self.spell.take_if(|spell| !spell.is_crowded);
+        }
+    }
+}
+
+impl<W: Waiter> Window<W> {
+    fn has_room(&self) -> bool {
+        (self.in_flight as f64) < self.size
+    }
+
+    fn take_place(&mut self, now: Instant) -> Option<W> {
+        // Adaptive LIFO. In a crowd each account has one request, so it is among accounts too.
         let end = |oldest: &Held<W>| match now - oldest.since > LONGEST_WAIT {
             true => End::Back,
             false => End::Front,
         };
-        let (account, held) = self.backlog.pop(end)?;
+        let (account, held) = self.backlog.pop_among_equals(end)?;
         self.backlog.charge(&account, SMALLEST_SLICE);
         self.in_flight += 1;
         Some(held.waiter)
     }
 
-    pub fn handle_place_freed(&mut self) {
-        self.in_flight -= 1;
-    }
-
-    /// For the answer to any call, whether or not it `had_a_place`.
-    pub fn handle_feedback(
-        &mut self,
-        account: &Account,
-        Feedback { waited, used }: Feedback,
-        had_a_place: bool,
-        now: Instant,
-    ) {
-        if waited > TARGET_WAIT {
-            self.throttled.insert(account.clone(), now);
-        }
-        if had_a_place {
-            self.backlog.charge(account, used);
-            // In one round trip the window at most doubles, or halves.
-            let step = (1.0 - waited.div_duration_f64(TARGET_WAIT)).max(-0.5);
-            if step < 0.0 || !self.backlog.is_empty() {
-                self.size = (self.size + step).max(SMALLEST_WINDOW);
-            }
-        } else if waited > TARGET_WAIT && waited < LONGEST_WAIT {
-            // The owner did run it, so the window starts from what the owner has been taking. A
-            // short stall throttles thousands of accounts, which must not then queue for a few places.
-            self.size += 1.0;
+    fn handle_feedback(&mut self, account: &Account, Feedback { waited, used }: Feedback) {
+        // A call that was sent back has had a place all the same.
+        self.backlog.charge(account, if waited < LONGEST_WAIT { used } else { used.max(SLICE) });
+        // In one round trip the window at most doubles, or halves.
+        let step = (1.0 - waited.div_duration_f64(TARGET_WAIT)).max(-0.5);
+        if step < 0.0 || !self.backlog.is_empty() {
+            self.size = (self.size + step).max(SMALLEST_WINDOW);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Class::{Crowd, Throttled};
     use super::*;
     use crate::scheduler::backlog::tests::account;
 
@@ -132,19 +244,19 @@ mod tests {
         Feedback { waited, used: SMALLEST_SLICE }
     }
 
-    fn places(window: &mut Window<char>, now: Instant) -> String {
-        std::iter::from_fn(|| window.next_place(now)).collect()
+    fn places(window: &mut Windows<char>, now: Instant) -> String {
+        std::iter::from_fn(|| Some(window.next_place(now)?.0)).collect()
     }
 
     /// How many calls are sent in each round trip, if they wait this long at the owner.
     fn round_trips<const N: usize>(waits: [Duration; N]) -> [usize; N] {
-        let (mut window, busy) = (Window::default(), account("t", "busy"));
-        (0..1_000).for_each(|_| window.push(&busy, 'b', at(0)));
+        let (mut window, busy) = (Windows::default(), account("t", "busy"));
+        (0..1_000).for_each(|_| window.push(Throttled, &busy, 'b', at(0)));
         waits.map(|wait| {
             let sent = places(&mut window, at(0)).len();
             for _ in 0..sent {
-                window.handle_feedback(&busy, waited(wait), true, at(0));
-                window.handle_place_freed();
+                window.handle_feedback(&busy, waited(wait), Some(Throttled), at(0));
+                window.handle_place_freed(Throttled);
             }
             sent
         })
@@ -153,9 +265,9 @@ mod tests {
     #[test]
     fn only_an_account_whose_calls_wait_long_is_throttled_and_only_for_a_while() {
         let (mut window, busy, calm) =
-            (Window::<char>::default(), account("t", 0), account("t", 1));
-        window.handle_feedback(&busy, waited(TARGET_WAIT * 2), false, at(0));
-        window.handle_feedback(&calm, waited(TARGET_WAIT / 2), false, at(0));
+            (Windows::<char>::default(), account("t", 0), account("t", 1));
+        window.handle_feedback(&busy, waited(TARGET_WAIT * 2), None, at(0));
+        window.handle_feedback(&calm, waited(TARGET_WAIT / 2), None, at(0));
         assert!(window.is_throttled(&busy, at(500)) && !window.is_throttled(&calm, at(500)));
         assert!(!window.is_throttled(&busy, at(0) + LONGEST_WAIT));
     }
@@ -171,10 +283,10 @@ mod tests {
 
     #[test]
     fn accounts_that_one_stall_has_throttled_can_all_send_again_at_once() {
-        let mut window = Window::default();
+        let mut window = Windows::default();
         for n in 0..1_000 {
-            window.handle_feedback(&account("t", n), waited(TARGET_WAIT * 3), false, at(0));
-            window.push(&account("t", n), 'a', at(0));
+            window.handle_feedback(&account("t", n), waited(TARGET_WAIT * 3), None, at(0));
+            window.push(Throttled, &account("t", n), 'a', at(0));
         }
         assert_eq!(places(&mut window, at(0)).len(), 1_000);
     }
@@ -182,8 +294,74 @@ mod tests {
     #[test]
     fn a_short_backlog_is_served_in_order_and_an_old_one_newest_first() {
         for (now, expected) in [(900, "abcd"), (1_100, "fedc")] {
-            let mut window = Window::default();
-            "abcdef".chars().for_each(|waiter| window.push(&account("t", 0), waiter, at(0)));
+            let mut window = Windows::default();
+            "abcdef"
+                .chars()
+                .for_each(|waiter| window.push(Throttled, &account("t", 0), waiter, at(0)));
+            assert_eq!(places(&mut window, at(now)), expected);
+        }
+    }
+
+    /// Answers a call of another account every 10 ms. Returns when a newcomer first had to pass a window.
+    fn crowded_at(window: &mut Windows<char>, wait_ms: impl Fn(u64) -> u64) -> Option<u64> {
+        (0..5_000).step_by(10).find(|&ms| {
+            let wait = Duration::from_millis(wait_ms(ms));
+            window.handle_feedback(&account("t", ms), waited(wait), None, at(ms));
+            window.class_of(&account("new", 0), at(ms)) == Some(Crowd)
+        })
+    }
+
+    #[test]
+    fn it_is_a_crowd_only_if_most_calls_keep_waiting_long() {
+        let crowded_at = |wait_ms: fn(u64) -> u64| crowded_at(&mut Windows::default(), wait_ms);
+        assert_eq!(crowded_at(|_| 200), Some(580));
+        assert_eq!(crowded_at(|ms| if ms % 1_000 < 400 { 900 } else { 0 }), None);
+        assert_eq!(crowded_at(|ms| if ms % 20 == 0 { 1_000 } else { 0 }), None);
+    }
+
+    #[test]
+    fn a_crowd_is_let_through_once_its_owner_has_stopped_saying_that_calls_wait() {
+        let mut window = Windows::default();
+        let now = at(crowded_at(&mut window, |_| 1_000).unwrap());
+        (0..100).for_each(|n| window.push(Crowd, &account("crowd", n), 'c', now));
+        assert_eq!(places(&mut window, now), "cccc");
+        // As in a stall of the bucket.
+        let later = now + CROWD_MEMORY + TARGET_WAIT;
+        assert_eq!(places(&mut window, later).len(), 96);
+        assert_eq!(window.class_of(&account("new", 0), later), None);
+    }
+
+    #[test]
+    fn a_calm_tenant_gets_the_places_that_it_needs_beside_a_crowd_that_is_sent_back() {
+        let (mut window, calm) = (Windows::default(), account("calm", 0));
+        let now = at(crowded_at(&mut window, |_| 1_000).unwrap());
+        (0..5_000).for_each(|n| window.push(Crowd, &account("greedy", n), 'g', at(0)));
+        (0..200).for_each(|_| window.push(Crowd, &calm, 'c', at(0)));
+        let (mut served, now) = (0, now + LONGEST_WAIT);
+        for _round_trip in 0..10 {
+            for waiter in places(&mut window, now).chars() {
+                let (account, feedback) = match waiter {
+                    'c' => (calm.clone(), Feedback { waited: Duration::ZERO, used: SLICE / 4 }),
+                    _ => (
+                        account("greedy", 0),
+                        Feedback { waited: LONGEST_WAIT, used: Duration::ZERO },
+                    ),
+                };
+                served += usize::from(waiter == 'c');
+                window.handle_feedback(&account, feedback, Some(Crowd), now);
+                window.handle_place_freed(Crowd);
+            }
+        }
+        assert_eq!(served, 200);
+    }
+
+    #[test]
+    fn an_old_backlog_of_many_tenants_is_served_newest_first() {
+        for (now, expected) in [(900, "abcd"), (1_100, "fedc")] {
+            let mut window = Windows::default();
+            for waiter in "xabcdef".chars() {
+                window.push(Throttled, &account(&waiter.to_string(), 0), waiter, at(0));
+            }
             assert_eq!(places(&mut window, at(now)), expected);
         }
     }

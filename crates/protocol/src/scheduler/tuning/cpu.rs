@@ -55,6 +55,11 @@ pub const TARGET_WAIT: Duration = Duration::from_millis(100);
 pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// Enough to learn soon that the owner has caught up, and little even from hundreds of nodes.
 pub const SMALLEST_WINDOW: f64 = 4.0;
+/// An owner is crowded once most calls of accounts that are not throttled have waited too long for
+/// this long. A short stall is worked off sooner.
+pub const CROWDED_AFTER: Duration = Duration::from_millis(500);
+/// It stays so for this long, which is several round trips, after they last did.
+pub const CROWD_MEMORY: Duration = Duration::from_secs(2);
 /// A refusal is not sent before its request is about this old. A client that retries at once
 /// would otherwise multiply the load that got it refused. It must still come before that
 /// client's timeout.

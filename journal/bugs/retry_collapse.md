@@ -1,0 +1,49 @@
+# retry_collapse: after a short overload, retries kept a busy fleet from getting anything done
+
+**Status:** fixed for a backlog of up to about ten seconds of load, and open beyond that and for a crowd of dearer requests. **Kind:** broken promise ("An overload ends when its work is done", and through it P5).
+
+**How it showed.** [`peak-kill` at full size](../fault-tests-after-the-fixes.md#at-79fc3cf) fell to a quarter of its commits, and stayed there. It is no regression, and the kill did not cause it.
+At `79fc3cf` commits fell five seconds before the kill, and three before any attempt failed. `b536d18` collapsed on the same machine during its warm-up, with 16,652 violations. Just then the kernel took 22 of the 32 cores
+for ten seconds, where it usually takes 6, while memory grew. That is probably the [first touch of a virtual machine's memory](../cpu-per-request.md#runs-that-collapsed). The bug is that the fleet never came back.
+
+**Cause.** A request that is behind is tried every 3 s, so a backlog grows by itself once its attempts take more CPU than is spare. Four things made attempts dear, or wasted their work.
+
+1. *No window held them.* Only an account whose call had waited was throttled, at one node and for a second. Here each of 60,000 databases is its own tenant and seldom comes to one node twice. So every attempt went to its owner,
+   was parsed, waited a second, and was sent back.
+2. *The windows served accounts in order.* They were newest first only within an account, and these had one request each. So a request had its turn as its client left.
+3. *Each overdue call had its owner pinged,* by every node, and through two relays if the answer was slow. That grows with the square of the fleet: 60 nodes answered 8,400 pings a second in place of 700, beside 9,600 requests.
+4. *A request that waited for its body woke four times a second,* to see whether its memory was wanted. When a node reads too slowly, the lab's HTTP/2 library sends all heads before any body. Those timers then went ahead of reading,
+   so the bodies never came. With no answers at all, timers and the polls that they caused led the profile.
+
+Shedding played no part. A starved node is overwhelmed by 1,100 attempts a second, which neither make a flood nor would fill its places, and their accounts are not throttled.
+
+**Fix.** While most calls of accounts that are not throttled wait long at an owner, they pass a second window (`protocol/src/scheduler/cpu/window.rs`). It refuses nobody sooner than the first does.
+Both serve an old backlog newest first among the accounts that have not had their share. An owner that has just reported a wait is not pinged for an overdue call. Its watchers ping it as ever, and the trial for black holes is still sent.
+Of a connection's requests that wait for their bodies only one has a timer, until memory is short (`api/src/body.rs`).
+
+The small form is `peak-kill` with no victims and no kill, and a `load_spike`. All is on 8 cores of a machine whose other cores were building, one run each. Unless it says otherwise, the fix was in a build that also counted events.
+
+| nodes, share of the rates, spike | `19f6f64` | with the fix |
+|---|---|---|
+| 24, 0.20, 3.5 times for 6 s | 9,000 to 16,000 answers a second, and behind after 46 s | about 20,000, and caught up in 12 s; the final build in 20 s |
+| the same, without 2; without 1 and 2 | | caught up in 32 s; behind after 46 s |
+| 60, 0.17, 3 times for 8 s, with no core to spare | 45 answers a second, of 9,000 | 7,400 to 14,500; the busiest databases stay behind |
+| 24, 0.18, 4.5 times for 10 s | none | **3,400 to 8,600, of 9,400, and falling behind** |
+
+`peak-kill` itself at `--scale 0.33`, for 60 + 90 s, had [left 396,340 unanswered](../fault-tests-after-the-fixes.md#peak-kill-on-too-few-cores) on another day. Now it had no violation and nothing unanswered, and missed two marks.
+Overloads of a few hundred databases had their windows already, and gain nothing. `spike` left 4,248 unanswered, and `overload-all` at a capacity of 683 had a goodput of 0.76, and was only just catching up after 90 s.
+
+**What is left.**
+
+- An attempt must still be read and held, which costs a starved node about 50 µs and the generator 25. In the last row 200,000 requests were waiting, and their attempts took most of the cores. This is the limit of [overload_all](overload_all.md).
+- The generator is starved too, since each of its threads gets the same share as a node's. In that row the nodes sent 14,000 answers a second, and it took 4,000 in time. That is not the whole cause: with priority over the nodes it sent more,
+  they fell behind in reading, and nothing was answered.
+- A request of over 3 ms uses up its account's burst, and then waits behind every newcomer. Only the wait for a first turn is reported, so in a crowd of such requests the window stays open, and many begin and few end.
+  No fix for that has been built. The simulator's crowd is near this edge: with SQL a ninth dearer, one of its three seeds was not worked off in time.
+
+**Test.** In the simulator's `cpu.rs`, `a_crowd_of_small_tenants_keeps_its_owner_at_useful_work` fails without either 1 or 2, and `an_owner_that_says_it_is_busy_is_not_pinged_for_each_call_that_is_overdue` without 3.
+`bodies_that_have_yet_to_come_cost_no_time_while_memory_is_plentiful` is for 4. `a_crowd_of_tenants_whose_requests_outlast_a_burst_keeps_its_owner_at_useful_work` is expected to fail.
+
+**Cost.** While an owner is crowded, and for 2 s more, a calm tenant's call waits for a place, ahead of those that have had more. Among equals the oldest request is served last, so in an overload that lasts it is the one that gets 429 after 15 s.
+
+**What failed.** A smallest window of 1 in place of 4 gained no more than the noise.
