@@ -124,7 +124,7 @@ Three or four were refused for memory, and all the rest were served, between sec
 **The check of the promises has grown** by late copies of requests that failed or did nothing, imports and deletions under writers, changes of rules and their late copies, requests past their date, and another tenant's use of a key.
 On `b536d18` (seed 9505, 130 s) each of these found its bug, except the replacements under writers, which have only been seen to catch a doctored record.
 
-## At `6771126` and `cf92b9d`
+## At `6771126`, `cf92b9d` and `fc3428e`
 
 | commit | run | result |
 |---|---|---|
@@ -132,6 +132,7 @@ On `b536d18` (seed 9505, 130 s) each of these found its bug, except the replacem
 | `cf92b9d` | the same with `--more-faults`, seed 9507 | 78 held, and none was broken. 103,250 writes, 35 faults, and a longest wait of 16.5 s. |
 | `cf92b9d` | `zone` with its 24 nodes, and 0.3 of its databases and load | Passed. 5,923 databases moved, and waited 2.3 s at most. |
 | `cf92b9d` | 22 of the scenes of `shares.py`, seed 9506, two at a time | All passed. No calm request got 429, and the longest gap in a database's writes was 9.2 s. |
+| `fc3428e` | the check of the promises, seed 1 | 78 held, and none was broken. The longest wait was 9.0 s, and `--self-test` caught every lie. |
 
 Those scenes were `quota-tricks`, `weak-tokens`, `largest-requests`, `guest-*`, `hoarded-*-4`, `imports-quiet`, `frames-quiet`, `waiters-drains` and `moves-kill-source`; `exports`, `stops`, `mixed`, `runaways`, `blobs` and `bursts` with kills;
 `forks`, `memory` and `long-replies` with freezes; and `quota` and `crowd` with cuts. The other three hundred or so were not played.
