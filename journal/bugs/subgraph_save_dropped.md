@@ -17,3 +17,9 @@ and `test_no_way_out_of_a_nested_subgraph_drops_the_error_of_its_last_save`. Eac
 
 **What failed.** The first fix remembered the error in the saver, and raised it when the root stored the interrupt. But at a breakpoint the root stores nothing, and need not call the saver again.
 By reading, a saver cannot add a callback to a run that has begun either.
+
+**Attacked.** Two faults were found, and mended. A state that could not be serialized was still dropped in silence, since that is no error of Roost's. The saver now marks whatever error a save raises, and the wrappers go by the mark
+(`test_nor_the_error_of_a_state_that_cannot_be_serialized`). And the fix had let a node's `retry_policy` take the `Conflict`. LangGraph then begins the subgraph again in another namespace, so the loser was shown
+the first question while the second was stored. A failed save is now never retried by a node, which costs a third wrapper (the first test above, with a policy). Both tests failed before.
+Also run: `ainvoke`, an `error_handler`, tasks that raise Roost's errors and catch them, and the saver in memory in the same process. The tests of subgraphs pass on LangGraph 1.3.1, 1.3.3, 1.3.5 and 1.3.6.
+A node's `error_handler` is given the error of its subgraph's save, as it is when the subgraph runs to its end.

@@ -15,7 +15,7 @@ from langgraph.channels import DeltaChannel
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.conformance import checkpointer_test, validate
 from langgraph.graph import START, MessagesState, StateGraph
-from langgraph.types import Command, Durability, interrupt
+from langgraph.types import Command, Durability, RetryPolicy, interrupt
 from proxy import EXPIRED, Proxy
 
 import roost
@@ -580,19 +580,26 @@ def test_an_update_that_saves_no_checkpoint_is_not_hidden_by_a_run_that_has_not_
     assert set() < acknowledged <= set(fast.get_state(thread(name)).values["log"])
 
 
-def with_a_subgraph(client: roost.Client, **options: Any) -> Any:
+def with_a_subgraph(client: roost.Client, retry: RetryPolicy | None = None, **options: Any) -> Any:
     def ask(state: Turns) -> Turns:
         return {"log": [] if options else [interrupt("first?"), interrupt("second?")]}
 
     inner = StateGraph(Turns).add_node(ask).add_edge(START, "ask").compile(**options)
-    return StateGraph(Turns).add_node("in", inner).add_edge(START, "in").compile(RoostSaver(client))
+    outer = StateGraph(Turns).add_node("in", inner, retry_policy=retry)
+    return outer.add_edge(START, "in").compile(RoostSaver(client))
 
 
+@pytest.mark.parametrize("retry", [None, RetryPolicy(initial_interval=0, jitter=False)])
 @pytest.mark.parametrize("durability", ["sync", "async", "exit"])
 def test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_question(
-    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, durability: Durability
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    durability: Durability,
+    retry: RetryPolicy | None,
 ) -> None:
-    fast, slow = with_a_subgraph(client), with_a_subgraph(proxied)
+    fast, slow = with_a_subgraph(client), with_a_subgraph(proxied, retry)
     [asked] = fast.invoke({"log": []}, thread(name))["__interrupt__"]
 
     def overtake() -> None:
@@ -653,4 +660,18 @@ async def test_no_way_out_of_a_nested_subgraph_drops_the_error_of_its_last_save(
     with pytest.raises(roost.Rejected):
         graph.invoke({"log": []}, thread(name), durability=durability)
     with pytest.raises(roost.Rejected):
+        await graph.ainvoke({"log": []}, thread(f"{name}-async"), durability=durability)
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+async def test_nor_the_error_of_a_state_that_cannot_be_serialized(
+    client: roost.Client, name: str, durability: Durability
+) -> None:
+    inner = StateGraph(Turns).add_node("first", lambda _: {"log": [object()]})
+    stopping = inner.add_edge(START, "first").compile(interrupt_after=["first"])
+    outer = StateGraph(Turns).add_node("in", stopping).add_edge(START, "in")
+    graph: Any = outer.compile(RoostSaver(client))
+    with pytest.raises(TypeError):
+        graph.invoke({"log": []}, thread(name), durability=durability)
+    with pytest.raises(TypeError):
         await graph.ainvoke({"log": []}, thread(f"{name}-async"), durability=durability)

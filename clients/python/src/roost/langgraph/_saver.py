@@ -18,7 +18,7 @@ from .._async import AsyncClient
 from .._databases import Databases
 from .._plan import Plan
 from .._sync import Client
-from ._background import raise_dropped_errors
+from ._background import raise_dropped_errors, saving
 from ._pieces import Hints
 from ._thread import Thread
 
@@ -96,8 +96,9 @@ class RoostSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
-        return self._databases.run(plan)
+        with saving():
+            plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
+            return self._databases.run(plan)
 
     async def aput(
         self,
@@ -106,8 +107,9 @@ class RoostSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
-        return await self._databases.arun(plan)
+        with saving():
+            plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
+            return await self._databases.arun(plan)
 
     def put_writes(
         self,
@@ -116,7 +118,9 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        self._databases.run(self._thread_of(config).put_writes(config, writes, task_id, task_path))
+        with saving():
+            plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
+            self._databases.run(plan)
 
     async def aput_writes(
         self,
@@ -125,8 +129,9 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
-        await self._databases.arun(plan)
+        with saving():
+            plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
+            await self._databases.arun(plan)
 
     def delete_thread(self, thread_id: str) -> None:
         """Deletes the thread's whole database, so that its data also leaves the bucket."""
