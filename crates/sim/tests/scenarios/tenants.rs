@@ -1160,6 +1160,13 @@ impl Stage {
         self.call(via, edit).await
     }
 
+    async fn lift_as(&self, token: u8, via: Machine) {
+        let (caller, key) = (self.operator(token, via), format!("{:?}", self.sim.now()));
+        let lift =
+            async move |node: Node| node.lift_quarantine(None, caller, None, Some(&key)).await;
+        _ = self.call(via, lift).await;
+    }
+
     /// Runs `work` while token 1 keeps so many requests under way, spread over these nodes. Every other
     /// one is a revocation, and the rest are lifts.
     async fn beside_a_thief(
@@ -1177,11 +1184,7 @@ impl Stage {
                 if number.is_multiple_of(2) {
                     _ = self.edit_as(1, via, Edit::Revoke(other, None)).await;
                 } else {
-                    let (thief, key) = (self.operator(1, via), format!("{:?}", self.sim.now()));
-                    let lift = async move |node: Node| {
-                        node.lift_quarantine(None, thief, None, Some(&key)).await
-                    };
-                    _ = self.call(via, lift).await;
+                    self.lift_as(1, via).await;
                 }
             }
         };
@@ -1208,6 +1211,36 @@ fn so_is_one_that_sends_revocations_through_every_node() {
         stage.beside_a_thief(&stage.running(), 300, work).await;
         stage.edit_as(2, Machine(1), Edit::Reinstate(TokenId([1; 8]))).await.unwrap();
         stage.edit_as(1, Machine(2), Edit::Resume(tenant())).await.unwrap();
+    });
+}
+
+#[test]
+fn so_is_one_whose_token_is_the_only_one_that_the_operator_has() {
+    play_seeds(4, 2, config(), async |stage| {
+        let work = async {
+            let revoked = stage.edit_as(1, Machine(0), revoke(1)).await;
+            assert!(revoked.is_ok(), "the thief has outrun its revocation");
+        };
+        stage.beside_a_thief(&[Machine(1)], 300, work).await;
+    });
+}
+
+#[test]
+fn so_is_one_that_sends_nothing_but_lifts() {
+    play_seeds(4, 2, config(), async |stage| {
+        let keep_lifting = async |_| {
+            loop {
+                stage.sim.sleep(stage.sim.dice().seconds(0.001..0.1)).await;
+                stage.lift_as(1, Machine(1)).await;
+            }
+        };
+        let work = async {
+            stage.sim.sleep(seconds(3)).await;
+            let revoked = stage.edit_as(2, Machine(0), revoke(1)).await;
+            assert!(revoked.is_ok(), "the thief has outrun its revocation");
+        };
+        let thief = join_all((0..300).map(&keep_lifting));
+        futures::future::select(Box::pin(thief), Box::pin(work)).await;
     });
 }
 

@@ -60,11 +60,10 @@ impl Announced {
 }
 
 impl Policy {
-    /// Does nothing unless the edit revokes another's token.
+    /// Does nothing unless the edit revokes a token. That may be the operator's own, which a thief has too.
     pub(super) async fn announce(&self, edit: &Edit, by: Sender) {
         let Cluster { tasks, network, .. } = &*self.cluster;
-        let revocation = Revocation::of(edit, by).filter(|it| Sender::Token(it.token) != by);
-        if let Some(revocation) = revocation {
+        if let Some(revocation) = Revocation::of(edit, by) {
             self.handle_announcement(revocation);
             self.tell_peers(Message::Revoking(revocation), tasks, &**network).await;
         }
@@ -100,6 +99,7 @@ impl Policy {
     }
 
     /// Two tokens that revoke each other race as ever, since otherwise neither could.
+    /// And one that revokes itself may go on doing that.
     pub(super) fn must_give_way(&self, edit: Option<&Edit>, by: Sender) -> bool {
         let now = self.cluster.tasks.now();
         let target = edit.and_then(|it| Revocation::of(it, by)).map(|it| Sender::Token(it.token));
