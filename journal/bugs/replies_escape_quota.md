@@ -27,3 +27,7 @@ now leaves a deferred search too, which wakes the database again with backoff. T
 **Attacked again.** In the simulator, the sweep of a node with 103 such databases ended 3.5 s later than that of a node with none, and their replies left the bucket. So did those of a fleet that was drained whole. By reading: a wake that is held back keeps one of the sweep's 16 places for up to 20 s, which delays only the deletion of that log.
 
 **Attacked a third time.** That test was run. By reading: a sleep is put off again only while the expired replies keep changing, so no database merges for ever.
+
+**The third fix, attacked.** Each wake that the search made left another search, if the merge was cut short again. So a database that could not shed its replies was woken for ever: 11 times in 40 minutes, with ever more searches.
+Now only the epoch in which the replies expired leaves one, at whichever of its checkpoints first falls short (`a_database_that_cannot_shed_its_replies_is_woken_ever_less_often`, which failed before).
+That search gives up after 30 hours, as all do, and the replies then go when the database is next used.

@@ -141,7 +141,7 @@ pub(super) async fn checkpoint(
         Then::Keep if is_under_quota => budget_under_quota(&layers, record.age),
         Then::Keep => MAX_MERGE_BYTES,
     };
-    let may_stay = (is_under_quota && then == Then::Release)
+    let may_stay = is_under_quota
         .then(|| replies_left_after(&layers, record.age, budget_under_quota(&layers, record.age)));
     let mut spilled = None;
     if then != Then::HandOver || Spill::is_needed(&record, &service.config) {
@@ -193,9 +193,12 @@ pub(super) async fn checkpoint(
         layers.insert(0, Stock { layer, first_block, live: Vec::new() });
     }
     record.layers = layers.iter().map(|stock| stock.layer.reference).collect();
-    let staying = record.layers.iter().map(|layer| hoarded_bytes(layer, record.age));
-    if may_stay.is_some_and(|bytes| staying.sum::<u64>() > bytes) {
-        // The merge was cut short, and no other checkpoint need ever come.
+    let hoard_at = |age| record.layers.iter().map(|layer| hoarded_bytes(layer, age)).sum::<u64>();
+    if may_stay
+        .is_some_and(|bytes| hoard_at(record.age) > bytes.max(hoard_at(database.age_at_wake())))
+    {
+        // The merge was cut short, and no other checkpoint need ever come. Only the epoch in which
+        // the replies expired leaves a search, or each wake that the search makes would leave another.
         quota::look_again_later(term, database);
     }
 

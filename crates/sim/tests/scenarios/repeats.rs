@@ -534,27 +534,42 @@ fn expired_replies_do_not_stay_beside_more_pages_than_a_checkpoint_may_merge() {
     });
 }
 
+/// Memory is short from before a database's replies expire, for so many seconds.
+async fn expire_replies_while_memory_is_short(stage: &Stage, short_s: u32) {
+    stage.allow_bytes(20_000_000).await;
+    let fill = "INSERT INTO t VALUES (randomblob(9e6))";
+    let stash = [CREATE, fill, "SELECT randomblob(9e6), randomblob(9e6)"];
+    stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
+    stage.sim.sleep(seconds(500)).await;
+    let memory = stage.node(stage.running()[0]).unwrap().memory().clone();
+    let holder = memory.holder(&Account::own(&name(0)));
+    let take = || holder.try_charge(Use::Checkpoints, 1 << 20).ok();
+    let mut in_use = Vec::new();
+    for _ in 0..short_s * 10 {
+        in_use.extend(std::iter::from_fn(take));
+        // Enough for a checkpoint, and not for the merge.
+        in_use.truncate(in_use.len() - 6);
+        stage.sim.sleep(seconds(1) / 10).await;
+    }
+}
+
 #[test]
 fn expired_replies_do_not_stay_although_memory_was_short_when_they_expired() {
     play_seeds(1, 1, Config { memory_bytes: 4 << 30, ..sleepy() }, async |stage| {
-        stage.allow_bytes(20_000_000).await;
-        let fill = "INSERT INTO t VALUES (randomblob(9e6))";
-        let stash = [CREATE, fill, "SELECT randomblob(9e6), randomblob(9e6)"];
-        stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
-        stage.sim.sleep(seconds(500)).await;
-        let memory = stage.node(stage.running()[0]).unwrap().memory().clone();
-        let holder = memory.holder(&Account::own(&name(0)));
-        let take = || holder.try_charge(Use::Checkpoints, 1 << 20).ok();
-        let mut in_use = Vec::new();
-        for _ in 0..2000 {
-            in_use.extend(std::iter::from_fn(take));
-            // Enough for a checkpoint, and not for the merge.
-            in_use.truncate(in_use.len() - 6);
-            stage.sim.sleep(seconds(1) / 10).await;
-        }
-        drop(in_use);
+        expire_replies_while_memory_is_short(&stage, 200).await;
         stage.sim.sleep(seconds(900)).await;
         assert!(stage.stored_bytes() < 15_000_000, "expired replies are still in the bucket");
+    });
+}
+
+#[test]
+fn a_database_that_cannot_shed_its_replies_is_woken_ever_less_often() {
+    play_seeds(1, 1, Config { memory_bytes: 4 << 30, ..sleepy() }, async |stage| {
+        expire_replies_while_memory_is_short(&stage, 2400).await;
+        assert!(stage.stored_bytes() > 15_000_000);
+        let (record, searches) = (stage.audit.record(&name(0)), stage.bucket.keys(keys::SEARCHES));
+        let epoch = record.unwrap().epoch;
+        assert!(epoch.0 <= 4 && searches.len() <= 2, "{epoch:?}, {searches:?}");
     });
 }
 
