@@ -29,6 +29,7 @@ const PATCHES: &[&str] = &[
     "patches/whole-writes.patch",
     "patches/inner-parents.patch",
     "patches/inner-children.patch",
+    "patches/optimize-in-write.patch",
     "patches/concat.patch",
     "patches/fts5-utf16.patch",
     "patches/fts5-secure-delete.patch",

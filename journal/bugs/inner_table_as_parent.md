@@ -19,3 +19,6 @@ the export failed the integrity check. So it did after a `DELETE` that a key to 
 **A second fix.** A child could still have rows, from an import or from a time when foreign keys were off, and they were orphaned without an error when their parent went.
 With `inner-children.patch`, a client's write to the virtual table, or its `DROP`, fails with `SQLITE_CONSTRAINT` while such a child has any row and foreign keys are on. The check comes before the module is called,
 and the message names the child. `the_children_of_an_inner_table_are_not_orphaned` fails without it. It costs such a database every write to that index, where stock SQLite refuses only some, until the child is rebuilt without its key.
+
+**Attacked again.** FTS4's `optimize()` writes from a query, and so still orphaned the children of `NAME_segments`. It now has the same check (`nor_are_they_by_a_query_that_optimizes`, which failed before).
+By reading, every other write to a virtual table passes the place of the check.

@@ -49,7 +49,7 @@ const HABIT_PRAGMAS: &[&str] = &[
     "wal_autocheckpoint",
 ];
 
-pub(super) const HIDDEN_OPTIMIZE: &str = "a query cannot optimize through a view; call optimize(...) or pragma_optimize in the query itself";
+pub(super) const HIDDEN_OPTIMIZE: &str = "a query that optimizes must itself name optimize(...) or pragma_optimize, and use no view or WITH";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Action<'a> {

@@ -175,6 +175,27 @@ async fn no_copy_of_a_failed_query_that_optimizes_commits() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_copy_of_a_read_optimizes_through_a_view_that_has_changed_since() {
+    for view in ["SELECT optimize(f) FROM f", "SELECT * FROM pragma_optimize"] {
+        let (db, query) = (TestDatabase::new(), "SELECT *, 'optimize(' FROM v");
+        let tables = ["CREATE VIRTUAL TABLE f USING fts4", "INSERT INTO f VALUES ('a')"];
+        db.client().all_ok(&[tables[0], tables[1], "CREATE VIEW v AS SELECT 1"]).await;
+        let txid = db.opened.txid();
+        db.client().all_ok(&[query]).await;
+        assert_eq!(db.opened.txid(), txid);
+        db.client().all_ok(&[tables[1], "DROP VIEW v", &format!("CREATE VIEW v AS {view}")]).await;
+        assert_eq!(db.client().sql(query).await, "SQLITE_AUTH", "{view}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_optimizes_a_search_table_fails_for_good() {
+    let mut client = TestDatabase::with_table().await.client();
+    client.all_ok(&["CREATE VIRTUAL TABLE f USING fts4", "INSERT INTO f VALUES ('a')"]).await;
+    assert_eq!(client.sql("CREATE TABLE u AS SELECT optimize(f) FROM f").await, "SQLITE_LOCKED");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_may_optimize_through_a_trigger_that_is_newer_than_its_compilation() {
     let db = TestDatabase::new();
     let (mut writer, insert) = (db.client(), "INSERT INTO t VALUES (1)");

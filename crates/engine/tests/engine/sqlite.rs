@@ -680,6 +680,28 @@ async fn the_children_of_an_inner_table_are_not_orphaned() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_are_they_by_a_query_that_optimizes() {
+    let mut client = TestDatabase::new().client();
+    let insert = "INSERT INTO f VALUES (hex(randomblob(3000))), (hex(randomblob(3000)))";
+    client
+        .all_ok(&[
+            "CREATE VIRTUAL TABLE f USING fts4",
+            "CREATE TABLE child(a REFERENCES f_segments)",
+            insert,
+            insert,
+            "PRAGMA foreign_keys = OFF",
+            "INSERT INTO child SELECT min(blockid) FROM f_segments",
+            "PRAGMA foreign_keys = ON",
+        ])
+        .await;
+    let told = client.sql("SELECT OPTIMIZE(f) FROM f LIMIT 1").await;
+    assert!(told.starts_with("SQLITE_CONSTRAINT"), "{told}");
+    assert_eq!(client.sql("SELECT count(*) FROM child JOIN f_segments ON a = blockid").await, "1");
+    client.all_ok(&["SELECT offsets(f) FROM f", "DROP TABLE child"]).await;
+    assert_eq!(client.sql("SELECT optimize(f) FROM f LIMIT 1").await, "Index optimized");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_query_of_an_r_tree_that_does_not_compile_waits_for_no_writer() {
     let db = TestDatabase::with_table().await;
     db.client().all_ok(&["CREATE VIRTUAL TABLE r USING rtree(id, west, east)"]).await;
