@@ -26,3 +26,5 @@ By reading, both clients call a 412 unknown after an attempt in doubt, and a cop
 The request is the same, and so is its connection, since a proxy opens those as it likes. So the stored state must differ, for every set of keys that clients may have chosen, and it must then grow without bound, against the rule that
 every cache has one. Any bounded summary, such as a Bloom filter, either forgets a key or comes to refuse new writes. A longer memory only moves the limit. Refusing undated writes would refuse every stock client,
 and a time read out of the key would trust a clock that the client never offered. Someone who had not written the first argument checked it, and added the last three points.
+
+**The proof, checked again.** It stands, given that what is kept for a database must be bounded. It does not show more than that: keeping every key for ever would work, at the price that is named above.

@@ -34,3 +34,7 @@ so what is shown is that a refusal costs a promise, and not that none can be bui
 The last two make the second stream's answer depend on the first one's setting, which the promises forbid twice over (P6, and D24), and which two connections to a stock SQLite do not do. Nothing else in the requests says whether
 their sender took the setting to last. So every answer but the present one is itself a broken promise, for the application that did nothing wrong. The refusal of a `DROP` is such a breach, and was accepted since no application drops tables as everyday work.
 The one case that a node can recognise, a pragma with no statement after it, already gets an error. Someone who had written neither fix checked this against the promises and both tests.
+
+**The proof, checked again.** It stands as a proof that every fix breaks a promise, since `guarantees.md` says that no SQL changes the answers of another stream. That the refusal of a `DROP` breaks it too makes that refusal a debt, and gives no room for another.
+Refusing the first stream instead, whenever it has written nothing, would keep that promise, but would refuse SQL that stock SQLite runs, and would not help a client that did write there.
+One remark above is too strong. The two tests are not the same byte for byte, since one begins with a script, and a server could pass both by telling them apart by that. Without the script they are the same, and the promise still wants the cascade.

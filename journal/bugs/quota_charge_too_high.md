@@ -33,3 +33,6 @@ A ledger whose record, or whose dead owner's, is damaged stops no deletion (`a_d
 
 **What is left.** The epoch cannot end under another transfer's pin without failing that transfer, nor while an attempt that timed out may be repeated. Lowering the charge within the epoch would let such an attempt exceed the quota.
 The tenant gets 503 for that room meanwhile: `so_can_that_of_one_whose_database_is_being_exported` is expected to fail.
+
+**The further fix, attacked.** By reading, it only ends the epoch sooner. The charge is still lowered by a recount after that, and a replacement for an epoch that is over is refused, so no tenant can pass its quota by it.
+In 30 seeds, three other databases kept asking for the room of an import that failed. The tenant ended within its quota, and was never charged less than it stored.

@@ -23,7 +23,7 @@ A node that is cut off, or whose only peer has just died, takes about a dozen ch
 **Limits.** If a partition leaves the thief many nodes that the revoker's cannot reach, the revocation must be sent to one of those. Of several stolen tokens, each must be revoked within a minute of the others.
 Removing the key that signed them takes no swap.
 
-**Attacked.** An operator whose only admin token had been stolen, and who revoked it with itself, was still outrun: nothing was announced for that. On real nodes it got 504 in one run of two. It is now announced like any other
+**Attacked.** An operator whose only admin token had been stolen, and who revoked it with itself, was still outrun: nothing was announced for that. On real nodes it got 504 in one run of two. It is now announced like any other, and took under 2 s in five
 (`so_is_one_whose_token_is_the_only_one_that_the_operator_has`, which failed before). `so_is_one_that_sends_nothing_but_lifts` fails without the check on lifts alone.
 In the simulator, three stolen tokens on three nodes were revoked together within 3 s. One after another they took up to 30 s, with one 504. But a stolen token that is left can reinstate the others, so for several the key should be removed.
 A thief on a node that could call its peers, and not be called, was revoked in a second. On real nodes with one of the released build among them, the message harmed nothing, and a thief on that one put its revocation off for 9 s.
