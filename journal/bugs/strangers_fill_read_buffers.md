@@ -11,5 +11,8 @@
 **Test.** `strangers_who_hold_all_that_connections_may_get_no_tenants_long_request_cut`, on a real node. It fails without the fix.
 
 **Cost.** A tenant with so many long HTTP/1 requests under way that their buffers take a quarter of the ledger has connections cut, with those requests in doubt. That is nine buffers of the largest size for each 4 MiB of the ledger.
-With 1,000 connections of one tenant each sending 200 KB to a node of 512 MB, 1 to 2% of requests were cut and nearly all others got 429. Before, none were cut if heads came on their own, and three quarters if they came with their bodies.
-That cutting shed load: in those 6 s the old build answered 1,400 to 1,900 requests, and this one 60 to 220. With heads on their own both answer about 50, so this overload collapses in either.
+With 1,000 connections each sending 200 KB to a node of 512 MB, none were cut for one tenant, and 1 to 2% of requests for two or four.
+
+**What failed.** The old cutting had shed load, and so hidden [a collapse](unfinished_bodies_collapse.md) when heads came with their bodies. That is mended: 7,139 such requests are answered in 6 s, against 4,584 before either fix.
+
+**Attacked.** By those floods, and the same over WebSockets. Eleven of the audit's `long-heads` scenes, two of `used-connections` and seven of `greed.py` hold. In `long-heads-quiet` a node now peaks at about 210 MiB, where it took 150.

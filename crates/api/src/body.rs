@@ -184,6 +184,8 @@ pub async fn collect(
             // A copy, or it would keep all of the buffer that it was read into.
             return Ok(Bytes::copy_from_slice(&chunk));
         }
+        // Or unfinished bodies would be a backlog for which each finished one is refused.
+        holder.check_backlog(chunk.len(), charge.bytes()).map_err(Failure::from)?;
         bytes.extend_from_slice(&chunk);
         let held = bytes.capacity().min(MAX_BODY_BYTES) + READ_BUFFER_BYTES.min(2 * bytes.len());
         if charge.try_resize(held).is_err() {
@@ -240,7 +242,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::task::Poll;
 
-    use futures::{Stream, StreamExt};
+    use futures::{FutureExt, Stream, StreamExt};
     use http_body_util::Full;
     use roost_format::DatabaseName;
     use roost_node::Account;
@@ -347,6 +349,24 @@ mod tests {
         };
         let (_, waiting) = tokio::join!(futures::future::join_all((0..500).map(send)), look);
         assert!((20..40).contains(&waiting), "{waiting}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn more_bodies_than_fit_leave_room_to_run_those_that_have_come() {
+        let (ledger, piece) = (Ledger::new(256 << 20), Bytes::from(vec![0; 50_000]));
+        let send = async |number: u64| {
+            let [tenant, database] = [0, number].map(|n| format!("n{n}").parse().unwrap());
+            let holder = ledger.holder(&Account { tenant: DatabaseName::into(tenant), database });
+            sleep(Duration::from_millis(number)).await;
+            let pieces = stream::repeat(piece.clone()).take(4);
+            let pace = Duration::from_millis(160 + number * 37 % 80);
+            let pieces = pieces.then(|it| sleep(pace).map(|()| it));
+            let (body, _charge) = read(&holder, &mut streamed(Box::pin(pieces))).await.ok()?;
+            holder.try_charge_arrival(body.len(), body.len()).ok().map(drop)
+        };
+        let ends = futures::future::join_all((0..3000).map(send)).await;
+        let ran = ends[500..2000].iter().flatten().count();
+        assert!(ran > 300, "{ran}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -219,6 +219,11 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         let bytes = self.memory_bytes();
         match &mut self.charge {
             Some(charge) => {
+                // As with bodies, unfinished messages must not get each finished one refused.
+                if self.wire.unfinished_bytes() > SOCKET_BYTES {
+                    let room = charge.holder().check_backlog(bytes, charge.bytes());
+                    room.map_err(|refusal| CloseCode::TryLater.because(refusal))?;
+                }
                 let charged = charge.resize_or_wait(SOCKET_BYTES + bytes, sleep).await;
                 charged.map_err(|refusal| match refusal.cause {
                     Cause::TooLarge { .. } => {

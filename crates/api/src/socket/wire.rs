@@ -32,7 +32,12 @@ impl<S: AsyncRead + AsyncWrite> Wire<S> {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.decoder.partial_bytes().unwrap_or(0) + self.output.len()
+        self.unfinished_bytes() + self.output.len()
+    }
+
+    /// Of the message that is coming in.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.decoder.partial_bytes().unwrap_or(0)
     }
 
     pub fn is_backlogged(&self) -> bool {

@@ -90,6 +90,18 @@ async fn a_socket_waits_for_its_share_and_is_not_closed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unfinished_message_does_not_add_to_a_backlog_that_would_get_it_refused() {
+    let node = OwnNode::start().await;
+    let mut socket = Socket::open(node.address, "calm").await;
+    let tenant = Account::own(&"calm".parse().unwrap()).tenant;
+    let busy = node.node.memory().holder(&Account { tenant, database: "busy".parse().unwrap() });
+    let _backlog = busy.charge(Use::Requests, busy.ledger_bytes() / 40 * 14);
+    assert_eq!(socket.run(0, "SELECT 1").await.unwrap_err(), "OVERLOADED");
+    let long = format!("SELECT '{}'", "x".repeat(200_000));
+    assert_eq!(socket.run(1, &long).await.unwrap_err(), "1013");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bodies_that_wait_for_memory_hold_up_no_other_on_their_connection() {
     let (node, client) = (OwnNode::start().await, http2());
     let post = async |name: String, padding_bytes| {

@@ -223,24 +223,29 @@ impl Holder {
         self.check(purpose, bytes).map(|()| self.charge(purpose, bytes))
     }
 
-    /// For a request that has just come. A backlog that went all the way to the threshold would leave
-    /// no room to run any of it, so a tenant's requests are let in only while they hold less than is
-    /// free, or little. This one holds `beside_bytes` already, which are no backlog.
+    /// For a request that has just come. It holds `beside_bytes` already.
     pub fn try_charge_arrival(
         &self,
         bytes: usize,
         beside_bytes: usize,
     ) -> Result<Charge, OverShare> {
+        self.check_backlog(bytes, beside_bytes)?;
+        let mut charge = self.charge(Use::Requests, 0).beside(beside_bytes);
+        charge.try_resize(bytes).map(|()| charge)
+    }
+
+    /// A backlog that went all the way to the threshold would leave no room to run any of it, so a
+    /// tenant's requests are let in only while they hold less than is free, or little. The one that
+    /// asks holds `own_bytes` already, which are no backlog.
+    pub fn check_backlog(&self, wanted_bytes: usize, own_bytes: usize) -> Result<(), OverShare> {
         let [node, tenant, database] = self.balances().map(Balance::read);
         let ledger = self.ledger();
         let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
-        if tenant.of(Use::Requests).saturating_sub(beside_bytes) > most {
-            let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
-            let cause = Cause::Threshold;
-            return Err(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes, cause });
+        if tenant.of(Use::Requests).saturating_sub(own_bytes) <= most {
+            return Ok(());
         }
-        let mut charge = self.charge(Use::Requests, 0).beside(beside_bytes);
-        charge.try_resize(bytes).map(|()| charge)
+        let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
+        Err(OverShare { wanted_bytes, database_bytes, tenant_bytes, cause: Cause::Threshold })
     }
 
     /// Whether it can afford `bytes` for a request's buffer that only saves time. As much again must be

@@ -158,6 +158,19 @@ fn a_backlog_of_requests_leaves_room_to_run_them_and_to_commit() {
     }
 }
 
+/// journal/bugs/idle_sockets_are_a_backlog.md
+#[test]
+#[should_panic(expected = "its idle sockets get every request refused")]
+fn the_sockets_that_a_tenant_is_granted_leave_room_for_their_requests() {
+    use crate::scheduler::tuning::memory::SOCKET_BYTES;
+
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..1000).map(|n| holder(&ledger, "t", n)));
+    let _sockets = fill(&holders, Use::Requests, SOCKET_BYTES);
+    let request = holders[0].try_charge_arrival(REQUEST_BYTES, 0);
+    assert!(request.is_ok(), "its idle sockets get every request refused");
+}
+
 #[test]
 fn a_slow_client_within_its_share_is_cut_short_only_when_the_process_is_near_its_limit() {
     let ledger = Ledger::new(1 << 30);
