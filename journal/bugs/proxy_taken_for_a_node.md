@@ -14,4 +14,7 @@ A command exited with 1, which means "refused", after a proxy's 504 that had a `
 **Cost.** After an attempt in doubt, a command exits with 6 for the rarer refusals that do bind their key, such as `SCHEMA_TOO_LARGE`.
 
 **What failed.** The first check believed every header's size, and so refused the export of an imported file whose size SQLite knows to be stale (`test_an_export_is_whole_though_its_header_has_a_size_that_sqlite_ignores`).
-Such a file, if a proxy that states no length ends it between two pages, still passes for whole.
+
+**Attacked.** Such a file still passed for whole if a proxy that states no length ended it between two pages. A node now repeats the length in `Roost-Size`, which the Python client goes by
+(`test_an_export_with_no_length_is_judged_by_the_size_that_the_node_gave`). Only if that header is dropped as well, or the node is older, must the file's own do.
+Each status and code that a node sends was compared with both clients' rules, by reading, and none is misjudged. `roost export` needs a `Content-Length`, as it did before, and says so.

@@ -19,6 +19,8 @@ class Fault:
     sends_half: bool = False
     message: str = "spoilt"
     states_length: bool = True
+    passes_our_headers: bool = False
+    """Only where it states no length."""
 
 
 LOST_REQUEST = Fault()
@@ -64,8 +66,11 @@ def proxy_to(node: str) -> Iterator[Proxy]:
                 proxy.after_each()
                 if fault is not None and not fault.states_length:
                     self.send_response_only(reply.status_code)
+                    for name, value in reply.headers.items():
+                        if fault.passes_our_headers and name.startswith("roost-"):
+                            self.send_header(name, value)
                     self.end_headers()
-                    self.wfile.write(reply.content[: len(reply.content) // 2])
+                    self.wfile.write(reply.content[: len(reply.content) // (1 + fault.sends_half)])
                     return None
                 if fault is None or fault.sends_half:
                     return self.answer(reply.status_code, reply.content, whole=fault is None)

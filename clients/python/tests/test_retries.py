@@ -1,6 +1,7 @@
 """Each error says no more than is known, and a repeat applies nothing."""
 
 import asyncio
+import dataclasses
 import os
 import time
 from collections.abc import Callable
@@ -237,3 +238,19 @@ def test_an_export_is_whole_though_its_header_has_a_size_that_sqlite_ignores(
     file.write_bytes(stale)
     db.import_file(file)
     db.export_file(file)
+
+
+def test_an_export_with_no_length_is_judged_by_the_size_that_the_node_gave(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database, tmp_path: Path
+) -> None:
+    db.execute("CREATE TABLE fourth_page (x)")
+    db.export_file(file := tmp_path / "file")
+    stale = bytearray(file.read_bytes())
+    stale[92:96] = b"\xff" * 4
+    file.write_bytes(stale)
+    db.import_file(file)
+    whole = Fault(forwards=True, states_length=False, passes_our_headers=True)
+    proxy.faults = [whole, dataclasses.replace(whole, sends_half=True)]
+    proxied.database(db.name).export_file(file)
+    with pytest.raises(roost.NotExecuted):
+        proxied.database(db.name).export_file(file)

@@ -22,6 +22,8 @@ use crate::handler::{Body, Handler, Pass, Reply, json_reply};
 use crate::problem::Problem;
 
 const SQLITE_FILE: HeaderValue = HeaderValue::from_static("application/vnd.sqlite3");
+/// A proxy may drop `Content-Length`, and then a file that it has cut short seems whole.
+static ROOST_SIZE: HeaderName = HeaderName::from_static("roost-size");
 static ROOST_TXID: HeaderName = HeaderName::from_static("roost-txid");
 
 /// An upload must bring [`UPLOAD_STEP_BYTES`] in each such time.
@@ -95,6 +97,7 @@ impl Handler {
                 reply.headers_mut().extend([
                     (CONTENT_TYPE, SQLITE_FILE),
                     (CONTENT_LENGTH, file.len_bytes.into()),
+                    (ROOST_SIZE.clone(), file.len_bytes.into()),
                     (ROOST_TXID.clone(), file.txid.0.into()),
                 ]);
                 return Ok(reply);

@@ -128,8 +128,10 @@ def _reply(response: httpx.Response, field: str) -> Json:
 
 
 def _is_whole_export(file: BinaryIO, response: httpx.Response) -> bool:
-    """By its own header, since a proxy may have dropped the reply's length."""
+    """A proxy may drop the length. If `Roost-Size` is gone too, the file's header must do."""
     size = file.seek(0, os.SEEK_END)
+    if "Roost-Size" in response.headers:
+        return response.headers["Roost-Size"] == str(size)
     if size == 0:
         return "Roost-Txid" in response.headers and response.headers.get("Content-Length") == "0"
     file.seek(0)
