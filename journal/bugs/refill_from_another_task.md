@@ -6,10 +6,13 @@
 
 **Cause.** [The refusal](subclass_compaction.md) looked for the SDK on its own task's stack alone.
 
-**Fix.** Before it clears or pops, a session also looks at what the event loop's other tasks are waiting in. It refuses if one is refilling a wrapper that has its id.
+**Fix.** Importing `roost.agents` wraps the SDK's function that refills, so that each refill is noted while it lasts: in its context, which tasks inherit, and in a table for all threads.
+A session refuses every change in that context. Elsewhere it refuses to clear or pop while a wrapper that has its id is being refilled.
 
-**Test.** `test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_either`. It fails without the fix.
+**Test.** `test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_either` and `test_nor_can_a_wrapper_that_has_another_id_or_another_event_loop`. Each fails without its fix.
 
-**Cost.** `clear_session` and `pop_item` visit every task of the loop. Reads and additions do not.
+**Cost.** One private method of the SDK is wrapped, for every kind of session. A task that a wrapper starts during a refill cannot change any `RoostSession` until that ends.
 
-**Limits.** A wrapper that has another `session_id`, or that calls from another event loop, cannot be told from the application.
+**Attacked.** The first fix searched the event loop's tasks for a wrapper of the same id. One with another id, or with another loop, still had the session deleted. Both were run.
+
+**Limits.** A wrapper that has another `session_id` and also calls from outside its caller's context, as through a queue, cannot be told from the application.

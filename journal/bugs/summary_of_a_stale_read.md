@@ -19,4 +19,6 @@ and `test_the_summary_of_a_response_needs_the_model_and_not_just_the_sdk_to_have
 
 **Cost.** The session knows three more private functions of the SDK by name, and these tests fail if they are renamed. A new worker whose runs have a limit that hides items must compact in the `input` mode.
 
-**Limits.** A resumed run is taken to go on from the last turn through the same session object.
+**Attacked.** A resumed run was taken to go on from the last turn through the same session object. So the summary of its response erased a turn that was taken there while it waited for its approval.
+What a run has seen is now kept on its context, which the SDK carries into the resumed run (`test_the_summary_of_a_resumed_run_replaces_no_turn_that_was_taken_while_it_waited`).
+A run whose state was serialised has lost that, and is compacted in the `input` mode. The rest was only read.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import time
 from collections.abc import Awaitable, Callable
 from types import SimpleNamespace
@@ -369,9 +370,12 @@ async def test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_
     wrapper = cast(Any, InTasks(RoostSession(name, client)))
     clear = wrapper.clear_session
 
-    async def clear_after_news() -> None:
+    async def bystanders() -> None:
         await other_worker(client, name, "news")
         await RoostSession(f"{name}-unrelated", client).clear_session()
+
+    async def clear_after_news() -> None:
+        await asyncio.create_task(bystanders(), context=contextvars.Context())
         await clear()
 
     wrapper.clear_session = lambda: asyncio.create_task(clear_after_news())
@@ -417,3 +421,56 @@ async def test_the_summary_of_a_response_needs_the_model_and_not_just_the_sdk_to
     with pytest.raises(roost.Conflict) if has_news else contextlib.nullcontext():
         await session.run_compaction({"force": True, "response_id": "latest"})
     assert (await session.get_items() == SUMMARY) != has_news
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("is_overtaken", [False, True])
+async def test_the_summary_of_a_resumed_run_replaces_no_turn_that_was_taken_while_it_waited(
+    client: roost.Client, name: str, is_streamed: bool, is_overtaken: bool
+) -> None:
+    @function_tool(needs_approval=True)
+    def pay() -> str:
+        return "Paid."
+
+    async def run(given: Any) -> Any:
+        if not is_streamed:
+            return await Runner.run(agent, given, session=session, run_config=OFFLINE)
+        streamed = Runner.run_streamed(agent, given, session=session, run_config=OFFLINE)
+        _ = [event async for event in streamed.stream_events()]
+        return streamed
+
+    session = compacting(RoostSession(name, client))
+    session.compaction_mode, session.should_trigger_compaction = "auto", lambda _: False
+    model = ScriptedModel([[function_call("pay", "{}", call_id="1")], [assistant_message("Done.")]])
+    agent = Agent(name="scripted", model=model, tools=[pay])
+    state = (await run("Pay.")).to_state()
+    if is_overtaken:
+        await take_a_turn(session)
+    state.approve(state.get_interruptions()[0])
+    await run(state)
+    with pytest.raises(roost.Conflict) if is_overtaken else contextlib.nullcontext():
+        await session.run_compaction({"force": True, "response_id": "latest"})
+    assert (await session.get_items() == SUMMARY) != is_overtaken
+
+
+class InAnotherLoop(InTasks):
+    """Nor does its context go along."""
+
+    @staticmethod
+    def _in_a_task(method: Any) -> Any:
+        return lambda *args, **kwargs: asyncio.get_running_loop().run_in_executor(
+            None, asyncio.run, method(*args, **kwargs)
+        )
+
+
+@pytest.mark.parametrize(("kind", "prefix"), [(InTasks, "outer-"), (InAnotherLoop, "")])
+async def test_nor_can_a_wrapper_that_has_another_id_or_another_event_loop(
+    client: roost.Client, name: str, kind: type[InTasks], prefix: str
+) -> None:
+    other, wrapper = RoostSession(name, client), cast(Any, kind(RoostSession(name, client)))
+    wrapper.session_id = prefix + name
+    await other.add_items(HISTORY)
+    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
+        await compacting(wrapper).run_compaction({"force": True})
+    assert await other.get_items() == HISTORY
+    await wrapper.clear_session()

@@ -1,12 +1,11 @@
 """A session for the OpenAI Agents SDK."""
 
-import asyncio
 import functools
 import inspect
 import json
 import secrets
 import traceback
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -15,6 +14,8 @@ from typing import Any, TypeAlias, TypeVar, cast
 
 from agents import TResponseInputItem
 from agents.memory import (
+    OpenAIResponsesCompactionSession,
+    Session,
     SessionABC,
     SessionSettings,
     await_session_mutation,
@@ -41,8 +42,8 @@ _ADD_FIRST = "INSERT INTO items VALUES (? + (SELECT coalesce(max(id), 0) FROM it
 _ID_GAP_BITS = 36
 _CHANGED = "SESSION_CHANGED"
 _EXPECT_NEWEST = expect(_CHANGED, "(SELECT max(id) FROM items) IS ?")
-# The SDK's functions that clear a session in order to refill it, and undo what they take for that.
-_REFILLERS = ("_replace_underlying_session_items", "_restore_underlying_session_items")
+# The SDK's function that clears a session in order to refill it, and undoes that if it fails.
+_REFILLER = "_replace_underlying_session_items"
 # Those in which it reads for a compaction, and not for a model.
 _COMPACTORS = ("_run_compaction_locked", "_defer_compaction")
 # Of a compaction's reads, only those made in this one go into the summary.
@@ -86,6 +87,10 @@ _summarised: ContextVar[_Read | None] = ContextVar("summarised", default=None)
 """What the latest compaction read for its summary, unless it remembered an empty session."""
 _turn: ContextVar[tuple[object, set[_History]] | None] = ContextVar("turn", default=None)
 """The session that was last read for a model, what it held, and what it has made of that since."""
+_this_refill: ContextVar[object] = ContextVar("this_refill", default=None)
+
+_refills: dict[object, Session] = {}
+"""Those that are under way in any thread, each with what the SDK takes for its session."""
 
 
 def _as_one_read(get_items: _F) -> _F:
@@ -122,13 +127,20 @@ def _note_for_summary(seen: _Read, compactor: FrameType) -> None:
 
 def _note_for_turn(seen: _Read, session: "RoostSession") -> None:
     """A read that shows no model all there is can only confirm that nothing is new."""
-    is_for_a_model = _caller_among(_READS_FOR_A_MODEL) or not _caller_among(_READS_FOR_A_RUN)
-    if seen.is_whole and is_for_a_model:
-        _turn.set((session, set(seen.newest)))
+    reader = _caller_among(_READS_FOR_A_RUN)
+    # A run's context goes with it when it is resumed, perhaps after other turns.
+    context = reader.f_locals.get("wrapper") if reader else None
+    if reader and not _caller_among(_READS_FOR_A_MODEL):
+        histories = seen.newest & getattr(context, "_roost_histories", set())
+    elif seen.is_whole:
+        histories = set(seen.newest)
     else:
         earlier, known = _turn.get() or (None, set())
         known = known if earlier is session else set()
-        _turn.set((session, {it for it in seen.newest if it in {*known, session._end_of_turn}}))
+        histories = {it for it in seen.newest if it in {*known, session._end_of_turn}}
+    _turn.set((session, histories))
+    if context is not None:
+        context._roost_histories = histories
 
 
 @dataclass(frozen=True)
@@ -210,13 +222,11 @@ class RoostSession(SessionABC):
         _summarised.set(None)
 
     def _refuse_to_empty_for_a_refill(self) -> None:
-        """A wrapper may call from a task of its own, and then the SDK is on another's stack."""
+        """A wrapper may call from where the SDK's context does not reach, as another thread."""
         _refuse_to_refill()
-        for frame in _frames_of_tasks():
-            if frame.f_code.co_name in _REFILLERS:
-                target = frame.f_locals["self"].underlying_session
-                if target.session_id == self.session_id and not isinstance(target, RoostSession):
-                    raise _unsafe_compaction()
+        for target in _refills.copy().values():
+            if target.session_id == self.session_id and not isinstance(target, RoostSession):
+                raise _unsafe_compaction()
 
     # The SDK's compaction looks for the next two by name. Without them it clears the session and
     # then refills it, and a worker that dies in between has lost the whole conversation.
@@ -342,16 +352,28 @@ def _summarises_a_response(compactor: FrameType | None) -> bool:
 
 
 def _refuse_to_refill() -> None:
-    if _caller_among(_REFILLERS):
+    if _this_refill.get() in _refills:
         raise _unsafe_compaction()
 
 
-def _frames_of_tasks() -> Iterator[FrameType]:
-    for task in asyncio.all_tasks():
-        awaited: Any = task.get_coro()
-        while frame := getattr(awaited, "cr_frame", None):
-            yield frame
-            awaited = awaited.cr_await
+def _noted(refill: Callable[..., Awaitable[None]]) -> Callable[..., Awaitable[None]]:
+    """A stack ends at its task, but a context goes on into the tasks that a wrapper starts."""
+
+    @functools.wraps(refill)
+    async def noting(compaction: Any, *args: Any, **kwargs: Any) -> None:
+        token = _this_refill.set(this := object())
+        _refills[this] = compaction.underlying_session
+        try:
+            await refill(compaction, *args, **kwargs)
+        finally:
+            del _refills[this]
+            _this_refill.reset(token)
+
+    return noting
+
+
+if _refill := getattr(OpenAIResponsesCompactionSession, _REFILLER, None):
+    setattr(OpenAIResponsesCompactionSession, _REFILLER, _noted(_refill))
 
 
 def _unsafe_compaction() -> Rejected:
