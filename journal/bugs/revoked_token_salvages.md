@@ -11,3 +11,6 @@
 **Test.** `a_deletion_that_waits_for_the_marker_spares_a_damaged_database_once_its_token_is_revoked`, in the simulator's `salvage.rs`. It fails without the fix.
 
 **Cost.** Such a request ends in 504, and its key stays noted, so another token needs a new one.
+
+**Attacked.** Its test fails without the fix, and the rest was only read. Nothing waits between the check and the swap. A request that is stopped there leaves a jump, a spill and a note, as one that loses the swap does.
+A swap that has been sent can still land after the revocation, if the bucket holds it.

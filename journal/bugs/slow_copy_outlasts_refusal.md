@@ -8,6 +8,8 @@
 
 **Fix.** While it writes layers, a keyed import or fork asks the owner each minute whether its request has been settled, and if so ends with that answer.
 
-**Test.** `nor_does_one_that_is_still_writing_its_layers_when_the_refusal_expires`, in the simulator's `repeats.rs`. It fails without the fix. An import runs the same code, and has no test of its own.
+**Test.** `nor_does_one_that_is_still_writing_its_layers_when_the_refusal_expires`, in the simulator's `repeats.rs`. It fails without the fix.
 
 **Cost.** One more call a minute for such a transfer. It ends with 504 if the owner gives no answer for eight minutes.
+
+**Attacked.** By a slow import whose other copy a quota had refused (`nor_does_such_a_copy_of_an_import_erase_a_later_write`). It holds, and without the fix it erases a later write. The probe's other answers, a new try after a move and the deletion of abandoned layers were only read.

@@ -236,6 +236,53 @@ fn nor_does_one_that_is_still_writing_its_layers_when_the_refusal_expires() {
 }
 
 #[test]
+fn nor_does_such_a_copy_of_an_import_erase_a_later_write() {
+    play(2, Config { slice_bytes: 16 << 10, ..config() }, async |stage| {
+        stage.allow_bytes(100_000).await;
+        stage.must(&[CREATE]).await;
+        let mut stock = rusqlite::Connection::open_in_memory().unwrap();
+        stock.execute_batch("CREATE TABLE t AS SELECT randomblob(3000000) AS x").unwrap();
+        let file = Bytes::from(stock.serialize(rusqlite::MAIN_DB).unwrap().to_vec());
+        let import_via = |node| {
+            let file = stream::iter([Ok::<_, Failure>(file.clone())]);
+            stage.call(node, async |node: Node| {
+                node.import(&account(0), Caller::ANY_WRITER, Some("k"), file).await
+            })
+        };
+        let owner = stage.owner(0);
+        let slow = stage.running().into_iter().find(|&it| it != owner).unwrap();
+        let layers = || stage.bucket.keys("layers/").len();
+        let meanwhile = async {
+            for round in 0..42 {
+                let stall = stage.bucket.inject(Some(slow), BucketFault::StallUnder("layers/"));
+                let pause = stage.sim.sleep(seconds(16));
+                if round == 0 {
+                    stage.sim.sleep(seconds(2)).await;
+                    let refusal = format!("{:?}", import_via(owner).await);
+                    assert!(refusal.contains(Failure::STORAGE_QUOTA), "{refusal}");
+                    stage.allow_bytes(100_000_000).await;
+                    stage.must(&[INSERT, INSERT]).await;
+                    // Records expire only once a checkpoint has packed them.
+                    stage
+                        .call(owner, async |node| node.export(&account(0)).await.map(drop))
+                        .await
+                        .unwrap();
+                }
+                pause.await;
+                drop(stall);
+                let (wanted, by) = (layers() + 2, stage.sim.now() + seconds(3));
+                while layers() < wanted && stage.sim.now() < by {
+                    stage.sim.sleep(ROUND_TRIP / 10).await;
+                }
+            }
+        };
+        let ending = format!("{:?}", join(import_via(slow), meanwhile).await.0);
+        assert_eq!(stage.rows().await, "2", "{ending}");
+        assert!(ending.contains(Failure::STORAGE_QUOTA), "{ending}");
+    });
+}
+
+#[test]
 fn a_transaction_that_committed_is_not_called_lost_under_any_key_or_baton() {
     for keys in [[Some("a"), Some("b")], [None, Some("b")], [Some("a"), None]] {
         play(2, config(), move |stage| async move {
