@@ -21,9 +21,14 @@ use crate::vfs::{Connection, SqliteError};
 
 /// SQLite has held the names and types against the statements, as far as their first NUL.
 const KIND_AND_OWNER: &str = "lower(format('%s', type)), lower(format('%s', tbl_name))";
-/// SQLite's own tables and indexes are left to the integrity check.
-const IS_JUDGED: &str = "sql IS NOT NULL AND \
-    NOT (type = 'table' AND (name = 'sqlite_sequence' OR name GLOB 'sqlite_stat[1-4]'))";
+/// SQLite's own tables and indexes are left to the integrity check, if they are as SQLite makes them.
+const IS_JUDGED: &str = "sql IS NOT NULL AND NOT (name GLOB 'sqlite_s*' AND \
+    replace(replace(lower(sql), ', ', ','), ' (', '(') IN (\
+    'create table sqlite_sequence(name,seq)', \
+    'create table sqlite_stat1(tbl,idx,stat)', \
+    'create table sqlite_stat2(tbl,idx,sampleno,sample)', \
+    'create table sqlite_stat3(tbl,idx,neq,nlt,ndlt,sample)', \
+    'create table sqlite_stat4(tbl,idx,neq,nlt,ndlt,sample)'))";
 
 /// The tables that one statement has made, each with whether it is virtual.
 const MADE: &str = "SELECT lower(name), iif(rootpage, '', 'virtual') FROM sqlite_schema \

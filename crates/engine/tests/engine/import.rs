@@ -202,6 +202,19 @@ async fn a_schema_that_no_client_could_have_made_is_refused() {
 }
 
 #[tokio::test]
+async fn sqlites_own_tables_must_be_as_sqlite_makes_them() {
+    let made = "CREATE TABLE t (x INTEGER PRIMARY KEY AUTOINCREMENT); ANALYZE";
+    import(file(made)).await.unwrap();
+    for (name, columns) in
+        [("sqlite_sequence", "name"), ("sqlite_stat1", "tbl, idx, stat CHECK (0)")]
+    {
+        let sql = format!("CREATE TABLE {name} ({columns})");
+        let forge = format!("UPDATE sqlite_schema SET sql = '{sql}' WHERE name = '{name}'");
+        assert_refused(file(&format!("{made}; PRAGMA writable_schema = ON; {forge}")), name).await;
+    }
+}
+
+#[tokio::test]
 async fn an_imported_view_or_trigger_finds_no_function_that_reaches_outside() {
     let schema = "CREATE TABLE t (a); INSERT INTO t VALUES (1); \
         CREATE VIEW loads AS SELECT load_extension('evil'); \
