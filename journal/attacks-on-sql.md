@@ -12,7 +12,7 @@ Earlier attacks are recorded with [each bug](bugs/README.md). This one went wher
 | What `ALTER TABLE` or many requests can add up to, against the limits of an import | [grown_object_refused](bugs/grown_object_refused.md), [schema_size_hidden](bugs/schema_size_hidden.md), [check_holds_too_much](bugs/check_holds_too_much.md) |
 | What the engine itself holds or does between calls into SQLite | [paused_with_unpaid_memory](bugs/paused_with_unpaid_memory.md), [named_parameters_never_stop](bugs/named_parameters_never_stop.md) |
 | SQLite's internal functions and registers in `ADD CHECK`, whose text SQLite parses again as its own | All refused |
-| 21 files with a forged `sqlite_stat1`, `sqlite_stat4` or `sqlite_sequence`, such as a virtual table | They are imported, since those names are not made again. `ANALYZE` or `AUTOINCREMENT` may then fail in that database. Nothing crashed. |
+| 21 files with a forged `sqlite_stat1`, `sqlite_stat4` or `sqlite_sequence`, such as a virtual table | [forged_internal_tables](bugs/forged_internal_tables.md). Nothing crashed. |
 | The refusals that say a transaction is rolled back | Only read. Each drops the stream's connection. |
 
 The worst bug came up once in all those scripts, so more of them may well find more. The others came from asking where a limit is measured, and by whom.
@@ -20,9 +20,16 @@ The worst bug came up once in all those scripts, so more of them may well find m
 **False alarms.** With its assertions on, FTS5 fails the check of a table with prefixes and no content of its own that was given a row id twice. The build that we use does not.
 A failed statement can change when a full-text table writes its terms out, and so what `fts4aux` and `PRAGMA optimize` see.
 
-**Left as it is in stock SQLite.** A client's own table with an inner table's name, such as `f_content`, stays read-only after `DROP TABLE f` until the stream has a new connection. A write to it fails with an error.
-And FTS3 still takes a client's `f_stat` for its own.
-
-**Not traced.** In one script the `COMMIT` failed, with "SQL logic error", of a transaction that had written to an FTS3 table with `automerge` and then renamed it.
+**Fixed later.** A client's own `f_content` stayed read-only after `DROP TABLE f`, and FTS3 took a client's `f_stat` for its own: [search_table_takes_namesake](bugs/search_table_takes_namesake.md).
+One script's `COMMIT` failed after a rename: [automerge_after_rename](bugs/automerge_after_rename.md).
 
 **Not tried.** WebSockets. And an FTS4 index of hundreds of megabytes whose segments each begin with a huge list of positions, all of which its check reads at once.
+
+## The parsed schema
+
+A second set of scripts asked only whether a connection's schema can differ from its pages. Each had 70 steps on our SQLite alone. One connection ran changes of the schema, many of them meant to fail, among writes, savepoints and rollbacks,
+and a second changed the schema between its transactions. Half of the scripts had failed allocations, interrupts and a full database. A twin never saw a rollback: it was opened anew after each, and given only what had survived.
+Every answer was compared, and the files at the end. In half of the scripts, so was the code that both compiled for each table after every step.
+
+That last comparison is what finds things. Without it, one script in some 1,300 showed a difference in the unfixed build. With it, and more statements that fail late, 119 of 512 did.
+With undone statements mended, one in 5,000 found the rollback in the midst of parsing. Both are in [schema_outlives_undone_statement](bugs/schema_outlives_undone_statement.md).

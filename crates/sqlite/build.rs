@@ -42,6 +42,8 @@ const PATCHES: &[&str] = &[
     "patches/check-in-parts.patch",
     "patches/fts3-stat.patch",
     "patches/uncommitted-schema.patch",
+    "patches/namesakes.patch",
+    "patches/fts3-automerge.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -18,3 +18,6 @@ The second also damages the first, a middle and the last index, and each is foun
 **Cost.** One more patch. A file that is refused for its memory has been checked twice. In the second check a table's trees are walked once for each of its indexes.
 
 **What failed.** Nothing else was built. Always going by index would have made ordinary imports slower.
+
+**Attacked.** On our SQLite alone, a file with virtual columns, partial and unique indexes, a `WITHOUT ROWID` table and three kinds of virtual table had one byte changed, 5,800 times. The ordinary check, the check by table and the check by index
+agreed on every one, and refused 3,944. Only read: indexes whose names are numbers or a table's, and a lack of memory in the midst of the second check. Nothing was found.

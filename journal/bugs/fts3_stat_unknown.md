@@ -14,3 +14,5 @@
 
 **What failed.** At first it asked SQLite whether the table is there, whenever it wrote out its terms. That call hides a lack of memory from its caller, so a `COMMIT` could
 commit and then report one. The random scripts found that before it was merged. Failing the allocations of a `COMMIT` in turn, some 3,000 times, showed nothing of the kind in the code as it was.
+
+**Attacked.** The [random scripts on the parsed schema](../attacks-on-sql.md#the-parsed-schema) had FTS3 tables whose `automerge` was rolled back, and found nothing in this fix.

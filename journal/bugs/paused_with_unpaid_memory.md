@@ -14,3 +14,5 @@ copy them, and the request was offloaded in between. And a script was copied who
 **Cost.** One call for each column of a reply. A script counts once more against its tenant's share.
 
 **What failed.** Nothing else was tried.
+
+**Attacked.** Only read, beside a run of its tests. Nothing was found. Columns still go uncharged once a request has reached its own limit, but they are at most one reply's worth, and it has paid for all the rest of that limit.

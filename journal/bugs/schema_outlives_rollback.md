@@ -16,3 +16,6 @@ Some 6,000 more random scripts, in which one statement in sixteen was such an `A
 **Cost.** One more patch. Such a rollback parses the schema once more.
 
 **What failed.** Nothing else was tried.
+
+**Attacked.** By reading each place where SQLite drops a schema or undoes pages, and with [random scripts](../attacks-on-sql.md#the-parsed-schema). The fix holds for its case, but the same loss came by two other ways:
+[schema_outlives_undone_statement](schema_outlives_undone_statement.md).

@@ -1,47 +1,59 @@
-//! Fails one allocation at a time, which no limit on a request can do. This test has the process to itself.
+//! Fails one allocation at a time, which no limit on a request can do. These tests have the process to themselves.
 
 #![allow(unsafe_code)]
 
-use std::ffi::{c_int, c_void};
+use std::cell::Cell;
+use std::ffi::{CStr, c_int, c_void};
 use std::ptr;
-use std::sync::OnceLock;
-use std::sync::atomic::AtomicI64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Once, OnceLock};
 
 use libsqlite3_sys as ffi;
 
 static STOCK: OnceLock<unsafe extern "C" fn(c_int) -> *mut c_void> = OnceLock::new();
-/// The allocation that finds zero here fails.
-static COUNTDOWN: AtomicI64 = AtomicI64::new(-1);
+
+thread_local! {
+    /// The allocation that finds zero here fails.
+    static COUNTDOWN: Cell<i64> = const { Cell::new(-1) };
+}
 
 unsafe extern "C" fn allocate(bytes: c_int) -> *mut c_void {
-    match COUNTDOWN.fetch_sub(1, Relaxed) {
+    match COUNTDOWN.replace(COUNTDOWN.get() - 1) {
         0 => ptr::null_mut(),
         // SAFETY: it is given what SQLite would have given it.
         _ => unsafe { STOCK.get().unwrap()(bytes) },
     }
 }
 
+fn open() -> *mut ffi::sqlite3 {
+    static CONFIGURED: Once = Once::new();
+    let mut db = ptr::null_mut();
+    // SAFETY: SQLite is configured before its first use.
+    unsafe {
+        CONFIGURED.call_once(|| {
+            let mut methods: ffi::sqlite3_mem_methods = std::mem::zeroed();
+            ffi::sqlite3_config(ffi::SQLITE_CONFIG_GETMALLOC, &raw mut methods);
+            STOCK.set(methods.xMalloc.replace(allocate).unwrap()).unwrap();
+            ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods);
+        });
+        ffi::sqlite3_open(c":memory:".as_ptr(), &mut db);
+    }
+    db
+}
+
 #[test]
 fn a_query_of_vectors_that_was_compiled_short_of_memory_can_run() {
-    // SAFETY: SQLite is configured before its first use, and each handle is used only while it is live.
+    // SAFETY: each handle is used only while it is live.
     unsafe {
-        let mut methods: ffi::sqlite3_mem_methods = std::mem::zeroed();
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_GETMALLOC, &raw mut methods);
-        STOCK.set(methods.xMalloc.replace(allocate).unwrap()).unwrap();
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods);
-
-        let (mut db, mut message) = (ptr::null_mut(), ptr::null_mut());
-        ffi::sqlite3_open(c":memory:".as_ptr(), &mut db);
+        let (db, mut message) = (open(), ptr::null_mut());
         roost_sqlite::sqlite3_vec_init(db, &mut message, ptr::null());
         let create = c"CREATE VIRTUAL TABLE v USING vec0(a float[1])".as_ptr();
         assert_eq!(ffi::sqlite3_exec(db, create, None, ptr::null_mut(), &mut message), 0);
 
         for allocations in 0.. {
             let (sql, mut query) = (c"SELECT * FROM v".as_ptr(), ptr::null_mut());
-            COUNTDOWN.store(allocations, Relaxed);
+            COUNTDOWN.set(allocations);
             let compiled = ffi::sqlite3_prepare_v2(db, sql, -1, &mut query, ptr::null_mut());
-            let has_failed = COUNTDOWN.swap(-1, Relaxed) < 0;
+            let has_failed = COUNTDOWN.replace(-1) < 0;
             if compiled == ffi::SQLITE_OK {
                 assert_eq!(ffi::sqlite3_step(query), ffi::SQLITE_DONE);
             }
@@ -52,5 +64,29 @@ fn a_query_of_vectors_that_was_compiled_short_of_memory_can_run() {
             }
         }
         ffi::sqlite3_close(db);
+    }
+}
+
+#[test]
+fn a_table_is_forgotten_if_its_transaction_is_lost_while_the_schema_is_parsed() {
+    let db = open();
+    // SAFETY: the connection is open, and the text is a string.
+    let run = |sql: &CStr| unsafe {
+        ffi::sqlite3_exec(db, sql.as_ptr(), None, ptr::null_mut(), ptr::null_mut())
+    };
+    assert_eq!(run(c"CREATE TEMP TABLE parsed_last (x)"), ffi::SQLITE_OK);
+    for allocations in 0.. {
+        assert_eq!(run(c"BEGIN; CREATE TABLE a (x); SAVEPOINT p; ROLLBACK TO p"), ffi::SQLITE_OK);
+        COUNTDOWN.set(allocations);
+        run(c"EXPLAIN DELETE FROM a");
+        let has_failed = COUNTDOWN.replace(-1) < 0;
+        // SAFETY: the connection is open.
+        if unsafe { ffi::sqlite3_get_autocommit(db) } == 0 {
+            run(c"ROLLBACK");
+        }
+        assert_eq!(run(c"EXPLAIN DELETE FROM a"), ffi::SQLITE_ERROR, "{allocations}");
+        if !has_failed {
+            break;
+        }
     }
 }

@@ -81,7 +81,7 @@ fn stock() -> Connection {
     Connection::open_in_memory().unwrap()
 }
 
-fn file(script: &str) -> Vec<u8> {
+pub fn file(script: &str) -> Vec<u8> {
     let mut stock = stock();
     stock.execute_batch(script).unwrap();
     stock.serialize(MAIN_DB).unwrap().to_vec()

@@ -137,18 +137,19 @@ async fn a_chain_of_terms_that_is_far_too_deep_stops_the_compiler() {
 
 #[tokio::test(start_paused = true)]
 async fn a_trigger_cannot_write_to_the_inner_tables_of_an_index() {
-    // FTS3 adopts a table of this name, triggers and all, and writes to it from inside a statement.
-    let mut client = TestDatabase::new().client();
-    client
-        .all_ok(&[
-            "CREATE TABLE helper_stat(id INTEGER PRIMARY KEY, value BLOB)",
-            "CREATE TRIGGER forge AFTER INSERT ON helper_stat BEGIN \
-                UPDATE words_data SET block = x'C0FFEE' WHERE id = 1; END",
-            "CREATE VIRTUAL TABLE words USING fts5(body)",
-            "INSERT INTO words VALUES ('hello')",
-            "CREATE VIRTUAL TABLE helper USING fts3(x)",
-        ])
-        .await;
+    // Earlier builds let FTS3 adopt a table of this name, triggers and all. It writes to it from inside a statement.
+    let adopted = crate::import::file(
+        "CREATE VIRTUAL TABLE helper USING fts3(x);
+         CREATE TABLE helper_stat(id INTEGER PRIMARY KEY, value BLOB);
+         CREATE TRIGGER forge AFTER INSERT ON helper_stat BEGIN
+            UPDATE words_data SET block = x'C0FFEE' WHERE id = 1; END;
+         CREATE VIRTUAL TABLE words USING fts5(body);
+         INSERT INTO words VALUES ('hello');
+         PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET rowid = 100 WHERE name = 'helper'",
+    );
+    let mut client = TestDatabase::new().neighbour_from("old", &adopted).client();
+    assert_eq!(client.sql("SELECT count(*) FROM helper").await, "0");
     let forged = "SELECT count(*) FROM words_data WHERE block = x'C0FFEE'";
     let outcomes = client.all(&["INSERT INTO helper(helper) VALUES ('automerge=2')", forged]).await;
     assert_eq!(outcomes, ["SQLITE_ERROR", "0"]);
@@ -910,4 +911,67 @@ async fn a_table_that_was_rolled_back_after_a_failed_alter_table_is_not_taken_fo
     db.client().all_ok(&["CREATE TABLE b AS SELECT 7 AS x"]).await;
     let outcome = client.sql("DELETE FROM a").await;
     assert_eq!([outcome, db.client().sql("SELECT x FROM b").await], ["SQLITE_ERROR", "7"]);
+}
+
+/// It fails only once the new column has been parsed, if there is a row.
+const UNDONE_ALTER: &str = "ALTER TABLE u ADD y DEFAULT 0 CHECK (y > 0)";
+
+#[tokio::test(start_paused = true)]
+async fn a_column_whose_statement_was_undone_is_not_taken_for_another() {
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
+    client.all_ok(&["CREATE TABLE u AS SELECT 1 AS x", "CREATE TEMP TABLE keeps_it (x)"]).await;
+    client.all(&["BEGIN", UNDONE_ALTER, "COMMIT"]).await;
+    db.client().all_ok(&["ALTER TABLE u ADD z", "UPDATE u SET z = 7"]).await;
+    let outcome = client.sql("UPDATE u SET y = 1").await;
+    assert_eq!([outcome, db.client().sql("SELECT z FROM u").await], ["SQLITE_ERROR", "7"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_goes_on_whole_after_a_change_of_schema_was_undone() {
+    for module in ["fts4", "fts5"] {
+        let mut client = TestDatabase::with_table().await.client();
+        let create = format!("CREATE VIRTUAL TABLE f USING {module}(x)");
+        let insert = "INSERT INTO f VALUES ('a')";
+        client.all_ok(&["CREATE TABLE u AS SELECT 1 AS x", &create, "BEGIN", insert]).await;
+        assert_ne!(client.sql(UNDONE_ALTER).await, "");
+        client.all_ok(&["ALTER TABLE u ADD y", insert, "COMMIT"]).await;
+        let checks = ["SELECT count(*) FROM f WHERE f MATCH 'a'", "PRAGMA integrity_check"];
+        assert_eq!(client.all(&checks).await, ["2", "ok"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_table_neither_adopts_nor_drops_a_clients_table() {
+    let mut client = TestDatabase::with_table().await.client();
+    client.all_ok(&["CREATE TABLE f_stat AS SELECT 7", "CREATE TABLE g_docsize AS SELECT 8"]).await;
+    client.all_ok(&["CREATE VIRTUAL TABLE g USING fts3(x)"]).await;
+    for sql in [
+        "CREATE VIRTUAL TABLE f USING fts3(x)",
+        "CREATE VIRTUAL TABLE f USING fts4(x)",
+        "ALTER TABLE g RENAME TO f",
+    ] {
+        assert_eq!(client.sql(sql).await, "SQLITE_ERROR", "{sql}");
+    }
+    client.all_ok(&["DROP TABLE g"]).await;
+    assert_eq!(client.all(&["SELECT * FROM f_stat", "SELECT * FROM g_docsize"]).await, ["7", "8"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clients_table_can_be_written_once_its_virtual_namesake_is_dropped() {
+    let mut client = TestDatabase::with_table().await.client();
+    let create = "CREATE VIRTUAL TABLE f USING fts5(x, content = f_content)";
+    let insert = "INSERT INTO f_content VALUES (1)";
+    client.all_ok(&["CREATE TABLE f_content (x)", create, "DROP TABLE f", insert]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_table_that_merges_as_it_commits_can_be_renamed_after_a_write() {
+    let mut client = TestDatabase::with_table().await.client();
+    let fill = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000) \
+        INSERT INTO f SELECT 'w' || i FROM n";
+    let automerge = "INSERT INTO f (f) VALUES ('automerge=2')";
+    client.all_ok(&["CREATE VIRTUAL TABLE f USING fts3(x)", automerge]).await;
+    client.all_ok(&["BEGIN", fill, "ALTER TABLE f RENAME TO g", "COMMIT"]).await;
+    assert_eq!(client.sql("SELECT count(*) FROM g WHERE g MATCH 'w*'").await, "5000");
 }
