@@ -46,4 +46,6 @@ Overloads of a few hundred databases had their windows already, and gain nothing
 
 **Cost.** While an owner is crowded, and for 2 s more, a calm tenant's call waits for a place, ahead of those that have had more. Among equals the oldest request is served last, so in an overload that lasts it is the one that gets 429 after 15 s.
 
+**A bug that it brought.** A peer's garbled feedback could overflow a sum of durations, and end the node. The fuzzer of peers' messages found it. Nothing adds them now, and the charge is bounded: `garbled_feedback_overflows_nothing`.
+
 **What failed.** A smallest window of 1 in place of 4 gained no more than the noise.

@@ -158,7 +158,7 @@ impl<W: Waiter> Windows<W> {
             self.last_long_wait = Some(now);
         }
         // Otherwise it has not been in the owner's queue, and says nothing of that.
-        if place != Some(Class::Throttled) && !(waited + used).is_zero() {
+        if place != Some(Class::Throttled) && !waited.max(used).is_zero() {
             self.crowding.handle_wait(waited, now);
         }
         if let Some(class) = place {
@@ -220,6 +220,8 @@ impl<W: Waiter> Window<W> {
     }
 
     fn handle_feedback(&mut self, account: &Account, Feedback { waited, used }: Feedback) {
+        // No call lasts so long, and a garbled figure must not overflow the account's charge.
+        let used = used.min(Duration::from_secs(60));
         // A call that was sent back has had a place all the same.
         self.backlog.charge(account, if waited < LONGEST_WAIT { used } else { used.max(SLICE) });
         // In one round trip the window at most doubles, or halves.
@@ -270,6 +272,16 @@ mod tests {
         window.handle_feedback(&calm, waited(TARGET_WAIT / 2), None, at(0));
         assert!(window.is_throttled(&busy, at(500)) && !window.is_throttled(&calm, at(500)));
         assert!(!window.is_throttled(&busy, at(0) + LONGEST_WAIT));
+    }
+
+    #[test]
+    fn garbled_feedback_overflows_nothing() {
+        let (mut window, busy) = (Windows::default(), account("t", "busy"));
+        for class in [Throttled, Crowd, Throttled, Crowd] {
+            window.push(class, &busy, 'b', at(0));
+            let feedback = Feedback { waited: Duration::MAX, used: Duration::MAX };
+            window.handle_feedback(&busy, feedback, Some(class), at(0));
+        }
     }
 
     #[test]
