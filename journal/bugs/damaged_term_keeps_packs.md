@@ -29,3 +29,6 @@ a sealed log's bytes do change, though no commit that a record needs does. With 
 
 By reading only: mending reads only lost slots, which are never erased; a name that is used again goes on counting its transactions; and a blank cannot be decoded as a commit.
 So an older build gives no wrong answer and deletes nothing for one. It reports damage in those same two places, in a log that is damaged already, and the format's version stays.
+
+The fence was [attacked](owner_taken_for_gone.md) with real nodes and in the simulator: the eraser of an earlier build destroyed the segments that it had set aside. They now lie among the packs, and are blanked with them even if their slot is lost.
+By reading only: the eraser fences nothing for a record that is denied but listed. A bad cache that hides a term's record from a node for six minutes can make it fence a living term, which costs a failover and no commit.

@@ -24,3 +24,7 @@ A hole with no segment after it is [last_segments](last_segments.md).
 In 600 new seeds, a build that said so never found anything beyond the end. A sealer that the sweep overtakes loses its swap; that, and the inspector's half, were only read.
 But a [fence without a record](owner_taken_for_gone.md) leaves up to 480 such seals, and once the record was put back the sealer read them one by one. In the simulator the term's databases waited 97 s.
 It now reads them at once, and they wait 3 s: `a_term_that_was_fenced_without_its_record_is_soon_sealed_once_that_is_put_back`.
+
+**Attacked** again, with the second round. A fence's seal in an empty cell passed for a full slot. So one needless segment that had been removed became a loss for good, 400 slots past the log's end, for the sealer and the inspector alike.
+The survey now counts such a cell as empty, and the inspector goes by what a slot holds: `a_fence_makes_no_loss_of_a_needless_segment_that_was_removed`, which failed before. `a_window_of_removed_segments_is_noticed_behind_a_fence` is its control.
+On a sound bucket 500 new seeds found no loss and no late failover. Failovers were not timed on real nodes.

@@ -42,6 +42,9 @@ With real nodes, the first build of version 2 served a database whose age had ju
 Now whoever finds the marker lost writes one with a notice. For twenty minutes, a keyed replacement of the damaged database gets `KEYS_LOST` unless it bears that notice's stamp. One with no key goes ahead.
 `nor_does_one_whose_marker_was_lost_too` and the test after it failed before. It costs a client that sets its own keys one more attempt at such a restore. That refusal binds no key, since the database can commit nothing.
 
+That was attacked by reading only. The notice is consulted only for a damaged database that lacks keys, so no ordinary import or deletion is refused, a first one included. A marker that only looks lost is replaced by a notice, which covers its keys, and `jumps/` keeps its epoch.
+While a cache spoils every copy of the marker, each attempt gets a new stamp, so only a restore with no key goes through. The proof below stands.
+
 **Why no fix is possible** for the first reply. It was computed from a state that has gone, and its only stored copy is in the object that was destroyed. Two histories that differ only in that reply leave the same bucket, so no node can give the right one in both. It gives an error.
 
 A wall clock that is over ten minutes ahead of the replacing node's ends a notice early.

@@ -22,3 +22,5 @@ Putting the old segment back shows no more, since a backup from a moment before 
 
 **Attacked.** By reading only. The list is made after the log has been renounced, and a cell is marked as landed before any commit in it is acknowledged. So no listed cell holds an acknowledged commit. Every rescuer reads the same list. An export past a loss still stops at a database's first missing commit. Nothing was found.
 A second reader checked the argument that a crash allows no fix, and found it sound. A list that is kept across a lost swap stays true, since the log was renounced before it was made.
+A third checked it for any protocol, and it stands as far as the bucket is the only witness. The second history needs only that nothing outside S was written after the commit was taken, which a crash allows.
+A protocol that told a peer before each acknowledgement would tell the histories apart only while that peer lived, and the peer may crash with the owner.

@@ -25,7 +25,7 @@ For the fence without a record: `nor_does_one_whose_log_has_lost_its_end_too`, `
 **Cost.** Format: an open term's record has one more field, of up to 480 versions, or about 18 KB on S3. It is the last, and earlier builds pass over it, so the version stays. A term that such a build holds or seals is not fenced in this way.
 Speed: one small read for each write to the log that was left in doubt, for which a watermark waits up to 0.3 s, and one more read for a segment whose cell held something unexpected.
 The first replacement behind a lost record reads the whole ring and makes up to 1,024 writes, and each later one 512 small reads. On a large fleet's budget the first may have to be sent again, and goes on where it stopped. Those writes wait their turn as its tenant's.
-A fence's seal is a new layout, which earlier builds take for a loss. They destroy nothing, and this build mends it, so the version stays.
+A fence's seal is of format version 3. An earlier build leaves such a term *sealing*, and its databases wait for a newer node.
 A store that cannot copy an object leaves the replacement with `DAMAGED` while any cell is unreadable, until that is removed. The copy has run on the test bucket, SeaweedFS and Azurite, and on no real cloud.
 
 **What failed.** At first the owner only looked at its record, and did not settle its doubts beforehand. A spell of lost replies then came back a round later as commits of four round trips, which a test forbids.
@@ -35,3 +35,18 @@ Writing an unreadable object elsewhere from what was read is unsound: if the fau
 That was mended by sealing a first round to the ring's end: `nor_does_one_whose_log_has_lost_its_start_too`, which failed before.
 In the simulator those seals made the term's own seal take 97 s once its record was put back, which is [mended](hole_passes_for_the_end.md). By reading, they replace no segment.
 Real nodes of this build and of the first of version 2 sealed each other, with announcements in the record, and lost nothing. Renewals on a narrow route were not tried.
+
+**Attacked,** once every cell was sealed. Four faults were found, each with a test that failed before it was mended.
+
+- *An earlier build destroyed what had been set aside.* With real nodes, the record was put back and the last release sealed the term with 512 losses. Six minutes later its eraser took the copies in `log/` for packed segments, and wrote seals over 47 of 70.
+  Another database's acknowledged rows were gone for good. The copies now lie under `packs/`, where it passes over them, and the seal is of version 3: `a_fence_leaves_no_segment_among_the_cells`, and `a_fences_seal_is_newer_to_whoever_does_not_look_behind_it`.
+  In the same run the release now leaves the term *sealing*. Given a term that was sealed with losses, it changed no copy, and this build then read every row.
+- *A loss that was recorded between two fences stood for good,* since mending knew only a cell's first and last versions: `losses_that_were_recorded_between_two_fences_are_taken_back`.
+  It showed in 5 of 80 runs of a random story, in which two nodes fenced a living, writing owner among late writes and bad caches, and the record came back at any moment. Since the mend, 160 such runs lost nothing and left no copy behind.
+- *A cell whose segment had never landed became a loss,* if the sealer could not read the fence: the sealed record no longer listed it as unwritten. It now does while there are losses: `nor_of_one_that_never_landed_though_the_sealer_cannot_read_the_fence`.
+- *So did a needless segment that had been removed,* [far beyond the log's end](hole_passes_for_the_end.md).
+
+The test of a small budget passed whether or not the fence's writes waited their turn. It now also counts them: without the turn they took more than the node's share.
+
+By reading only: a record that merely looks lost, behind a bad cache, gets a sound log fenced. That ends its term and deletes nothing, since each copy is read back or was written by us before the swap (rule 6), and readers find what the slot held (rule 4).
+A copy that a late write overtakes loses its swap. The store's copy is sent once, and has no condition: a proxy that sent it again after the swap would put the seal over it, and that slot would be a loss.

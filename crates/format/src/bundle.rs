@@ -11,6 +11,7 @@ use std::ops::Range;
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::envelope::{FENCE_VERSION, unwrap, wrap};
 use crate::{Damage, DatabaseName, Epoch, LogRecord, PackId, Slot, Stored, TermId, TxId};
 
 /// No store takes an object this large in one write.
@@ -251,8 +252,8 @@ pub fn seal_of_removed(slot: Slot) -> Bytes {
     assemble(Label::Seal, vec![slot], 0, [].iter())
 }
 
-/// What a cell held before it was sealed without its term's record. It stands where the seal's index
-/// would, so a reader that does not look for it finds a loss, and never an empty slot.
+/// What a cell held before it was sealed without its term's record. It is the seal's index, in a
+/// version of its own. So a reader that does not look for it knows that it cannot read the slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Displaced {
     Nothing,
@@ -264,7 +265,15 @@ pub enum Displaced {
 }
 
 impl Stored for Displaced {
-    const KIND: [u8; 4] = *b"dspl";
+    const KIND: [u8; 4] = StoredIndex::KIND;
+
+    fn encode(&self) -> Bytes {
+        wrap(Self::KIND, FENCE_VERSION, self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, Damage> {
+        unwrap(Self::KIND, FENCE_VERSION, bytes)
+    }
 }
 
 impl Displaced {

@@ -9,9 +9,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) const VERSION: u8 = 2;
-/// Of a database's record that [borrows](crate::Borrowed) commits, and of nothing else. A build that
+/// Of a database's record that [borrows](crate::Borrowed) commits. A build that
 /// does not know of those must neither claim the database nor sweep their log.
 pub(crate) const BORROWING_VERSION: u8 = 3;
+/// Of the index of [a fence's seal](crate::bundle::Displaced). A build that cannot look behind one must
+/// leave the log to a build that can.
+pub(crate) const FENCE_VERSION: u8 = 3;
 
 /// Why stored bytes cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

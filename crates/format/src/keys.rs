@@ -75,14 +75,14 @@ pub fn cell(term: TermId, cell: Cell) -> String {
     format!("log/{term}/{cell:05}")
 }
 
-/// Where a fence has put what the cell with this key held.
-pub fn set_aside(cell: &str, number: u64) -> String {
-    format!("{cell}.{number:016x}")
+/// Where a fence has put what a cell held. It is among the packs, since among the cells an earlier build
+/// would take it for a segment that has been packed, and write over it.
+pub fn set_aside(term: TermId, cell: Cell, number: u64) -> String {
+    format!("packs/{term}/{cell:05}.{number:016x}")
 }
 
-/// For a key in a term's log.
 pub fn is_set_aside(key: &str) -> bool {
-    key.contains('.')
+    key.starts_with(PACKS) && key.contains('.')
 }
 
 pub fn packs(term: TermId) -> String {

@@ -38,7 +38,7 @@ pub struct TermRecord {
     pub ring: Ring,
     /// The first slot that may hold something that no pack does.
     pub watermark: Slot,
-    /// Until fenced: the cells that may be empty, although a slot below the watermark had its place in
+    /// Until fenced without a loss: the cells that may be empty, although a slot below the watermark had its place in
     /// them. A holder that shuts down adds all in which nothing has landed from the watermark on.
     pub unwritten: Vec<Cell>,
     /// The databases that may have layers which this term was going to name or to delete.

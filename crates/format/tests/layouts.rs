@@ -163,6 +163,7 @@ fn specimens() -> Vec<(String, Bytes)> {
         (cell(4), bundle::seal()),
         (cell(5), bundle::Displaced::Nothing.seal()),
         (cell(6), bundle::Displaced::Object { number: 7, version: "tag".into() }.seal()),
+        (keys::set_aside(TERM, Cell(6), 7), bundle::seal()),
         (keys::pack(pack_id()), bundle::encode(Label::Pack(pack_id()), [pointer].iter())),
         (keys::overflow_object(TERM, 5), overflow.remove(0)),
         (keys::database(&name()), database().encode()),
@@ -198,6 +199,13 @@ fn only_a_record_that_borrows_is_of_a_version_that_earlier_builds_leave_alone() 
         assert_eq!(RecordHead::of(&bytes).unwrap().owner, record.owner);
         assert_eq!((bytes[4], DatabaseRecord::decode(&bytes)), (version, Ok(record)));
     }
+}
+
+#[test]
+fn a_fences_seal_is_newer_to_whoever_does_not_look_behind_it() {
+    let seal = bundle::Displaced::Nothing.seal();
+    assert_eq!(bundle::Index::decode(&seal).unwrap_err(), roost_format::Damage::Newer(3));
+    assert!(seal.len() as u64 <= Label::BYTES, "a survey reads no more");
 }
 
 #[test]

@@ -38,23 +38,21 @@ pub(super) async fn erase_deleted(cluster: &Cluster, dead: TermId, sealed: Optio
     }
     if let Some(sealed) = sealed {
         let lost = BTreeSet::from_iter(sealed.losses.iter().map(|loss| sealed.key_of(loss.slot)));
-        // What a fence has set aside from a cell has a key that begins with the cell's.
-        cells.retain(|key| !lost.iter().any(|cell| key.starts_with(cell)));
+        cells.retain(|key| !lost.contains(key));
     }
     let segments = indexes(store, cells).await;
     let runs = packs.iter().chain(&segments).flat_map(|(_, runs)| runs);
     let replaced = Replacements::read(store, runs.map(|run| run.name.clone()).collect()).await;
     let has_deleted = |(_, runs): &&(String, Vec<Run>)| runs.iter().any(|run| replaced.follow(run));
 
-    let (set_aside, doomed): (Vec<_>, Vec<_>) =
-        segments.iter().filter(has_deleted).partition(|(key, _)| keys::is_set_aside(key));
-    for (key, _) in packs.iter().filter(has_deleted).chain(set_aside) {
+    for (key, _) in packs.iter().filter(has_deleted) {
         let Some(found) = read_in_place(store, dead, key).await else { continue };
         if let Ok((blanked, erased)) = bundle::erase(&found.bytes, |run| replaced.follow(run)) {
             overwrite(store, dead, key, found, blanked, &erased).await;
         }
     }
-    // A fence sets the segments aside, where the next attempt finds them.
+    let doomed = Vec::from_iter(segments.iter().filter(has_deleted));
+    // A fence sets the segments aside among the packs, where the next attempt finds them.
     if is_unsealable && !doomed.is_empty() {
         _ = fence_without_record(cluster, WHY, dead).await;
     }
@@ -88,7 +86,9 @@ async fn has_lost_its_record(store: &Store, term: TermId) -> bool {
 async fn read_in_place(store: &Store, dead: TermId, key: &str) -> Option<Object> {
     store.get(WHY, key, None).await.filter(|found| match Label::of(&found.bytes) {
         Ok(Label::Pack(id)) => keys::pack(id) == key,
-        Ok(Label::Segment(term, _)) => term == dead && key.starts_with(&keys::log(dead)),
+        Ok(Label::Segment(term, _)) => {
+            term == dead && (key.starts_with(keys::LOGS) || keys::is_set_aside(key))
+        }
         _ => false,
     })
 }

@@ -54,8 +54,11 @@ pub(super) async fn fence(
             pack_for_successors(failover, term, &tail.records().cloned().collect::<Vec<_>>()).await;
     }
     let (seals, losses) = (tail.seals(), tail.losses());
-    let mut record =
-        TermRecord { seals, losses, unwritten: Vec::new(), needless: Vec::new(), ..sealing };
+    let mut record = TermRecord { seals, losses, needless: Vec::new(), ..sealing };
+    // Mending may yet find a cell empty behind a fence.
+    if record.losses.is_empty() {
+        record.unwritten.clear();
+    }
     for loss in &mut record.losses {
         let may_be_free = tail.may_be_free(loss);
         loss.version = versions.get(&loss.slot).filter(|_| may_be_free).map(|it| it.0.clone());

@@ -143,8 +143,13 @@ impl Inspector {
         };
         // Otherwise a whole window of cells that were removed would pass for the end of the log.
         let survey = Survey { store: &self.store, why: WHY, record, is_free: &|_| false };
-        let furthest = survey.second_round().await.into_iter().chain(survey.listed(&listed)).max();
-        let (mut contents, mut read_twice) = (BTreeMap::new(), BTreeSet::new());
+        let full = [survey.listed(&listed), survey.second_round().await].concat();
+        let reads = stream::iter(full).map(&read).buffer_unordered(SLOTS_AT_ONCE);
+        let (mut contents, mut read_twice) =
+            (reads.collect::<BTreeMap<_, _>>().await, BTreeSet::new());
+        // A fence leaves seals far beyond the end.
+        let seal = bundle::seal();
+        let furthest = contents.iter().rfind(|(_, it)| **it != seal).map(|(&slot, _)| slot);
         loop {
             let mut tail = Tail::new(term, record.ring, record.watermark, furthest);
             contents.iter().for_each(|(&slot, content)| tail.handle_content(slot, content));

@@ -53,7 +53,7 @@ async fn seal_cell(
             Some((found, Ok(()))) if Label::of(&found.bytes) == Ok(Label::Seal) => return Ok(()),
             Some((found, checked)) => {
                 let number = cluster.tasks.random();
-                let aside = keys::set_aside(&key, number);
+                let aside = keys::set_aside(term, cell, number);
                 if !set_aside(store, why, &key, &aside, &found, checked).await {
                     return Err(Damaged { key, damage: checked.err().unwrap_or(Damage::Changing) });
                 }
@@ -93,8 +93,21 @@ pub(crate) async fn behind_fence(
     why: Purpose<'_>,
     record: &TermRecord,
     slot: Slot,
-    mut content: Object,
+    content: Object,
 ) -> Object {
+    behind_fence_noting(store, why, record, slot, content, |_| ()).await
+}
+
+/// The same. `note` is shown each version that the cell is found to have had.
+pub(super) async fn behind_fence_noting(
+    store: &Store,
+    why: Purpose<'_>,
+    record: &TermRecord,
+    slot: Slot,
+    mut content: Object,
+    mut note: impl FnMut(&Version),
+) -> Object {
+    note(&content.version);
     for _ in 0..MOST_FENCES {
         let (number, version) = match Displaced::by(&content.bytes) {
             Err(_) => break,
@@ -103,7 +116,8 @@ pub(crate) async fn behind_fence(
             }
             Ok(Displaced::Object { number, version }) => (number, Version(version)),
         };
-        let aside = keys::set_aside(&record.key_of(slot), number);
+        note(&version);
+        let aside = keys::set_aside(record.member.term, record.ring.cell(slot), number);
         let found = store.get_checked(why, &aside, None, bundle::check).await;
         content = Object { bytes: found.map_or(Bytes::new(), |(it, _)| it.bytes), version };
         if is_free(record.member.term, slot, Some(&content))

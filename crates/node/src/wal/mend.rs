@@ -14,12 +14,13 @@ use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::mending::Mending;
 use tokio::sync::Mutex;
 
-use super::{behind_fence, is_free, pack_for_another};
+use super::fence::behind_fence_noting;
+use super::{is_free, pack_for_another};
 use crate::cluster::Cluster;
 use crate::runtime::purpose::Purpose;
 use crate::storage::cache;
 use crate::storage::store::Written;
-use crate::world::{Condition, Instant};
+use crate::world::{Condition, Instant, Version};
 
 /// True damage stays for hours, and every request for one of its databases asks for another look.
 const AGAIN: Duration = Duration::from_secs(5);
@@ -98,9 +99,10 @@ async fn content_of(
     if Displaced::by(&found.bytes).is_err() {
         return Some(found.bytes);
     }
-    let version = found.version.clone();
-    let content = behind_fence(&cluster.store, Purpose::InTurn, sealed, slot, found).await;
-    // Behind a fence too, an older segment is no repair.
-    let was_free = [version, content.version].iter().any(|it| mending.was_free(slot, &it.0));
+    // The sealer may have met any of the versions. Behind a fence too, an older segment is no repair.
+    let mut was_free = false;
+    let note = |version: &Version| was_free |= mending.was_free(slot, &version.0);
+    let content =
+        behind_fence_noting(&cluster.store, Purpose::InTurn, sealed, slot, found, note).await;
     (was_free || content.bytes != bundle::seal()).then_some(content.bytes)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use futures::{StreamExt, stream};
-use roost_format::bundle::Label;
+use roost_format::bundle::{Displaced, Label};
 use roost_format::{Slot, TermRecord, keys};
 use roost_protocol::log::{WINDOW, fillable};
 
@@ -73,9 +73,12 @@ impl Survey<'_> {
         heads.into_iter().filter_map(if_full).collect()
     }
 
+    /// A cell that a fence found empty counts as empty.
     async fn heads(&self, slots: std::ops::Range<u64>) -> Vec<(Slot, Option<Object>)> {
         let head = async |slot| {
-            (slot, self.store.get(self.why, &self.record.key_of(slot), Some(0..Label::BYTES)).await)
+            let key = self.record.key_of(slot);
+            let head = self.store.get(self.why, &key, Some(0..Label::BYTES)).await;
+            (slot, head.filter(|it| Displaced::by(&it.bytes) != Ok(Displaced::Nothing)))
         };
         let reads = Vec::from_iter(slots.map(Slot).filter(|&it| !(self.is_free)(it)).map(&head));
         stream::iter(reads).buffer_unordered(CELLS_AT_ONCE).collect().await

@@ -82,7 +82,7 @@ impl Audit {
     pub(crate) fn handle_write(&self, from: Machine, key: &str, bytes: &Bytes) {
         // Only a term whose record has been tampered with is fenced without it.
         let is_of_a_fence = || {
-            key.starts_with(keys::LOGS) && (keys::is_set_aside(key) || Displaced::by(bytes).is_ok())
+            keys::is_set_aside(key) || key.starts_with(keys::LOGS) && Displaced::by(bytes).is_ok()
         };
         match Change::of_write(key, bytes) {
             Err(_) if is_of_a_fence() && self.books.lock().is_stopped => {}

@@ -311,6 +311,24 @@ fn a_window_of_removed_segments_is_noticed_if_it_reaches_into_the_second_round()
 }
 
 #[test]
+fn a_window_of_removed_segments_is_noticed_behind_a_fence() {
+    play(1, config(), async |stage| {
+        stage.write(1, ROW).await;
+        die_with_a_hole(&stage, 470..550).await;
+        let key = stage.bucket.keys(keys::TERMS).remove(0);
+        let intact = stage.bucket.bytes(&key);
+        stage.bucket.tamper(&key, REMOVE);
+        stage.grow(1).await;
+        stage.delete(1).await.unwrap();
+        stage.bucket.restore(&key, intact);
+        let is_missed = |it: Inspector| async move { it.state(&name(0)).await.is_err() };
+        assert!(stage.inspect(Machine(9), 1000.0, is_missed).await, "an export would be older");
+        stage.sim.sleep(seconds(30)).await;
+        expect_the_hole_to_be_noticed(&stage).await;
+    });
+}
+
+#[test]
 fn a_window_of_removed_segments_is_noticed_if_a_later_one_is_listed() {
     for (from, to) in [(20, 70), (440, 505)] {
         play(1, config(), move |stage| async move {

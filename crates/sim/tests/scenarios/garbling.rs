@@ -2,16 +2,16 @@
 
 use futures::future::{join, join_all};
 use roost_format::bundle::Label;
-use roost_format::{Ring, Stored, TermId, TermRecord, keys};
-use roost_node::{Account, Caller, Config, Failure, Node};
+use roost_format::{Ring, Stored, TermId, TermRecord, TermState, keys};
+use roost_node::{Account, Caller, Config, Failure, Inspector, Node};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::{
-    CachesBadCopies, CannotCopy, CutsObjects, Garbles, LateWrites, StallUnder,
+    CachesBadCopies, CannotCopy, CutsObjects, Garbles, Hang, LateWrites, StallUnder,
 };
-use roost_sim::world::{Cut, Machine};
+use roost_sim::world::{Cut, Machine, Requests};
 
 use crate::damage::{FLIP_FIRST, REMOVE, replace_the_node};
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, sleepy};
@@ -283,6 +283,31 @@ fn a_fence_behind_a_bad_cache_destroys_no_other_databases_commits() {
     }
 }
 
+/// The sealer's losses bear the versions of the first fence's seals, which the second sets aside.
+#[test]
+fn losses_that_were_recorded_between_two_fences_are_taken_back() {
+    play(1, roomy_ring(), async |stage| {
+        let (mut garbling, mut key) = (None, String::new());
+        let delete = async |term| {
+            garbling = Some(stage.bucket.inject(None, CachesBadCopies("log/")));
+            key = keys::term(term);
+            stage.delete(0).await.unwrap();
+        };
+        fence_and_put_back(&stage, delete).await;
+        let sealed = stage.bucket.bytes(&key);
+        stage.bucket.tamper(&key, REMOVE);
+        stage.delete(2).await.unwrap();
+        stage.bucket.restore(&key, sealed);
+        drop(garbling);
+        stage.sim.sleep(seconds(10)).await;
+        stage.clients.read_back(&name(1)).await;
+    });
+}
+
+fn set_aside(stage: &Stage) -> usize {
+    stage.bucket.keys(keys::PACKS).iter().filter(|key| keys::is_set_aside(key)).count()
+}
+
 /// The node has the share of one among eighty.
 #[test]
 fn a_fence_on_a_small_budget_ends_and_holds_up_no_other_tenant() {
@@ -302,6 +327,8 @@ fn a_fence_on_a_small_budget_ends_and_holds_up_no_other_tenant() {
         };
         let (_, took) = stage.timed(join(delete, create)).await;
         assert!(took < seconds(120), "{took:?}");
+        let writes = set_aside(&stage) + 512;
+        assert!(writes as f64 / took.as_secs_f64() < 44.0, "{writes} writes in {took:?}");
     });
 }
 
@@ -487,5 +514,71 @@ fn no_loss_is_taken_back_within_a_read_lease_of_reading_its_slot() {
         let mended = stage.timed(stage.until(|| record_of(&stage, term).losses.is_empty()));
         let (((), took), _) = join(mended, stage.write_all(DATABASES, Manner::DOGGED)).await;
         assert!(took >= READ_LEASE_OUTLASTED, "{took:?}");
+    });
+}
+
+/// The log ends early in its first round, hundreds of slots before it would need its first cells again.
+#[test]
+fn a_fence_makes_no_loss_of_a_needless_segment_that_was_removed() {
+    play(1, Config { sleep_after: seconds(600), ..config() }, async |stage| {
+        stage.keep_writing(2, seconds(8), Manner::DOGGED).await;
+        let term = term_of_the_first(&stage);
+        let needless = stage.bucket.keys(&keys::log(term)).remove(0);
+        let intact = fence(&stage, || stage.bucket.tamper(&needless, REMOVE)).await;
+        let no_seal = stage.bucket.inject(Some(stage.running()[0]), StallUnder("terms/"));
+        stage.bucket.restore(&keys::term(term), intact);
+        let read = |inspector: Inspector| async move { inspector.state(&name(1)).await.map(drop) };
+        let read = stage.inspect(Machine(9), 1000.0, read).await;
+        drop(no_seal);
+        stage.sim.sleep(seconds(30)).await;
+        assert_eq!((record_of(&stage, term).losses, read), (vec![], Ok(())));
+        stage.clients.read_back(&name(1)).await;
+    });
+}
+
+/// Ends the first database's owner, removes its term's record, and deletes the database. Returns the record.
+async fn fence(stage: &Stage, meanwhile: impl FnOnce()) -> Vec<u8> {
+    let (key, mut intact) = (keys::term(term_of_the_first(stage)), Vec::new());
+    let remove = || {
+        intact = stage.bucket.bytes(&key);
+        stage.bucket.tamper(&key, REMOVE);
+        meanwhile();
+    };
+    replace_the_node(stage, remove).await;
+    stage.delete(0).await.unwrap();
+    intact
+}
+
+#[test]
+fn nor_of_one_that_never_landed_though_the_sealer_cannot_read_the_fence() {
+    play(1, Config { sleep_after: seconds(600), ..config() }, async |stage| {
+        stage.write_all(2, Manner::DOGGED).await;
+        let swallowing = stage.bucket.inject(None, Hang(Requests::Writes));
+        stage.sim.sleep(seconds(2)).await;
+        drop(swallowing);
+        stage.keep_writing(2, seconds(15), Manner::DOGGED).await;
+        let term = term_of_the_first(&stage);
+        assert_ne!(record_of(&stage, term).unwritten, []);
+        let intact = fence(&stage, || ()).await;
+        let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+        stage.bucket.restore(&keys::term(term), intact);
+        stage.until(|| record_of(&stage, term).state == TermState::Sealed).await;
+        drop(garbling);
+        stage.sim.sleep(seconds(60)).await;
+        assert_eq!(record_of(&stage, term).losses, []);
+        stage.clients.read_back(&name(1)).await;
+    });
+}
+
+/// An earlier build takes any segment there that is not at a lost cell's key for one that is in the packs.
+#[test]
+fn a_fence_leaves_no_segment_among_the_cells() {
+    play(1, roomy_ring(), async |stage| {
+        stage.write(0, ROW).await;
+        let log = keys::log(term_of_the_first(&stage));
+        fence(&stage, || ()).await;
+        for key in stage.bucket.keys(&log) {
+            assert_eq!(Label::of(&stage.bucket.bytes(&key)), Ok(Label::Seal), "{key}");
+        }
     });
 }
