@@ -1,7 +1,9 @@
 //! Reading request bodies, and charging them and replies to the node's memory.
 
 use std::fmt::Display;
-use std::pin::pin;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +11,7 @@ use futures::stream;
 use http::StatusCode;
 use http::header::CONTENT_LENGTH;
 use http_body_util::{BodyExt, Either, StreamBody};
-use hyper::body::{Body, Frame};
+use hyper::body::{Body, Frame, Incoming, SizeHint};
 use roost_node::Failure;
 use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, REQUEST_BYTES};
@@ -155,6 +157,34 @@ pub fn in_pieces(holder: Holder, reply: Reply) -> Reply {
     });
     head.headers.insert(CONTENT_LENGTH, len.into());
     Reply::from_parts(head, Either::Right(StreamBody::new(Box::pin(frames))))
+}
+
+/// A request's body, which tells its connection of the frames that are taken from it.
+pub struct Tallied(pub Incoming, pub Arc<Connection>);
+
+impl Body for Tallied {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let Self(body, connection) = &mut *self;
+        let frame = ready!(Pin::new(&mut *body).poll_frame(context));
+        if matches!(&frame, Some(Ok(frame)) if frame.is_data()) && !body.is_end_stream() {
+            connection.note_taken_frame();
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.size_hint()
+    }
 }
 
 pub trait Chunks: Body<Data = Bytes> + Unpin {}

@@ -120,6 +120,7 @@ impl Connections {
             was_used,
             transfers,
             unread_bodies,
+            taken_frames: AtomicUsize::new(0),
             tls_buffer_bytes: AtomicUsize::new(0),
             upgrade,
             lookout: tokio::sync::Mutex::default(),
@@ -209,6 +210,7 @@ pub struct Connection {
     transfers: Arc<()>,
     /// And with each body that is not being read.
     unread_bodies: Arc<()>,
+    taken_frames: AtomicUsize,
     tls_buffer_bytes: AtomicUsize,
     /// What it is to become, once HTTP has finished with it.
     pub upgrade: Mutex<Option<Upgrade>>,
@@ -315,12 +317,12 @@ impl Connection {
         self.transfers.clone()
     }
 
-    fn has_transfer(&self) -> bool {
+    pub fn has_transfer(&self) -> bool {
         Arc::strong_count(&self.transfers) > 1
     }
 
     /// For a body that has to wait before it is read.
-    pub fn leave_body_unread(&self) -> impl Send + use<> {
+    pub fn leave_body_unread(&self) -> impl Send + Sync + use<> {
         self.unread_bodies.clone()
     }
 
@@ -330,6 +332,16 @@ impl Connection {
 
     pub fn has_unread_body(&self) -> bool {
         self.unread_bodies() > 0
+    }
+
+    /// A frame from the middle of a body has left the library's queue.
+    pub fn note_taken_frame(&self) {
+        self.taken_frames.fetch_add(1, Relaxed);
+    }
+
+    /// How many have since the last call.
+    pub fn collect_taken_frames(&self) -> usize {
+        self.taken_frames.swap(0, Relaxed)
     }
 
     /// Whether there has been any since the last call.

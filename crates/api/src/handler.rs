@@ -48,7 +48,7 @@ const JSON_LINES: &str = "application/x-ndjson";
 pub type Reply = Response<Either<Full<Bytes>, StreamBody<Frames>>>;
 type Frames = BoxStream<'static, Result<Frame<Bytes>, Failure>>;
 
-pub type Body = Either<Incoming, Full<Bytes>>;
+pub type Body = Either<body::Tallied, Full<Bytes>>;
 
 pub struct Handler {
     pub node: Node,
@@ -125,7 +125,7 @@ impl Handler {
         let body = match &job {
             // HTTP/2 would go on taking it in, for nobody.
             Ok(job) if !job.takes_a_body() => Either::Right(Full::default()),
-            _ => Either::Left(body),
+            _ => Either::Left(body::Tallied(body, connection.clone())),
         };
         // A problem may quote the whole head, and its reply does not.
         let job = job.map_err(|problem| Box::new(problem.into_reply()));
@@ -280,6 +280,11 @@ impl Handler {
         let account @ Account { tenant, database: name } = holder.account();
         let read = self.count_while(account, body::read(&holder, connection, body)).await;
         if let Err(Problem::TooLargeForNode) = read {
+            // HTTP/2 would take in more of it while its owner is asked.
+            let mut rest = std::mem::replace(body, Either::Right(Full::default()));
+            body::discard(&mut rest, StatusCode::PAYLOAD_TOO_LARGE).await;
+            drop(rest);
+            self.confirm(&access, Some(name)).await?;
             let key = idempotency_key.as_deref();
             return Err(Box::pin(self.node.refuse_body(account, access.caller(), key))
                 .await

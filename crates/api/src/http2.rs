@@ -51,10 +51,9 @@ const REMEMBERED_RESETS: usize = 2 * MAX_STREAMS as usize;
 /// Its table of headers has room for over a hundred such slices. So has a body that is not being
 /// read, for thousands.
 const PINNED_BY_TABLE_BYTES: usize = 2 << 20;
-/// It queues the frames of a body that is not being read, each in a quarter of a place. So many of a
-/// connection's frames are taken to be those. Any more that are shorter than their places are suspected.
-const QUEUED_FRAMES: usize = 32 << 10;
-const QUEUED_FRAME_BYTES: usize = STREAM_BYTES / 4;
+/// It queues the frames of a body that is not being read, each in a quarter of a place. That queue never
+/// shrinks either.
+const QUEUED_FRAMES_PER_PLACE: usize = 4;
 /// What is gathered for a client that is not reading, by us or by TLS.
 const BLOCKED_BYTES: usize = 64 << 10;
 /// While a client reads slowly, an answer is taken to have left with each so many bytes.
@@ -74,13 +73,14 @@ struct State {
     read_bytes: usize,
     table: Table,
     /// Since a body has been left unread.
-    unread: Traffic,
+    unread_bytes: usize,
+    /// Those from the middle of a body that have come and have not been taken.
+    queued_frames: usize,
     is_in_head: bool,
     is_blocked: bool,
     /// Frames that may each have an answer waiting for the client to read it.
     unanswered: usize,
     most_places: usize,
-    most_scraps: usize,
     resets: Resets,
 }
 
@@ -118,8 +118,6 @@ enum Table {
 #[derive(Default)]
 struct Traffic {
     frames: usize,
-    /// Short frames from the middle of a body.
-    scraps: usize,
     read_bytes: usize,
     written_bytes: usize,
 }
@@ -134,12 +132,12 @@ impl Meter {
             round: Traffic::default(),
             read_bytes: 0,
             table: Table::Allowed,
-            unread: Traffic::default(),
+            unread_bytes: 0,
+            queued_frames: 0,
             is_in_head: false,
             is_blocked: false,
             unanswered: 0,
             most_places: 0,
-            most_scraps: 0,
             resets: Resets { counts: [0; 6], counted_from: Instant::now(), most_remembered: 0 },
         })))
     }
@@ -174,10 +172,10 @@ impl State {
             return;
         }
         self.round.read_bytes += rest.len();
-        self.incoming.scan(rest, |Frame { kind, flags, payload_bytes, first_byte }| {
+        self.incoming.scan(rest, |Frame { kind, flags, first_byte }| {
             self.round.frames += 1;
-            let is_short = payload_bytes < QUEUED_FRAME_BYTES;
-            self.round.scraps += usize::from(kind == DATA && flags & END_STREAM == 0 && is_short);
+            let is_mid_body = kind == DATA && flags & END_STREAM == 0 && first_byte.is_some();
+            self.queued_frames += usize::from(is_mid_body);
             if matches!(kind, HEADERS | PUSH_PROMISE | CONTINUATION) {
                 self.is_in_head = flags & END_HEADERS == 0;
             }
@@ -223,16 +221,19 @@ impl State {
     /// The most bytes that slices could be keeping.
     fn count_pinned(&mut self, round: &Traffic) -> usize {
         self.read_bytes = PINNED_BY_TABLE_BYTES.min(self.read_bytes + round.read_bytes);
-        self.unread.frames += round.frames;
-        self.unread.scraps += round.scraps;
-        self.unread.read_bytes += round.read_bytes;
-        if !self.held.connection().has_unread_body() {
-            self.unread = Traffic::default();
-        }
-        self.most_scraps = self.most_scraps.max(self.unread.scraps.saturating_sub(QUEUED_FRAMES));
-        usize::from(self.table != Table::Gone) * self.read_bytes
-            + self.unread.read_bytes
-            + self.most_scraps * QUEUED_FRAME_BYTES
+        let has_unread_body = self.held.connection().has_unread_body();
+        self.unread_bytes = if has_unread_body { self.unread_bytes + round.read_bytes } else { 0 };
+        usize::from(self.table != Table::Gone) * self.read_bytes + self.unread_bytes
+    }
+
+    /// The frames of a body that has been dropped are never taken. So the count begins again whenever
+    /// all bodies are being read as they come, which an import's may not be.
+    fn count_queued_frames(&mut self) -> usize {
+        let connection = self.held.connection();
+        let queued = self.queued_frames.saturating_sub(connection.collect_taken_frames());
+        let may_lag = connection.has_unread_body() || connection.has_transfer();
+        self.queued_frames = if may_lag { queued } else { 0 };
+        self.queued_frames
     }
 
     /// The most places that the library's tables have needed.
@@ -241,8 +242,8 @@ impl State {
         let unanswered = (self.unanswered + round.frames).saturating_sub(answered);
         self.unanswered = if self.is_blocked { unanswered } else { 0 };
         let streams = self.held.connection().requests() + self.unanswered.max(round.frames / 2);
-        self.most_places =
-            self.most_places.max(streams + self.unread.frames.min(QUEUED_FRAMES) / 4);
+        let places = streams + self.count_queued_frames() / QUEUED_FRAMES_PER_PLACE;
+        self.most_places = self.most_places.max(places);
         self.most_places
     }
 }
@@ -250,7 +251,6 @@ impl State {
 pub struct Frame {
     pub kind: u8,
     flags: u8,
-    payload_bytes: usize,
     /// Of its payload.
     first_byte: Option<u8>,
 }
@@ -278,7 +278,7 @@ impl Frames {
         *bytes = &bytes[taken..];
         self.seen_bytes = if taken == left { 0 } else { self.seen_bytes + taken };
         let first_byte = (payload_bytes > 0).then_some(first_byte);
-        (taken == left).then_some(Frame { kind, flags, payload_bytes, first_byte })
+        (taken == left).then_some(Frame { kind, flags, first_byte })
     }
 
     fn scan(&mut self, mut bytes: &[u8], mut ended: impl FnMut(Frame)) {
@@ -430,19 +430,26 @@ mod tests {
     }
 
     #[test]
-    fn a_body_that_waits_in_tiny_frames_is_suspected_of_their_places() {
-        let ledger = Ledger::new(256 << 20);
-        ledger.handle_resident(500 << 20, 512 << 20);
-        let connection = connections(&ledger, 10)();
-        connection.belongs_to(&"greedy".parse().unwrap());
-        let (meter, _unread) = (Meter::new(&connection, false), connection.leave_body_unread());
-        let (mut state, frames) = (meter.0.lock(), frame(DATA, 0, 1).repeat(100));
-        state.handle_read(PREFACE);
-        for _ in 0..4000 {
-            state.handle_read(&frames);
+    fn the_frames_of_a_body_that_waits_are_charged_for_good_and_those_that_are_taken_are_not() {
+        let held_after = |payload_bytes, taken_of_100| {
+            let ledger = Ledger::new(1 << 30);
+            let connection = connections(&ledger, 10)();
+            connection.belongs_to(&"greedy".parse().unwrap());
+            let (meter, unread) = (Meter::new(&connection, false), connection.leave_body_unread());
+            let (mut state, frames) = (meter.0.lock(), frame(DATA, 0, payload_bytes).repeat(100));
+            state.handle_read(PREFACE);
+            for _ in 0..2000 {
+                state.handle_read(&frames);
+                (0..taken_of_100).for_each(|_| connection.note_taken_frame());
+                state.end_round();
+            }
+            drop(unread);
             state.end_round();
-        }
-        assert!(connection.cut().is_cancelled());
+            ledger.held_bytes(Use::Requests)
+        };
+        // Padding makes a frame long, and takes nothing from a window.
+        assert!(held_after(1, 0) > 50_000_000 && held_after(257, 0) > 50_000_000);
+        assert!(held_after(1, 100) < 1 << 20);
     }
 
     #[test]

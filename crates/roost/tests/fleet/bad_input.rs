@@ -1,6 +1,7 @@
 //! Bad input gets a clear error, changes nothing and stops no node.
 
 use reqwest::Method;
+use roost_bucket::{Callers, Fault};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -163,4 +164,19 @@ async fn a_body_that_is_too_large_for_its_node_is_refused_for_good_unless_a_copy
     insert().key("used").executed().await;
     assert_eq!(large(1_900_000).key("used").send().await.status, 504);
     assert_eq!(db.notes().await, ["small"]);
+}
+
+#[tokio::test]
+async fn the_rest_of_such_a_body_is_not_left_to_lie_while_its_key_is_bound() {
+    let fleet = Fleet::start_with_flags(1, &["--memory-mb=256", "--cache-mb=128"]).await;
+    fleet.db(0, "a").create_notes().await;
+    fleet.bucket.control().inject(Callers::All, Fault::Stall).await.unwrap();
+    let (mut stream, body) =
+        (TcpStream::connect(fleet.address(0)).await.unwrap(), vec![0; 32 << 20]);
+    let head = "POST /db/a/v3/pipeline HTTP/1.1\r\nhost: localhost\r\nidempotency-key: k\r\n";
+    let head = format!("{head}content-length: {}\r\n\r\n", body.len());
+    stream.write_all(head.as_bytes()).await.unwrap();
+    // Its owner is waited for longer than this.
+    let sent = tokio::time::timeout(std::time::Duration::from_secs(8), stream.write_all(&body));
+    sent.await.expect("nobody reads it").unwrap();
 }

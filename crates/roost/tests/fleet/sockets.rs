@@ -252,3 +252,11 @@ async fn a_socket_with_no_token_can_make_the_node_hold_next_to_nothing() {
     }
     panic!("there was no farewell");
 }
+
+#[tokio::test]
+async fn a_message_that_its_node_can_never_hold_is_not_told_to_come_again() {
+    let fleet = Fleet::start_with_flags(1, &["--memory-mb=256", "--cache-mb=128"]).await;
+    let mut socket = Socket::open(fleet.address(0), "a").await;
+    socket.wire.send(Message::text(" ".repeat(31 << 20))).await.unwrap();
+    assert_eq!(socket.next().await, Err(1009));
+}
