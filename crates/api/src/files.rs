@@ -2,7 +2,7 @@
 
 use std::future::ready;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +12,8 @@ use http::{HeaderName, HeaderValue, Response};
 use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Body as _, Frame};
 use roost_node::{Account, Caller, Failure};
+use roost_protocol::scheduler::memory::Holder;
+use roost_protocol::scheduler::tuning::memory::LOOK_AT_CLIENTS_EVERY;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -79,7 +81,13 @@ impl Handler {
         match operation {
             Operation::Delete => self.node.delete(account, caller, key).await?,
             Operation::Import => {
-                self.import(account, caller, key, body, unread, is_allowed).await?
+                let unread = Arc::new(unread);
+                let waiting = Arc::downgrade(&unread);
+                tokio::select! {
+                    biased;
+                    imported = self.import(account, caller, key, body, Some(unread), is_allowed) => imported?,
+                    Err(refusal) = may_wait(&holder, waiting) => return Err(refusal.into()),
+                }
             }
             Operation::Fork => {
                 name = target.expect("a fork's has been read");
@@ -136,5 +144,17 @@ impl Handler {
         let chunks =
             chunks.and_then(|chunk| ready(is_allowed().map(|()| chunk).map_err(Into::into)));
         self.node.import(account, caller, key, pin!(chunks)).await
+    }
+}
+
+/// Fails if an import's memory is wanted back while it is `waiting` to begin. It may wait for its turn
+/// longer than another tenant does for memory.
+async fn may_wait(holder: &Holder, waiting: Weak<impl Sized>) -> Result<(), Failure> {
+    loop {
+        sleep(LOOK_AT_CLIENTS_EVERY).await;
+        if waiting.strong_count() == 0 {
+            return Ok(());
+        }
+        holder.may_keep_requests()?;
     }
 }

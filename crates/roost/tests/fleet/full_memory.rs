@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqwest::Client;
+use reqwest::{Body, Client};
 use roost_api::{Guard, Server};
 use roost_host::{Handles, Port, ScratchFile, TcpNetwork};
 use roost_node::world::World;
@@ -123,4 +123,26 @@ async fn bodies_that_wait_for_memory_hold_up_no_other_on_their_connection() {
         drop(hoard);
     };
     assert_eq!(tokio::join!(large, small).0, [200; 12], "they waited in vain, and held it up");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn imports_that_wait_for_their_turns_give_back_what_another_tenant_is_owed() {
+    let (node, client) = (OwnNode::start().await, http2());
+    let import = |_| {
+        let silence = futures::stream::pending::<std::io::Result<Vec<u8>>>();
+        client.put(node.url("greedy/file")).body(Body::wrap_stream(silence)).send()
+    };
+    let calm = async {
+        sleep(A_WHILE).await;
+        // They hold five fortieths, which is more than an equal share among so many.
+        let others = (0..20).map(|n| Account::own(&format!("other{n}").parse().unwrap()));
+        let _others = Vec::from_iter(others.map(|it| node.node.memory().holder(&it)));
+        let _hoard = node.hoard(21);
+        let post = client.post(node.url("calm/v3/pipeline")).body(r#"{"requests":[]}"#);
+        post.send().await.unwrap().status()
+    };
+    tokio::select! {
+        _ = futures::future::join_all((0..36).map(import)) => unreachable!("four have turns"),
+        status = calm => assert_eq!(status, 200),
+    }
 }
