@@ -13,7 +13,7 @@ An idle node always has room for that. A request that is refused for more gets 4
 
 - An owner that could never parse a body now reads only its baton, and sends it the usual way. A repeat gets its first reply. Anything else gets `TOO_LARGE_FOR_NODE`, which binds its key and ends its transaction.
 - A node that cannot even hold a body, such as one of 256 MiB with half of that for its cache, answers 413 `BODY_TOO_LARGE`, once the owner has bound the key as it does for a refused file. If the key has been used, a larger node may have run a copy, and the answer is 504.
-- A WebSocket with such a message is closed with 1009, and not 1013. That has no test.
+- A WebSocket with such a message is closed with 1009, and not 1013: `a_message_that_its_node_can_never_hold_is_not_told_to_come_again`.
 
 A request's own body also counted as its tenant's backlog, which refused the largest before their size was looked at.
 
@@ -30,3 +30,7 @@ With that limit, a real node of 1 GiB took four values of 15 MiB in a row into o
 
 **Attacked again.** The scene holds. By reading, only an owner gives the 413, after it has looked for an earlier copy, and a failure to bind the key replaces it. An import's check gets 429 in its place.
 A step whose body alone is within one piece of the limit was refused before its stream was touched, which was [too_large_step_stays_open](too_large_step_stays_open.md).
+
+**The bodies were attacked** on a real node of 256 MiB, over HTTP/2, while the bucket stalled for 9 s. Each refused body took in a stream's window while its owner was asked, for which nobody was charged: one slow client took the node to 225 MiB.
+The rest of such a body is now discarded first, and its token is then checked again. The same attack reached 110 MiB. The test is `the_rest_of_such_a_body_is_not_left_to_lie_while_its_key_is_bound`.
+By reading, a late copy on a larger node finds the key bound to another request, and a copy that is under way holds the key, so the refusal waits for it. Neither was run on nodes of two sizes.

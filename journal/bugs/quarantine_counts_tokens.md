@@ -23,6 +23,8 @@ In one world the two were hostile, and crashed it with rows of their own, so the
 Both leave the same evidence, since a hostile token can copy a request byte for byte. Only running the third request tells them apart, and SQLite runs inside the node, which is P6's stated limit.
 A higher count only moves the choice to a later token: with any count, that many hostile tokens get the rest held, and with none, one statement ends every node. The first fix held a history within each named tenant alone, and failed in just that way, as told below.
 
+A second reader found that this stands, as long as a request can be tried only inside a node, and if the bound of two nodes is to hold across senders. A bound for each sender alone would allow a fix, but is the weaker promise that failed.
+
 A kill for memory still blames nobody. A note in a mapped file would say what was running, but the kernel kills whoever touches the next page, and the next process cannot tell that kill from an operator's.
 It would hold bystanders, which `nobody_is_held_when_owners_are_killed_in_the_midst_of_a_request` forbids. It was not built.
 

@@ -40,6 +40,9 @@ and SQLite runs inside the node, which is P6's stated limit. So whatever a node 
 
 The two other cases are the same choice, where one of the crashes was in a shared close. That has no suspect, so "this request caused both" and "another stream caused the close" leave the same evidence, for as long as streams share connections.
 
+A second reader found that the proof stands for traps in two databases, as long as a statement can be tried only inside a node. For the two other cases it shows only that no rule about the evidence will do.
+A design that shares no connection would mend them, and that is left to try.
+
 **What failed.** Isolating a sender at its first crash through a database, so that none of its later closes is shared. It was built, and mended one order: a crash in the statement, and then in a close.
 In the other order a third node still ended, since nothing comes before the first crash. And any one trap would have cost its victim a new connection for each stream on every database, and the memory of all its old ones, which are never closed. So it was undone.
 Never sharing a connection would mend both orders, at the price of parsing the schema for every request. That was not built.

@@ -27,3 +27,5 @@ And a guest that may write can change the other's answers by dropping its tables
 
 **Attacked.** With the round robin, a tenant whose only request gave up and was sent again went behind all other tenants, each time. A repeat now keeps its place among them too (`tenants_take_turns_and_a_repeat_keeps_its_place_among_them`).
 By reading: a guest that has three tenants keeps each under half, and can fill all 384 MB.
+
+The later mends were attacked by reading only. A thread's permit keeps its allowance alive, so a stuck statement still counts after its request has gone. Old snapshots are still charged to whoever keeps them. Nothing was found.

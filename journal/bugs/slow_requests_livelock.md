@@ -37,3 +37,6 @@ Finishing the node's oldest first gives each its turn just as its client leaves,
 
 **Attacked,** in its first form, by reading. The 429 comes after the look for the key and before any SQL, binds no key, and is not passed on while an earlier attempt is in doubt.
 A place is given back on every way out, also from a wait that is cut short. No step of a transaction waits for one.
+
+**The later cases were attacked** by reading, and with the audits `shares.py`, `hostile.py` and `greed.py everything`, in which no calm request was refused. No two tenants can yield to each other, since the one that has waited longest yields to none.
+A request that is never offloaded needs no place unless its own body was dropped. Each refusal lowers the time at which an account's requests are taken for reruns, so after a few, any that is offloaded needs a place. The first success of under a second ends that.

@@ -20,3 +20,5 @@ A client that gives its first head after the settings a priority or padding stay
 
 **Attacked.** With no table of headers, curl, nghttp2, Node, Python's h2 and HAProxy were all served. The last three mixed two tenants' tokens on their connections, and each request was judged by its own. nginx was not run.
 By reading, the library lets no table grow again after the two frames that the meter looks for. The meter had [missed the streams that were reset](remembered_resets.md).
+
+The bound on TLS was attacked by reading only. Strangers are suspected as before, and a connection that is not waiting to read is suspected of its whole buffer. Nothing was found.

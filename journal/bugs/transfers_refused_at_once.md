@@ -15,3 +15,6 @@ A tenant within its equal share does not count as hoarding, unless the process i
 **Cost.** A socket that waits sends no answers either, for up to 8 s. A transfer keeps its turn while it waits. An import over HTTP/2 that waits for its window's memory is only suspected of it.
 
 **What failed.** Nothing.
+
+**Attacked,** by reading, and with 12,000 imports or forks at once on a real node. A transfer does hold its turn while it waits for memory, and a repeat its key, but each such wait ends after 8 s, and only its own tenant waits for that turn. So there is no deadlock.
+A socket's token is checked after its wait. Imports that waited for a turn [kept memory that others were owed](waiting_imports_keep_memory.md).

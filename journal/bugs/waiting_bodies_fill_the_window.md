@@ -7,12 +7,21 @@
 **Cause.** A body that is not being read takes up to 2 MiB of its connection's window, which had 16. Imports that wait for a turn did the same.
 
 **Fix.** The connection's window is the largest that HTTP/2 allows, so each stream is held back by its own alone. Two bounds take the place of the old one. Past the eighth on a connection, a body that waits must have room in its tenant's share
-for what it may take in meanwhile. And the library's limit on queued frames grows with the window, so the meter suspects a connection of any tiny ones beyond the old limit.
+for what it may take in meanwhile. And the library's limit on queued frames grows with the window, so the meter charges a connection for the most frames that have been queued on it.
 
 **Test.** `bodies_that_wait_for_memory_hold_up_no_other_on_their_connection` in `full_memory.rs`. For the two bounds, `the_bodies_that_wait_on_a_connection_can_take_in_little_more_than_their_share`
-and `a_body_that_waits_in_tiny_frames_is_suspected_of_their_places` in the API.
+and `the_frames_of_a_body_that_waits_are_charged_for_good_and_those_that_are_taken_are_not` in the API.
 
 **Cost.** One connection can hold as much as several could before, so a proxy's is likelier to be the largest when a node is near its limit. A ninth body of unknown length counts as 2 MiB against its tenant's share.
 It now takes 1,024 full streams to fill the window, which a tenant's waiting imports could be on a node of several GiB.
 
 **What failed.** Nothing.
+
+**Attacked,** on real nodes of 512 MiB. Four connections with 3,000 streams each, from a stranger or a tenant and on five routes, took none past 243 MiB. Three things were found, and mended.
+
+- At first only short frames were counted, and only as a suspicion. A frame of one byte with padding is long and takes nothing from a window. Sent to an import that waited, 400,000 of them grew the library's queue, which never shrinks,
+  and were forgotten when the stream was reset. A few idle connections so kept about 300 MiB that nobody was charged for, and twelve tenants' writes then took the node to 513 MiB.
+  Now each frame from the middle of a body counts from when it comes until it is taken, and the connection is charged for the most that there have been. The same attack reached 399 MiB, and frames of one byte 116 where they had reached 418.
+  The cost is that frames which nobody takes, as of a stream that was reset, stay counted while a body waits or a transfer runs on that connection. On a node of 1 GiB, half a million get it cut.
+- A body that was [too large for its node](largest_requests.md) lay unread, and uncounted, while its owner was asked.
+- A tenant's [waiting imports](waiting_imports_keep_memory.md) got another refused.

@@ -13,3 +13,5 @@ The 3 ms are of the wall clock, so on a busy machine any request can reach them.
 **Test.** `writers_that_gave_up_waiting_for_their_turn_wait_again_and_are_not_refused` in the simulator's `cpu.rs`. The check of the promises was not run again.
 
 **Cost.** Two readings of the clock for each slice that has to queue. A writer that was slow too, or met a node that was short of CPU, is still a rerun, and keeps its place while it waits for the turn.
+
+**Attacked,** by reading only. The livelock's requests spend their time running or in line, so they still count. Nothing was found.
