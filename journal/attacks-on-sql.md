@@ -32,4 +32,4 @@ and a second changed the schema between its transactions. Half of the scripts ha
 Every answer was compared, and the files at the end. In half of the scripts, so was the code that both compiled for each table after every step.
 
 That last comparison is what finds things. Without it, one script in some 1,300 showed a difference in the unfixed build. With it, and more statements that fail late, 119 of 512 did.
-With undone statements mended, one in 5,000 found the rollback in the midst of parsing. Both are in [schema_outlives_undone_statement](bugs/schema_outlives_undone_statement.md).
+With undone statements mended, one in 5,000 found the rollback in the midst of parsing, and two of the next 35,000 the one under a virtual table's lock. All are in [schema_outlives_undone_statement](bugs/schema_outlives_undone_statement.md).

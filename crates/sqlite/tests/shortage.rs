@@ -67,26 +67,41 @@ fn a_query_of_vectors_that_was_compiled_short_of_memory_can_run() {
     }
 }
 
-#[test]
-fn a_table_is_forgotten_if_its_transaction_is_lost_while_the_schema_is_parsed() {
-    let db = open();
-    // SAFETY: the connection is open, and the text is a string.
-    let run = |sql: &CStr| unsafe {
-        ffi::sqlite3_exec(db, sql.as_ptr(), None, ptr::null_mut(), ptr::null_mut())
-    };
-    assert_eq!(run(c"CREATE TEMP TABLE parsed_last (x)"), ffi::SQLITE_OK);
+/// Fails each allocation of `last` in turn. Once its transaction is gone, the table `a` must be too.
+fn assert_forgotten(first: &CStr, last: &CStr) {
     for allocations in 0.. {
-        assert_eq!(run(c"BEGIN; CREATE TABLE a (x); SAVEPOINT p; ROLLBACK TO p"), ffi::SQLITE_OK);
-        COUNTDOWN.set(allocations);
-        run(c"EXPLAIN DELETE FROM a");
-        let has_failed = COUNTDOWN.replace(-1) < 0;
-        // SAFETY: the connection is open.
-        if unsafe { ffi::sqlite3_get_autocommit(db) } == 0 {
-            run(c"ROLLBACK");
-        }
-        assert_eq!(run(c"EXPLAIN DELETE FROM a"), ffi::SQLITE_ERROR, "{allocations}");
-        if !has_failed {
-            break;
+        let db = open();
+        // SAFETY: the connection is open until the end of the turn, and each text is a string.
+        unsafe {
+            let run = |sql: &CStr| {
+                ffi::sqlite3_exec(db, sql.as_ptr(), None, ptr::null_mut(), ptr::null_mut())
+            };
+            assert_eq!(run(first), ffi::SQLITE_OK);
+            COUNTDOWN.set(allocations);
+            run(last);
+            let has_failed = COUNTDOWN.replace(-1) < 0;
+            if ffi::sqlite3_get_autocommit(db) == 0 {
+                run(c"ROLLBACK");
+            }
+            assert_eq!(run(c"EXPLAIN DELETE FROM a"), ffi::SQLITE_ERROR, "{allocations}");
+            ffi::sqlite3_close(db);
+            if !has_failed {
+                break;
+            }
         }
     }
+}
+
+#[test]
+fn a_table_is_forgotten_if_its_transaction_is_lost_while_the_schema_is_parsed() {
+    let first = c"CREATE TEMP TABLE parsed_last (x); \
+        BEGIN; CREATE TABLE a (x); SAVEPOINT p; ROLLBACK TO p";
+    assert_forgotten(first, c"EXPLAIN DELETE FROM a");
+}
+
+#[test]
+fn a_table_is_forgotten_if_its_transaction_is_lost_while_a_virtual_one_is_connected() {
+    let first = c"CREATE VIRTUAL TABLE f USING fts5(x); \
+        BEGIN; CREATE TABLE a (x); SAVEPOINT p; ROLLBACK TO p";
+    assert_forgotten(first, c"SELECT * FROM f");
 }
