@@ -1,8 +1,8 @@
 //! How large the pings to a peer should be: the detection of black holes, as in RFC 8899.
 //!
 //! A path may carry small packets and silently drop large ones. Bare pings would then vouch for a peer
-//! that no real call reaches. So when a call is overdue, one ping of its size is sent as a *trial*. If
-//! that is lost too, all pings and their answers are padded, until one passes.
+//! that no real call reaches. So when a call is overdue, a ping of 10 KB and then one of its size are
+//! sent as *trials*. If either is lost too, all pings and their answers are padded, until one passes.
 //!
 //! Most calls are overdue for their SQL, or for a link that is full. Pings are repeated when they are
 //! slow, so if they were padded from the first they would choke such a link, and convict a sound peer.
@@ -37,7 +37,8 @@ impl Padding {
         current(self.wanted, now)
     }
 
-    /// Returns the size of the trial to begin, if one is due.
+    /// Returns the size of the trial to begin, if one is due. A small one must pass first. The call may only be
+    /// in a queue, which trials of its size would double.
     pub fn handle_overdue(&mut self, call_bytes: usize, now: Instant) -> Option<usize> {
         let bytes = call_bytes.clamp(LEAST_BYTES, MOST_BYTES);
         if bytes <= current(self.passed, now) {
@@ -47,12 +48,8 @@ impl Padding {
             self.handle_lost(bytes, now);
             return None;
         }
+        let bytes = if current(self.passed, now) == 0 { LEAST_BYTES } else { bytes };
         (!std::mem::replace(&mut self.is_trying, true)).then_some(bytes)
-    }
-
-    /// No trial was sent after all, since even a bare ping had to queue.
-    pub fn handle_full_link(&mut self) {
-        self.is_trying = false;
     }
 
     /// A trial of so many bytes has been lost, be it this node's or another's.
@@ -85,10 +82,13 @@ mod tests {
     }
 
     #[test]
-    fn an_overdue_call_begins_one_trial_and_pads_nothing() {
+    fn an_overdue_call_begins_one_trial_at_a_time_and_pads_nothing() {
         let mut padding = Padding::default();
         let trials = [1, 2].map(|now| padding.handle_overdue(1 << 30, at(now)));
-        assert_eq!((trials, padding.bytes(at(2))), ([Some(MOST_BYTES), None], 0));
+        assert_eq!((trials, padding.bytes(at(2))), ([Some(LEAST_BYTES), None], 0));
+        padding.handle_passed(LEAST_BYTES, at(2));
+        let trials = [3, 4].map(|now| padding.handle_overdue(1 << 30, at(now)));
+        assert_eq!((trials, padding.bytes(at(4))), ([Some(MOST_BYTES), None], 0));
     }
 
     #[test]

@@ -18,8 +18,10 @@ pub const RANK_STEP: Duration = Duration::from_secs(2);
 const SILENCE_IF_UNREACHABLE: Duration = Duration::from_millis(1400);
 const SILENCE_IF_UNPROVEN: Duration = Duration::from_secs(3);
 const ISOLATION: Duration = Duration::from_millis(3500);
-/// For a peer whose answers have been late, or that is still heard from. It leaves time for a failover.
+/// For a peer whose answers have been late. It leaves time for a failover.
 const LONGEST_ISOLATION: Duration = Duration::from_secs(10);
+/// For one that is still heard from. A mere firewall looks so too, and its failover may have commits to read.
+const ISOLATION_IF_HEARD: Duration = Duration::from_secs(8);
 /// One count is not enough. When our own cut heals, most peers answer again a moment before the
 /// rest, who by then have been silent for long.
 const ISOLATION_COUNTS: u32 = 3;
@@ -111,7 +113,7 @@ impl Suspicion {
     /// ceased to answer, its link may only be full, and it is given as long as a failover can spare.
     pub fn handle_sign_of_life(&mut self, now: Instant, silence: Duration) {
         if self.unreachable.is_some_and(|(since, _)| silence < now - since) {
-            self.isolation = LONGEST_ISOLATION;
+            self.isolation = self.isolation.max(ISOLATION_IF_HEARD);
         }
     }
 

@@ -21,8 +21,6 @@ use crate::world::{CallError, Runtime};
 /// How long a direct answer may take before others are asked to try too.
 pub(crate) const HEAD_START: Duration = Duration::from_millis(300);
 const LIMIT: Duration = Duration::from_millis(500);
-/// A ping that takes longer has waited in a queue.
-const QUEUED: Duration = Duration::from_secs(1);
 const RELAYS_ASKED: usize = 2;
 
 pub(crate) async fn ping(
@@ -70,12 +68,6 @@ pub(crate) fn note_lost(cluster: &Cluster, peer: &Peer, bytes: usize) {
 /// A trial is lost only once a bare ping that followed it has ended first, as in TCP's RACK. On a full link
 /// that ping queues behind it, however long the queue is. A late answer counts too.
 async fn try_path(cluster: Arc<Cluster>, peer: Arc<Peer>, bytes: usize) {
-    // A queue explains the overdue call, and the trials of all its callers would double that queue.
-    let sent = cluster.tasks.now();
-    let answer = unless(peer.over.cancelled(), ping(&cluster, &peer.member, None)).await;
-    if answer.is_none_or(|it| it.is_ok() && cluster.tasks.now() - sent > QUEUED) {
-        return peer.padding.lock().handle_full_link();
-    }
     let pass = async {
         while padded_ping(&cluster, &peer.member, None, bytes).await.is_err() {
             cluster.tasks.sleep(LIMIT).await;

@@ -6,7 +6,7 @@ use futures::future::{join, join_all};
 use roost_protocol::scheduler::tuning::bucket::MOST_TAIL_BYTES;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Climate, Refuser, Requests};
+use roost_sim::world::{BucketFault, Climate, Cut, Refuser, Requests};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
 
@@ -47,6 +47,22 @@ fn a_database_with_a_large_commit_is_back_in_time_if_reading_that_once_allows_it
         stage.write(0, commit_of(14 << 20)).await;
         stage.crash(stage.owner(0));
         let ((), waited) = stage.timed(stage.write(0, ROW)).await;
+        assert!(waited < seconds(20), "too late for P5: {waited:?}");
+    });
+}
+
+/// Its own messages get out, so it is given longer than a node that is cut off both ways.
+#[test]
+fn a_node_that_cannot_hear_is_sealed_soon_enough_for_a_large_commit_to_be_read() {
+    play(3, config(), async |stage| {
+        neighbours_on_a_narrow_bucket(&stage, 1.25e6).await;
+        let (owner, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
+        let no_checkpoint = BucketFault::Hang(Requests::Under("layers/"));
+        let _fault = stage.bucket.inject(Some(owner), no_checkpoint);
+        stage.write(0, commit_of(21 << 19)).await;
+        let cut = |&from| stage.network.cut(from, owner, Cut::Silent);
+        let _cuts = Vec::from_iter(others.iter().map(cut));
+        let waited = stage.write_all(1, Manner { via: Some(others[0]), ..Manner::DOGGED }).await;
         assert!(waited < seconds(20), "too late for P5: {waited:?}");
     });
 }

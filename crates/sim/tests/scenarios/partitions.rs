@@ -258,6 +258,25 @@ fn either_of_two_nodes_takes_over_in_time_when_large_messages_hang() {
     }
 }
 
+/// Smaller calls keep every ping waiting for over a second.
+#[test]
+fn a_queue_on_its_link_does_not_hide_that_a_nodes_large_messages_hang() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let (owner, via) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
+        let _faults =
+            [stage.network.narrow(20e3, owner), stage.network.hold_messages_over(8000, owner)];
+        let fill = async |_| {
+            for _ in 0..20 {
+                wait_for_large(&stage, via, [7000, 0]).await;
+            }
+        };
+        let (wait, _) =
+            join(wait_for_large(&stage, via, [9000, 0]), join_all((0..5).map(fill))).await;
+        assert!(wait < seconds(20), "too late for P5: {wait:?}");
+    });
+}
+
 #[test]
 fn a_node_whose_large_messages_hang_blames_no_peer() {
     for everyones in [false, true] {
@@ -323,7 +342,7 @@ fn a_burst_that_fills_a_link_for_seven_seconds_at_once_seals_nobody() {
     fill_a_narrow_link(7, 50e3);
 }
 
-/// A known issue: a node that has answered no watcher for 10 s is sealed, whatever else is heard from it.
+/// A known issue: a node that has answered no watcher for 8 s is sealed, whatever else is heard from it.
 #[test]
 #[should_panic(expected = "a sound node was sealed")]
 fn a_burst_that_fills_a_link_for_fourteen_seconds_at_once_seals_nobody() {
