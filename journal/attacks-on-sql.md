@@ -33,3 +33,6 @@ Every answer was compared, and the files at the end. In half of the scripts, so 
 
 That last comparison is what finds things. Without it, one script in some 1,300 showed a difference in the unfixed build. With it, and more statements that fail late, 119 of 512 did.
 With undone statements mended, one in 5,000 found the rollback in the midst of parsing, and two of the next 35,000 the one under a virtual table's lock. All are in [schema_outlives_undone_statement](bugs/schema_outlives_undone_statement.md).
+
+With all of them mended, 22,400 more scripts ran, 3,000 of them with SQLite's assertions on. One differed, for the snapshot that an R-tree keeps after a rollback, which the engine ends and the scripts did not.
+Earlier, two had a `COMMIT` refused because FTS5's tokenizer had run out of memory in that transaction, which is as SQLite intends. The scripts had no TEMP triggers, and did not go through the engine's streams.
