@@ -1,6 +1,6 @@
 # bad_copy_called_damage: one bad copy in a cache made a sound object look damaged
 
-**Status:** fixed; open for a cache that ignores what a request tells it. **Kind:** wrong answer.
+**Status:** fixed; open for a cache that ignores both what a request tells it and the query of its URL. **Kind:** wrong answer.
 
 **How it showed.** While every node read through a cache with a bad copy of an object, the databases that needed it answered `DAMAGED`.
 
@@ -8,18 +8,27 @@
 
 **Fix.** Every read and listing bears `Cache-Control: no-cache, no-store`. The first forbids an answer from a copy. The second forbids keeping one, which matters because a cache may check a copy by its version alone, and a bad copy has the right one.
 
-**Test.** `no_cache_that_obeys_a_request_gives_a_copy_of_its_own` among the host's `outcomes.rs`, which failed before. No real cache has been tried.
+For a cache that ignores the header, bytes that fail their checksum start *cache busting*, on the node that read them and on the peer that it asks: for 30 s each read of an object has a random parameter in its URL.
+The request is signed again where a signature covers the query. If the reply is neither the object nor a request to slow down, the read is sent again as it was, so a store that refuses the parameter does no harm.
+The second read then differs from the first, and the next attempt gets the sound bytes.
 
-**Cost.** One header.
+**Test.** `no_cache_that_obeys_a_request_gives_a_copy_of_its_own`, `a_read_that_bypasses_caches_has_a_url_of_its_own` and `a_store_that_refuses_such_a_url_is_read_as_before` among the host's `outcomes.rs`.
+`bad_copies_in_a_cache_that_goes_by_the_url_are_bypassed` in the simulator's `garbling.rs`, which reports damage without the cache busting.
+SeaweedFS, set to check signatures, and Azurite with a shared key both accepted the new URLs. That was seen by hand, since the fallback hides a refusal from the tests. No real cache or cloud has been tried.
 
-**What is left.** A cache that ignores the header and has a bad copy gives `DAMAGED` while that lasts. No object is deleted or overwritten on that verdict unless a client deletes or replaces the database.
+**Cost.** One header. For 30 s after a bad checksum, a read of an object that is not there takes two requests, as does every read on a store that refuses the parameter.
+
+**What is left.** A cache that ignores the header and goes by the key alone gives `DAMAGED` while its bad copy lasts. So may any that ignores the header, on S3 Express, whose requests are not signed again, or if the reads with new URLs fail.
+No object is deleted or overwritten on that verdict unless a client deletes or replaces the database.
 `a_bad_copy_that_every_route_serves_is_not_called_damage` in the simulator's `garbling.rs` shows it, and is expected to fail.
 
-**Why no fix is possible.** Let a store hold the good bytes G of an object, and let a cache on every route put the bad bytes B in their place in each reply that has that version. Let a second store, with no cache, hold B under the same version, as after a fault of its disk.
+**What failed.** For a cache that goes by the key, a third read was built and run in the simulator: have the store copy the object to a new key, read the copy, and delete it.
+Where the cache held bad copies of records only, an export then ended with 503 in place of `DAMAGED`. Where it spoilt the copy too, nothing changed.
+But on real damage, 20 exports made 30 copies and 31 deletes, so any reader could spend the fleet's writes. And when half of those writes landed late, 7 to 10 copies of the record were still there after 1,000 s.
+No record names them, so they would outlive the database's deletion. It was taken out.
+
+**Why no fix is possible** for the worst cache. Let a store hold the good bytes G of an object, and let a cache on every route put the bad bytes B in their place in each reply that has that version. Let a second store, with no cache, hold B under the same version, as after a fault of its disk.
 Every request gets the same reply from both. A range is cut from B in both. A condition, on a read or a write, tests the version, which is the same. A query string names the same object. A copy within the store has the same version, so it reads as B too.
 A node acts only on replies, so it does the same in both, and in the second it must name the damaged object. Only a route that avoids the cache tells them apart, which is why a peer is asked.
 
-That is a proof for the worst cache. Narrower ones could be got past, and neither way has been built. A unique query string would pass one that goes by the whole URL, but the signature covers it, and the client library signs no parameter of ours.
-A copy within the store would pass one that goes by the key, but then every reader of damage writes, `verify` included, and leaves copies of data that may have to be deleted. Ranges are already used, and conditions gain nothing.
-
-**Attacked.** By reading only. The argument holds: such a cache and real damage give the same replies to every read, and a conditional write tests only the version, which the bad copy shares.
+**Attacked.** By reading only. The argument holds: such a cache and real damage give the same replies to every read, and a conditional write tests only the version, which the bad copy shares. The cache busting has not been attacked.

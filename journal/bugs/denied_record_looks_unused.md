@@ -16,11 +16,23 @@ a read can find.
 
 **What failed.** A store that hides both keys from reads and listings answers every read just as it would for a name that was never used. So only a write can tell, and one was tried: before a 404, create an empty record on condition that there is none.
 That did close the case in the simulator. But then any token, a read-only one too, leaves an object for good with each name that it asks about, outside every quota, and a read costs a write. The object cannot be deleted again, since another node may have claimed it meanwhile.
-That is worse than a 404 which lasts only while the store breaks its word, so it was taken out. A swap on a false version writes nothing, but shows nothing either where a store refuses it alike for a key that it has and one that it has not.
+That is worse than a 404 which lasts only while the store breaks its word, so it was taken out.
+
+S3 is documented to refuse a swap on a missing key with 404, and one on a wrong version with 412. So a second attempt, before each 404, swapped the record on a version that no object has, and answered 503 if the store said 412.
+It was run in the simulator, with a round trip of 100 ms, on both kinds of store. The last two columns are for 20 names that were never used.
+
+| the store refuses a swap on a missing key with | the attempt | the hidden database | the unused names | writes for each |
+|---|---|---|---|---|
+| either | none | 404 | 404 in 300 ms | 0 |
+| 404 | one swap | no 404 | 404 in 400 ms | 1 |
+| 412 | one swap | not run | no 404: each failed after 19 s | 32 |
+| 412 | a second swap, on a key that cannot exist, to learn what a 412 means | 404 | 404 in 500 ms | 2 |
+
+So it closes the case only on a store that tells the two apart, and that lies to reads and listings but not to writes. On every store, each request for an unused name would cost a write, from a read-only token too,
+out of the budget that commits depend on. It would also aim junk at the record's own key just when the store is lying. It was taken out.
 
 **Why no fix is possible.** Let one bucket have the database, and another never have had it. If the first answers every read and listing of those keys as the second does, then a node that only reads gets the same replies from both, and must say 404 to both or to neither.
 To neither would take away the 404. So it must write, and the write must be one whose outcome differs: one that is refused in both shows nothing, on a store that refuses alike for a key that it has and one that it has not.
-That leaves a write which wins in one of them. One that wins only where the record is needs its version, which the store withholds. One that wins only where there is none is the attempt above. And a store that lies to writes too is one from which both objects [were removed](expired_database.md).
-S3 is documented to refuse a swap on a missing key with 404 and one on a wrong version with 412, so there a refused write might tell. That has not been built: each 404 would send junk to the record's own key, with only the store's handling of a condition between it and a database, on a store that is already lying.
+That leaves a write which wins in one of them. One that wins only where the record is needs its version, which the store withholds. One that wins only where there is none is the first attempt above. And a store that lies to writes too is one from which both objects [were removed](expired_database.md).
 
 **Attacked.** By reading, with nothing found.

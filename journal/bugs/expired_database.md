@@ -20,7 +20,20 @@ Nor does a node notice that one record was removed with its marker. `a_record_th
 The accident makes the same two requests to the bucket. A node that answers `DAMAGED` after one does so after the other.
 
 Without that feature the argument is narrower than this page used to say. A further witness of the name's own only moves the case to three removals, since an unused name has no object at all.
-But a catalogue that names share, in objects that exist beforehand and that `fleet` vouches for, would notice any removal. It has not been built. Each first commit would wait for a swap of an object that other creations contend for, and one damaged part would stop all creations among its names.
+But a catalogue that names share, in objects that exist beforehand and that `fleet` vouches for, would notice any removal.
+
+**What failed.** Such a catalogue was built and run in the simulator: 1,024 parts, each a list of hashes of names that is extended by a swap, and read beside the marker. The vouching was left out, since it adds nothing to these cases.
+A name was entered either before its first reply, or only before the first swap that takes its commits out of a log. Three nodes, a round trip of 100 ms:
+
+| a name is entered | one creation | slowest of 600 at once | further writes and reads for those | the removal |
+|---|---|---|---|---|
+| never, as now | 300 ms | 407 ms | 0 and 0 | is missed |
+| before its first reply | 400 ms | 1,100 ms | 909 and 1,991 | is noticed |
+| before its commits leave the log | 300 ms | 507 ms | 659 and 1,273 | is noticed |
+
+The first way fails `a_creation_costs_one_write_more_than_a_wake_and_no_more_time`. The second is cheap enough, at about one more write for each database.
+But both fail `a_name_that_was_given_up_never_gets_its_old_commits_back`: a name that was given up by hand answers `DAMAGED`, and an operator cannot take one name out of a shared object.
+So it was taken out. If giving a name up by hand is ever withdrawn in favour of `DELETE`, the second way is the one to build. It would also need the vouching, a repair for a damaged part, and an entry for each database that exists already.
 
 **Cost.** At most one more read a second on each node, and only while unused names are asked for. No database can be created while `fleet` is missing.
 

@@ -186,6 +186,10 @@ impl Bucket for Watched {
         self.watch(self.inner.list_page(runtime, prefix, after, limit), |keys| keys.as_ref().err())
     }
 
+    fn bypass_caches(&self) {
+        self.inner.bypass_caches();
+    }
+
     fn delete(&self, runtime: Runtime, keys: Vec<String>) -> Answer<()> {
         assert!(self.may_write, "this command only reads");
         self.watch(self.inner.delete(runtime, keys), |done| done.as_ref().err())

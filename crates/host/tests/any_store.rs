@@ -164,6 +164,18 @@ async fn it_passes_the_probe() {
 }
 
 #[tokio::test]
+async fn reads_that_bypass_caches_get_the_same_answers() {
+    let store = Store::new().await;
+    let bucket = store.under("uncached");
+    create(&bucket, "key", "object").await;
+    bucket.bypass_caches();
+    for (range, bytes) in [(None, "object"), (Some(2..99), "ject"), (Some(6..9), "")] {
+        assert_eq!(bucket.get(LANE, "key", range).await.unwrap().unwrap().bytes, bytes);
+    }
+    assert!(bucket.get(LANE, "missing", None).await.unwrap().is_none());
+}
+
+#[tokio::test]
 async fn the_store_copies_an_object() {
     let store = Store::new().await;
     let bucket = store.under("copies");

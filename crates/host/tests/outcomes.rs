@@ -179,6 +179,41 @@ async fn no_cache_that_obeys_a_request_gives_a_copy_of_its_own() {
 }
 
 #[tokio::test]
+async fn a_read_that_bypasses_caches_has_a_url_of_its_own() {
+    for cloud in CLOUDS {
+        let (bucket, seen) = serving(cloud, |_| reply(200, "", "object")).await;
+        for _ in 0..3 {
+            bucket.get(Runtime::Log, "key", None).await.unwrap().unwrap();
+            bucket.bypass_caches();
+        }
+        let urls: Vec<_> =
+            seen.lock().iter().map(|it| it.lines().next().unwrap().to_owned()).collect();
+        assert!(!urls[0].contains('?') && urls[1].contains('?') && urls[1] != urls[2], "{urls:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_refuses_such_a_url_is_read_as_before() {
+    for cloud in CLOUDS {
+        for (status, code) in [(403, "AccessDenied"), (404, "NoSuchKey"), (501, "NotImplemented")] {
+            let store = move |request: &str| {
+                if request.contains("key?") {
+                    reply(status, "", &error(code))
+                } else {
+                    reply(200, "", "object")
+                }
+            };
+            let (bucket, _) = serving(cloud, store).await;
+            bucket.bypass_caches();
+            assert_eq!(
+                bucket.get(Runtime::Log, "key", None).await.unwrap().unwrap().bytes,
+                "object"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_listing_that_was_cut_short_fails() {
     let listing = |key: &str, end: &str| {
         let entry = "<Size>1</Size><LastModified>2027-01-04T00:00:00Z</LastModified>";

@@ -138,6 +138,9 @@ pub trait Bucket: Send + Sync {
         Box::pin(async { Err(BucketError::Failed("the bucket cannot copy".into())) })
     }
 
+    /// For a while, gives each read a URL that no cache can have seen, if the store allows that.
+    fn bypass_caches(&self) {}
+
     /// Succeeds if all the keys (at most 1,000) are gone, whether or not they were there.
     fn delete(
         &self,

@@ -11,6 +11,7 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 
 use super::aws_profile::Profile;
+use super::cache_busting::{CacheBusting, Signer};
 use super::credentials::renewed_in_background;
 use super::location::{Cloud, Location};
 use super::vetting::VettingConnector;
@@ -29,20 +30,22 @@ const MAX_IDLE_CONNECTIONS: usize = 32;
 pub(super) fn build<const N: usize>(
     location: &Location,
     endpoint: Option<&str>,
+    cache_busting: &CacheBusting,
 ) -> Result<[Arc<dyn ObjectStore>; N]> {
     macro_rules! clients {
-        ($builder:expr) => {{
+        ($builder:expr, $signer:expr) => {{
             let builder = $builder;
             let credentials = renewed_in_background(builder.clone().build()?.credentials());
-            let builder =
-                builder.with_credentials(credentials).with_http_connector(VettingConnector);
+            let signer = $signer(credentials.clone());
+            let connector = VettingConnector { cache_busting: cache_busting.clone(), signer };
+            let builder = builder.with_credentials(credentials).with_http_connector(connector);
             (0..N).map(|_| Ok(Arc::new(builder.clone().build()?) as _)).collect::<Result<_>>()?
         }};
     }
     let clients: Vec<Arc<dyn ObjectStore>> = match location.cloud {
-        Cloud::Amazon => clients!(amazon(&location.bucket, endpoint)),
-        Cloud::Google => clients!(google(&location.bucket, endpoint)),
-        Cloud::Azure => clients!(azure(&location.bucket, endpoint)),
+        Cloud::Amazon => clients!(amazon(&location.bucket, endpoint), Signer::Amazon),
+        Cloud::Google => clients!(google(&location.bucket, endpoint), |_| Signer::Google),
+        Cloud::Azure => clients!(azure(&location.bucket, endpoint), Signer::Azure),
     };
     Ok(clients.try_into().expect("N were built"))
 }

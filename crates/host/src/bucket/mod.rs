@@ -1,6 +1,7 @@
 //! The bucket: S3, Google Cloud Storage or Azure, through `object_store`.
 
 mod aws_profile;
+mod cache_busting;
 mod client;
 mod credentials;
 mod location;
@@ -24,6 +25,7 @@ use roost_node::world::{
     BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
 };
 
+use self::cache_busting::CacheBusting;
 use self::location::Cloud;
 pub use self::location::{BadLocation, Location};
 use self::outcome::{Request, Verdict};
@@ -36,6 +38,7 @@ use crate::Handles;
 pub struct CloudBucket {
     location: Location,
     handles: Handles,
+    cache_busting: CacheBusting,
     log: Arc<dyn ObjectStore>,
     requests: Arc<dyn ObjectStore>,
     background: Arc<dyn ObjectStore>,
@@ -48,8 +51,9 @@ impl CloudBucket {
         endpoint: Option<&str>,
         handles: Handles,
     ) -> object_store::Result<Self> {
-        let [log, requests, background] = client::build(&location, endpoint)?;
-        Ok(Self { location, handles, log, requests, background })
+        let cache_busting = CacheBusting::default();
+        let [log, requests, background] = client::build(&location, endpoint, &cache_busting)?;
+        Ok(Self { location, handles, cache_busting, log, requests, background })
     }
 
     fn store(&self, runtime: Runtime) -> Arc<dyn ObjectStore> {
@@ -162,6 +166,10 @@ impl Bucket for CloudBucket {
             let copied = store.copy_opts(&from, &to, CopyOptions::default()).await;
             copied.map_err(|error| BucketError::Failed(vetting::reason(&error)))
         })
+    }
+
+    fn bypass_caches(&self) {
+        self.cache_busting.begin();
     }
 
     fn delete(

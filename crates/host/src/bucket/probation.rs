@@ -83,6 +83,10 @@ impl Bucket for OnProbation {
         self.once_passed(self.bucket.copy(runtime, from, to))
     }
 
+    fn bypass_caches(&self) {
+        self.bucket.bypass_caches();
+    }
+
     fn delete(
         &self,
         runtime: Runtime,

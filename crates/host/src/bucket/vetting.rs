@@ -16,6 +16,7 @@ use object_store::client::{
 use object_store::{ClientOptions, RetryError};
 use roost_node::world::BucketError;
 
+use super::cache_busting::{CacheBusting, Signer, with_a_new_url};
 use super::credentials::NoCredentials;
 use super::outcome::{Origin, Reply, Request, Verdict};
 
@@ -37,29 +38,52 @@ pub(super) fn vet_success(request: Request, status: u16, body: &[u8]) -> Result<
     Err(NotTheStore { status, start })
 }
 
-#[derive(Debug)]
-pub(super) struct VettingConnector;
+#[derive(Clone, Debug)]
+pub(super) struct VettingConnector {
+    pub cache_busting: CacheBusting,
+    pub signer: Signer,
+}
 
 impl HttpConnector for VettingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(VettingClient(ReqwestConnector::default().connect(options)?)))
+        let inner = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(VettingClient { inner, connector: self.clone() }))
     }
 }
 
 #[derive(Debug)]
-struct VettingClient(HttpClient);
+struct VettingClient {
+    inner: HttpClient,
+    connector: VettingConnector,
+}
 
-#[async_trait]
-impl HttpService for VettingClient {
-    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let kind = kind_of(&request);
+impl VettingClient {
+    async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         // A cache's copy may be stale, or so bad that it passes for damage. No signature covers this header.
         if request.method() == Method::GET {
             let uncached = HeaderValue::from_static("no-cache, no-store");
             request.headers_mut().insert(CACHE_CONTROL, uncached);
         }
+        self.inner.execute(request).await
+    }
+}
+
+#[async_trait]
+impl HttpService for VettingClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (kind, VettingConnector { cache_busting, signer }) =
+            (kind_of(&request), &self.connector);
+        if kind == Request::Read
+            && cache_busting.is_on()
+            && let Some(unseen) = with_a_new_url(&request, signer).await
+            && let Ok(response) = self.send(unseen).await
+            // Any other reply, even "no such key", may be from a store that does not take such a URL.
+            && matches!(response.status().as_u16(), 200 | 206 | 429 | 503)
+        {
+            return Ok(response);
+        }
         let is_copy = request.headers().keys().any(|name| name.as_str().ends_with("-copy-source"));
-        let response = self.0.execute(request).await?;
+        let response = self.send(request).await?;
         // An object may be large, so it is vetted by its reader, which gathers it anyway. So is a copy.
         if kind == Request::Read || is_copy || !response.status().is_success() {
             return Ok(response);

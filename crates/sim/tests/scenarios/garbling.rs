@@ -9,7 +9,8 @@ use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::{
-    CachesBadCopies, CannotCopy, CutsObjects, Garbles, Hang, LateWrites, StallUnder,
+    CachesBadCopies, CachesBadCopiesByUrl, CannotCopy, CutsObjects, Garbles, Hang, LateWrites,
+    StallUnder,
 };
 use roost_sim::world::{Cut, Machine, Requests};
 
@@ -388,6 +389,25 @@ fn a_node_whose_reads_are_garbled_hands_over_once_and_reports_no_damage() {
             drop(in_force);
             assert!(stage.sim.eventually(seconds(20), || stage.has_settled()).await);
             stage.read_back(2 * DATABASES).await;
+            expect_no_alarm(&stage);
+        });
+    }
+}
+
+#[test]
+fn bad_copies_in_a_cache_that_goes_by_the_url_are_bypassed() {
+    for (nodes, prefix) in [(1, "entities/"), (2, "entities/"), (1, "layers/"), (2, "layers/")] {
+        play(nodes, sleepy(), move |stage| async move {
+            stage.write(0, Effect::Blob { bytes: 500_000 }).await;
+            stage.until_asleep(0).await;
+            for machine in (0..nodes).map(Machine) {
+                stage.crash(machine);
+                stage.start(machine);
+            }
+            stage.until(|| stage.has_settled()).await;
+            let _garbling = stage.bucket.inject(None, CachesBadCopiesByUrl(prefix));
+            assert!(stage.export(0).await.is_ok(), "{prefix}");
+            stage.write(0, ROW).await;
             expect_no_alarm(&stage);
         });
     }

@@ -6,8 +6,9 @@
 //! replies state their own lengths, and put each byte in another place than the first reply did.
 //! Until then the first is a failed attempt like any other: it is made again, and becomes overdue.
 //!
-//! If no peer answers, this node makes the second read itself. A cache that holds a bad copy gives
-//! the same bytes however they are asked for, so it can still pass for damage while it lasts. Nothing
+//! If no peer answers, this node makes the second read itself. Both may read through one cache, so
+//! both turn to URLs that it has not seen. A cache that goes by the key alone gives the same bytes
+//! however they are asked for, so its bad copy can still pass for damage while it lasts. Nothing
 //! that follows from such a verdict may be for good.
 
 use std::ops::Range;
@@ -85,6 +86,7 @@ impl Doubt<'_> {
 
     async fn is_as_stored(&mut self, key: &str, range: Option<Range<u64>>, bytes: &Bytes) -> bool {
         let store = self.store;
+        store.bucket.bypass_caches();
         let and_one_more = 0..bytes.len() as u64 + 1;
         let asked = range.clone().unwrap_or(and_one_more);
         let split = asked.start + bytes.len() as u64 / 3;
@@ -194,6 +196,7 @@ impl Store {
 
     pub async fn fingerprint(&self, why: Purpose<'_>, excerpt: Excerpt) -> Fingerprint {
         let Excerpt { key, range, split } = excerpt;
+        self.bucket.bypass_caches();
         let read = |range| self.get(why, &key, Some(range));
         let (head, rest) = join(read(range.start..split), read(split..range.end)).await;
         let bytes = head.zip(rest).map(|(head, rest)| [head.bytes, rest.bytes].concat());

@@ -53,6 +53,8 @@ pub enum BucketFault {
     /// A cache holds a copy of each object under this prefix with a bit flipped at its start and
     /// another in its middle, and serves ranges from it.
     CachesBadCopies(&'static str),
+    /// The same, but the cache goes by the whole URL.
+    CachesBadCopiesByUrl(&'static str),
     /// The store has no request that copies an object.
     CannotCopy,
 }

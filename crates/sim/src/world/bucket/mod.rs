@@ -178,7 +178,7 @@ impl Bucket {
     }
 
     pub(crate) fn port(&self, machine: Machine) -> Arc<dyn world::Bucket> {
-        Arc::new(Port { bucket: self.0.clone(), machine })
+        Arc::new(Port { bucket: self.0.clone(), machine, bypasses_caches: false.into() })
     }
 }
 

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -62,6 +63,7 @@ impl Mishap {
 pub(super) struct Port {
     pub bucket: Arc<Shared>,
     pub machine: Machine,
+    pub bypasses_caches: AtomicBool,
 }
 
 impl Port {
@@ -113,6 +115,7 @@ impl world::Bucket for Port {
         progress: Progress,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
         let (from, wanted) = (self.machine, key.to_owned());
+        let is_url_new = self.bypasses_caches.load(Ordering::Relaxed);
         let sent = self.send(Verb::Get, key, 0, progress, move |bucket| {
             let cuts = |it| matches!(it, BucketFault::CutsObjects(at) if wanted.starts_with(at));
             // The worst that a client's bytes can do to an object that begins with them.
@@ -121,8 +124,11 @@ impl world::Bucket for Port {
                 return Err(Mishap::Stranger(Origin::Endpoint, 200));
             }
             let is_cut = range.is_none() && bucket.has_fault(from, cuts);
-            let caches =
-                |it| matches!(it, BucketFault::CachesBadCopies(at) if wanted.starts_with(at));
+            let caches = |it| match it {
+                BucketFault::CachesBadCopies(at) => wanted.starts_with(at),
+                BucketFault::CachesBadCopiesByUrl(at) => wanted.starts_with(at) && !is_url_new,
+                _ => false,
+            };
             let mut found = if bucket.has_fault(from, caches) {
                 let whole = bucket.get(&wanted, None)?;
                 let bad = with_a_bit_flipped(&whole.bytes, whole.bytes.len() / 2);
@@ -190,6 +196,10 @@ impl world::Bucket for Port {
             bucket.put(from, target, bytes, &Condition::Absent).map(|_| ((), 0))
         });
         sent.map(|answer| answer.map_err(|mishap| BucketError::Failed(mishap.reason()))).boxed()
+    }
+
+    fn bypass_caches(&self) {
+        self.bypasses_caches.store(true, Ordering::Relaxed);
     }
 
     fn delete(&self, _: Runtime, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
