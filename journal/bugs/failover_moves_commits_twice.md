@@ -22,3 +22,17 @@ until then too, and the sweep may come two minutes later. The commits are still 
 - *Acknowledge a large commit only after its checkpoint.* This was built, and the test passed. But with the owner killed 23 or 30 s after the commit was sent, the next write waited 27 and 28 s, just as without it.
 - *Make a large commit durable by the checkpoint's swap alone.* The swap of a sealed owner can still land, so the seal would no longer fix what was committed. Not built.
 - *Have the owner write a large commit as a layer.* It would change every large commit on every link, and do nothing for many small ones. Not built.
+
+**Attacked.** No way to lose a borrowed commit was found. Real nodes of this build and of 19f6f64 were mixed, with reads of overflow objects slowed and the borrower's layers swallowed:
+
+- *The earlier build as the sealed owner,* whose deletion lost to the borrower's claim. It deleted nothing.
+- *A rollback,* with the borrower killed. For 200 s two nodes of the earlier build, whose sweep stopped at the record, deleted nothing. They refused a read, a deletion, an import, an export and a fork, each saying to upgrade the node.
+  That build's `verify` says that it could not check the database. This build's `verify` and `export --bucket` read all of it.
+- *Nodes of the earlier build joining* beside a living borrower. One became the database's home, and so every node answered `DAMAGED`, the borrower too, for as long as the checkpoint was held up.
+
+Each time a node of this build then had every row. But after a rollback the database stays refused until one runs, which [operating.md](../../docs/operating.md#draining-and-upgrades) now says.
+The version of `fleet` is not raised, so an earlier build still starts on such a bucket.
+
+In the simulator: checkpoints held up for 500 s, with borrowers that die and claims that land late; seven borrowers on a node of 256 MB; and three on a link of 1.25 MB/s, which were back in 12 s and not 24, and held up no neighbour.
+Two scenes are now in `borrowing.rs`: a claim that lands for a wake that fails, and the erasure of a deleted neighbour from a lender's log. The seeds must reach a claim that borrows from two logs.
+The scrubber, which only calls the sweep, the fence of every cell, a fork, which shares the export's checkpoint, and the build 6eb8f3a were only read.

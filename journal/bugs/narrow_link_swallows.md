@@ -33,3 +33,7 @@ There is a new message, which earlier builds refuse.
 - *Uploads that report their progress* would not show a proxy that takes the bytes and never answers. Ten trials would still have to be carried. Not built.
 - *A peer's copy of any overdue write, with no trial.* At 1 MB/s that gave 9, 16 and 21 s. But on a sound bucket that is narrow for all, the copies took its bandwidth, and made a failover late.
 - *The peer sends its copy as it would its own write,* with hedges. Those halved its speed, and cost up to 10 s more.
+
+**Attacked.** The peer's copy was only read, and nothing was found. No segment, seal or term's record can take that way, so nodes still do not write each other's logs. An overflow object can, but counts only by a pointer that its owner logs afterwards.
+A late copy has the bytes and the condition of any other, and is counted among them, so the searches for late writes cover it. The envelope keeps out a peer of another bucket.
+A peer holds one parcel for each sender before it refuses the fifth.

@@ -15,3 +15,6 @@ A read could be answered from a released record with no claim. That is a second 
 
 **Test.** `no_tenant_is_refused_its_only_wake_however_many_others_want_one`, in the simulator's `bucket_shares.rs`, is expected to fail.
 `first_commits_past_the_buckets_limit_are_refused_and_then_served` shows that no tenant starves.
+
+**Attacked.** The proof was checked by reading. It stands for writes, as long as a database is owned through its own record. It does not cover the test that is expected to fail, whose requests are all reads.
+For those a fix is possible, and none has been tried.

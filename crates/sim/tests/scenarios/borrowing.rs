@@ -6,7 +6,7 @@ use futures::future::join;
 use roost_format::keys;
 use roost_node::{Config, Inspector};
 use roost_sim::check::Moment;
-use roost_sim::clients::Effect;
+use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Cut, InForce, Machine, Requests};
 
 use crate::damage::{REMOVE, expect_damage};
@@ -88,6 +88,44 @@ fn a_sealed_owner_whose_release_loses_to_a_borrower_deletes_nothing() {
         assert!(!stage.bucket.keys("overflow/").is_empty());
         drop((unaware, no_layers));
         until_swept(&stage).await;
+    });
+}
+
+/// No checkpoint is due of a database that is not open, and nobody asks for it again.
+#[test]
+fn the_sweep_wakes_a_database_whose_claim_borrowed_and_then_served_nothing() {
+    play(2, borrowing(), async |stage| {
+        stage.write(0, LARGE).await;
+        stage.until_asleep(0).await;
+        stage.write(0, LARGE).await;
+        let (owner, next) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
+        stage.crash(owner);
+        let denied = stage.bucket.inject(None, BucketFault::DeniesKeys("layers/"));
+        stage.request(next, pipeline(0, r#"{"requests":[]}"#)).await.unwrap_err();
+        assert_eq!(lenders(&stage), 1);
+        drop(denied);
+        until_swept(&stage).await;
+    });
+}
+
+/// A third database's record is lost, so the log is kept, and what has been deleted is erased from it.
+#[test]
+fn erasing_a_neighbour_from_a_lenders_log_spares_what_is_borrowed() {
+    play(3, Config { sleep_after: seconds(9000), ..borrowing() }, async |stage| {
+        stage.write_all(20, Manner::DOGGED).await;
+        let neighbours = Vec::from_iter((1..20).filter(|&it| stage.owner(it) == stage.owner(0)));
+        stage.write(neighbours[0], LARGE).await;
+        stage.bucket.tamper(&keys::database(&name(neighbours[1])), REMOVE);
+        let no_layers = borrow(&stage).await;
+        let overflows = || stage.bucket.keys("overflow/").len();
+        let before = overflows();
+        stage.delete(neighbours[0]).await.unwrap();
+        stage.sim.sleep(seconds(300)).await;
+        stage.until(|| overflows() < before).await;
+        assert_eq!(lenders(&stage), 1);
+        stage.crash(stage.owner(0));
+        drop(no_layers);
+        stage.read_back(1).await;
     });
 }
 
