@@ -31,6 +31,7 @@ The signs of life and the rule for trials were attacked in the simulator too, an
 - *No trial was sent while a bare ping took over 1 s.* So on a link with a steady queue, large messages could hang for good: in fleets of 2, 3 and 7 the node was still unsealed after 60 s, where it had taken under 18.
   Trying only the calls that a ping had overtaken still took 19 s to over 60. The rule is gone, and the first trial is small instead. That takes 12 to 18 s where messages of over 8 KB hang, and 17 to 19 s where those of over 40 KB do,
   but 20.2 and 20.5 s in two of nine such runs with seven nodes. `a_queue_on_its_link_does_not_hide_that_a_nodes_large_messages_hang` fails with the old rule.
+  A longer queue takes longer still, which stays open: `large_messages_that_hang_behind_a_long_queue_are_found_out_in_time` is expected to fail.
 - *A node that was heard from was given 10 s.* One that could send and not receive was then replaced in 13.3 s, where it had been 6.9. With a bucket that takes 600 ms it was up to 20.3 s, and with a commit that takes 7 s to read, 20.5.
   At 8 s those are 11.3, 16.3 and 18.3 s. `a_node_that_cannot_hear_is_sealed_soon_enough_for_a_large_commit_to_be_read`, in `large.rs`, fails at 10 s.
 

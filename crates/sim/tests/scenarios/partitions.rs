@@ -258,23 +258,34 @@ fn either_of_two_nodes_takes_over_in_time_when_large_messages_hang() {
     }
 }
 
-/// Smaller calls keep every ping waiting for over a second.
-#[test]
-fn a_queue_on_its_link_does_not_hide_that_a_nodes_large_messages_hang() {
-    play(3, config(), async |stage| {
+/// Each of the `callers` adds a third of a second to the queue, with calls that pass.
+fn hang_behind_a_queue(limit: usize, callers: usize) {
+    play(3, config(), move |stage| async move {
         stage.write(0, ROW).await;
         let (owner, via) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
         let _faults =
-            [stage.network.narrow(20e3, owner), stage.network.hold_messages_over(8000, owner)];
+            [stage.network.narrow(20e3, owner), stage.network.hold_messages_over(limit, owner)];
         let fill = async |_| {
             for _ in 0..20 {
                 wait_for_large(&stage, via, [7000, 0]).await;
             }
         };
-        let (wait, _) =
-            join(wait_for_large(&stage, via, [9000, 0]), join_all((0..5).map(fill))).await;
+        let large = wait_for_large(&stage, via, [limit + 1000, 0]);
+        let (wait, _) = join(large, join_all((0..callers).map(fill))).await;
         assert!(wait < seconds(20), "too late for P5: {wait:?}");
     });
+}
+
+#[test]
+fn a_queue_on_its_link_does_not_hide_that_a_nodes_large_messages_hang() {
+    hang_behind_a_queue(8000, 5);
+}
+
+/// A known issue: every trial waits in the queue, and every answer that comes through it buys time.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn large_messages_that_hang_behind_a_long_queue_are_found_out_in_time() {
+    hang_behind_a_queue(40_000, 12);
 }
 
 #[test]
