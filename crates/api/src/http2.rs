@@ -430,6 +430,22 @@ mod tests {
     }
 
     #[test]
+    fn a_body_that_waits_in_tiny_frames_costs_its_connection_near_the_limit() {
+        let ledger = Ledger::new(256 << 20);
+        ledger.handle_resident(500 << 20, 512 << 20);
+        let connection = connections(&ledger, 10)();
+        connection.belongs_to(&"greedy".parse().unwrap());
+        let (meter, _unread) = (Meter::new(&connection, false), connection.leave_body_unread());
+        let (mut state, frames) = (meter.0.lock(), frame(DATA, 0, 1).repeat(100));
+        state.handle_read(PREFACE);
+        for _ in 0..4000 {
+            state.handle_read(&frames);
+            state.end_round();
+        }
+        assert!(connection.cut().is_cancelled());
+    }
+
+    #[test]
     fn the_frames_of_a_body_that_waits_are_charged_for_good_and_those_that_are_taken_are_not() {
         let held_after = |payload_bytes, taken_of_100| {
             let ledger = Ledger::new(1 << 30);
