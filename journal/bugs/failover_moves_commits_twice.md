@@ -31,7 +31,7 @@ until then too, and the sweep may come two minutes later. The commits are still 
 - *Nodes of the earlier build joining* beside a living borrower. One became the database's home, and so every node answered `DAMAGED`, the borrower too, for as long as the checkpoint was held up.
 
 Each time a node of this build then had every row. But after a rollback the database stays refused until one runs, which [operating.md](../../docs/operating.md#draining-and-upgrades) now says.
-The version of `fleet` is not raised, so an earlier build still starts on such a bucket.
+The version of `fleet` is not raised, so an earlier build [still starts on such a bucket](fleet_version_not_raised.md).
 
 In the simulator: checkpoints held up for 500 s, with borrowers that die and claims that land late; seven borrowers on a node of 256 MB; and three on a link of 1.25 MB/s, which were back in 12 s and not 24, and held up no neighbour.
 Two scenes are now in `borrowing.rs`: a claim that lands for a wake that fails, and the erasure of a deleted neighbour from a lender's log. The seeds must reach a claim that borrows from two logs.

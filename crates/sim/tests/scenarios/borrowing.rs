@@ -50,6 +50,18 @@ fn a_log_is_swept_only_once_its_borrower_has_made_a_checkpoint_which_is_due_at_o
     });
 }
 
+/// A known issue: nothing raises the version of `fleet`, which is all that keeps an earlier build out.
+#[test]
+#[should_panic(expected = "an earlier build would still start")]
+fn no_record_is_of_a_later_version_than_its_fleet() {
+    play(2, borrowing(), async |stage| {
+        let _no_layers = borrow(&stage).await;
+        let version = |key: &str| stage.bucket.bytes(key)[4];
+        let (record, fleet) = (version(&keys::database(&name(0))), version(keys::FLEET));
+        assert!(record <= fleet, "an earlier build would still start");
+    });
+}
+
 #[test]
 fn owners_that_die_in_a_row_borrow_from_each_other_and_a_sweep_takes_all_of_it_in() {
     play(4, borrowing(), async |stage| {
