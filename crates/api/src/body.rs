@@ -1,7 +1,7 @@
 //! Reading request bodies, and charging them and replies to the node's memory.
 
 use std::fmt::Display;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -48,19 +48,20 @@ pub async fn until_hoarding(holder: &Holder) {
 
 /// The same for a body. A client that is ahead of the node may send thousands of heads before any of their
 /// bodies, and a timer for each would leave no time to read those. So one of them looks out for all.
-async fn until_hoarding_body(holder: &Holder, connection: &Connection) {
-    let mut next_look = Instant::now() + LOOK_AT_CLIENTS_EVERY;
+///
+/// It must be dropped whenever it is not being polled, or the others would sleep on.
+async fn until_hoarding_body(holder: &Holder, connection: &Connection, next_look: &mut Instant) {
     loop {
         let lookout = connection.lookout.lock().await;
         while !holder.may_anyone_be_hoarding() {
             sleep(LOOK_AT_CLIENTS_EVERY).await;
         }
         drop(lookout);
-        sleep_until(next_look).await;
+        sleep_until(*next_look).await;
         if holder.is_hoarding() {
             return;
         }
-        next_look = Instant::now() + LOOK_AT_CLIENTS_EVERY;
+        *next_look = Instant::now() + LOOK_AT_CLIENTS_EVERY;
     }
 }
 
@@ -198,12 +199,12 @@ pub async fn collect(
 ) -> Result<Bytes, Problem> {
     let (mut bytes, mut unread) = (Vec::new(), None);
     let holder = charge.holder().clone();
-    let mut hoarding = pin!(until_hoarding_body(&holder, connection));
+    let mut next_look = Instant::now() + LOOK_AT_CLIENTS_EVERY;
     // Only a wait for its client is held against it, and not one for memory.
     while let Some(frame) = tokio::select! {
         biased;
         frame = body.frame() => frame.transpose().map_err(|_| Problem::BodyBroken)?,
-        () = &mut hoarding => return Err(Problem::Hoarding),
+        () = until_hoarding_body(&holder, connection, &mut next_look) => return Err(Problem::Hoarding),
     } {
         let Ok(chunk) = frame.into_data() else { continue };
         if bytes.len() + chunk.len() > MAX_BODY_BYTES {
@@ -436,6 +437,26 @@ mod tests {
         sleep(2 * LOOK_AT_CLIENTS_EVERY).await;
         let ended = readers.iter().enumerate().filter(|(_, reader)| reader.is_finished());
         assert_eq!(Vec::from_iter(ended.map(|(number, _)| number)), [500]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_waits_for_memory_gets_it_from_a_stalled_one_on_its_connection() {
+        let ledger = ledger();
+        let [calm, greedy] = [0, 1].map(|number| holder(&ledger, number));
+        let connection = connections(&ledger, 10)();
+        let late = stream::once(Box::pin(sleep(LOOK_AT_CLIENTS_EVERY * 5 / 2)));
+        let mut late = streamed(late.map(|()| Bytes::from("{}")));
+        let hoard = async {
+            sleep(LOOK_AT_CLIENTS_EVERY / 4).await;
+            let mut stalled = streamed(stream::pending());
+            let grow = async {
+                sleep(LOOK_AT_CLIENTS_EVERY * 2).await;
+                greedy.charge(Use::Requests, 1 << 30)
+            };
+            drop(tokio::join!(super::read(&greedy, &connection, &mut stalled), grow));
+        };
+        let (read, ()) = tokio::join!(super::read(&calm, &connection, &mut late), hoard);
+        assert!(read.is_ok(), "its body is refused");
     }
 
     #[tokio::test]
