@@ -135,6 +135,7 @@ async fn run(
                 let work = cpu.run(&account, turn, &mut run.used, &mut run.waited, Box::pin(work));
                 let executed = unless(&mut hang_up, work).await;
                 feedback.used += run.used;
+                feedback.waited += run.waited;
                 match executed {
                     None => drop(run),
                     Some(Err(Failure::Overloaded(_))) => {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use roost_format::Tenant;
 use rustc_hash::FxHashMap;
 
 use super::{Account, FairQueue};
@@ -45,6 +46,10 @@ impl<W: Waiter> Backlog<W> {
 
     pub fn has(&self, account: &Account) -> bool {
         self.lines.contains_key(account)
+    }
+
+    pub fn has_tenant(&self, tenant: &Tenant) -> bool {
+        self.accounts.has_tenant_waiting(tenant)
     }
 
     pub fn push(&mut self, account: &Account, end: End, waiter: W) {

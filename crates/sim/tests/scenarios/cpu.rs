@@ -174,7 +174,7 @@ fn an_overload_of_many_databases_ends_when_its_work_is_done_and_spares_their_nei
 /// tenant's. Taking a call costs the owner a good part of running it. It is given twice the time that they need.
 async fn crowd(stage: &Stage, rows: u64) {
     let (per_poll, per_stopwatch_reading) =
-        (Duration::from_micros(1_500), Duration::from_micros(90));
+        (Duration::from_micros(1_500), Duration::from_micros(100));
     let (cost, time) = (CpuCost { per_poll, per_stopwatch_reading }, seconds(10));
     let (databases, others) = (prepare(stage, 4).await, stage.all_but(OWNER));
     stage.host(OWNER).unwrap().set_cpu_cost(cost);
@@ -209,9 +209,8 @@ fn a_crowd_of_small_tenants_keeps_its_owner_at_useful_work() {
     play(4, fixed(), async |stage| crowd(&stage, 100).await);
 }
 
-/// A known issue: a request that has had its burst waits behind every newcomer, and only first turns are reported.
+/// A request that has had its burst waits behind every newcomer, while first turns come at once.
 #[test]
-#[should_panic(expected = "the crowd is not worked off")]
 fn a_crowd_of_tenants_whose_requests_outlast_a_burst_keeps_its_owner_at_useful_work() {
     play(4, fixed(), async |stage| crowd(&stage, 500).await);
 }

@@ -13,9 +13,13 @@
 //! sees one twice. Then even their first calls wait long. While most do, they pass a second window. It has
 //! places of its own, which a throttled account cannot hold, and it opens as long as a third of its calls
 //! do not wait. So a calm tenant, which goes first here as it does at the owner, gets the room that it needs.
+//!
+//! A crowd may be the databases of a few tenants. The owner's queue spares the other tenants, so they go
+//! around this window too, unless most of their own calls wait long as well.
 
 use std::time::Duration;
 
+use roost_format::Tenant;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +33,8 @@ use crate::scheduler::tuning::cpu::{
 /// What a call met at the owner.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Feedback {
-    /// Before it began to run, or was sent back.
+    /// For all its turns, or until it was sent back. In a crowd of newcomers the first turn comes at once,
+    /// and only the later ones show that more is begun than ends.
     pub waited: Duration,
     /// Its time on the request threads.
     pub used: Duration,
@@ -45,15 +50,20 @@ pub enum Class {
 pub struct Windows<W> {
     /// When each throttled account last had a call wait too long.
     throttled: FxHashMap<Account, Instant>,
+    /// The same for their tenants.
+    delayed_tenants: FxHashMap<Tenant, Instant>,
     /// The latest of those times.
     last_long_wait: Option<Instant>,
     last_swept: Instant,
     of_throttled: Window<W>,
+    /// Among the accounts that are not throttled.
     crowding: Crowding,
+    /// Among the tenants that have not been delayed.
+    crowding_of_tenants: Crowding,
     of_crowd: Window<W>,
 }
 
-/// How the calls of accounts that are not throttled fare.
+/// How calls fare that nothing has marked as wanting more than their share.
 #[derive(Default)]
 struct Crowding {
     /// A moving average, in which no one call counts for much.
@@ -87,8 +97,16 @@ impl<W: Waiter> Waiter for Held<W> {
 
 impl<W> Default for Windows<W> {
     fn default() -> Self {
-        let (throttled, last_swept, of_throttled, crowding, of_crowd) = Default::default();
-        Self { throttled, last_long_wait: None, last_swept, of_throttled, crowding, of_crowd }
+        Self {
+            throttled: FxHashMap::default(),
+            delayed_tenants: FxHashMap::default(),
+            last_long_wait: None,
+            last_swept: Instant::default(),
+            of_throttled: Window::default(),
+            crowding: Crowding::default(),
+            crowding_of_tenants: Crowding::default(),
+            of_crowd: Window::default(),
+        }
     }
 }
 
@@ -104,11 +122,17 @@ impl<W: Waiter> Windows<W> {
         if !is_recent(&self.last_swept) {
             self.last_swept = now;
             self.throttled.retain(|_, since| is_recent(since));
+            self.delayed_tenants.retain(|_, since| is_recent(since));
             if self.throttled.is_empty() && self.of_throttled.backlog.is_empty() {
+                self.delayed_tenants = FxHashMap::default();
                 (self.throttled, self.of_throttled.size) = (FxHashMap::default(), SMALLEST_WINDOW);
             }
         }
         self.throttled.get(account).is_some_and(is_recent) || self.of_throttled.backlog.has(account)
+    }
+
+    fn is_delayed(&self, tenant: &Tenant, now: Instant) -> bool {
+        self.delayed_tenants.get(tenant).is_some_and(|&since| now - since < LONGEST_WAIT)
     }
 
     /// If there is one, a call must be [pushed](Self::push), and wait for a place.
@@ -116,7 +140,11 @@ impl<W: Waiter> Windows<W> {
         if self.is_throttled(account, now) {
             return Some(Class::Throttled);
         }
-        self.crowding.is_crowded(now).then_some(Class::Crowd)
+        let is_in_crowd = self.crowding.is_crowded(now)
+            && (self.crowding_of_tenants.is_crowded(now)
+                || self.is_delayed(&account.tenant, now)
+                || self.of_crowd.backlog.has_tenant(&account.tenant));
+        is_in_crowd.then_some(Class::Crowd)
     }
 
     /// Whether the owner has just answered a call, and said that it had to wait.
@@ -153,13 +181,17 @@ impl<W: Waiter> Windows<W> {
         place: Option<Class>,
         now: Instant,
     ) {
-        if waited > TARGET_WAIT {
-            self.throttled.insert(account.clone(), now);
-            self.last_long_wait = Some(now);
-        }
         // Otherwise it has not been in the owner's queue, and says nothing of that.
         if place != Some(Class::Throttled) && !waited.max(used).is_zero() {
             self.crowding.handle_wait(waited, now);
+            if !self.is_delayed(&account.tenant, now) {
+                self.crowding_of_tenants.handle_wait(waited, now);
+            }
+        }
+        if waited > TARGET_WAIT {
+            self.throttled.insert(account.clone(), now);
+            self.delayed_tenants.insert(account.tenant.clone(), now);
+            self.last_long_wait = Some(now);
         }
         if let Some(class) = place {
             self.window(class).handle_feedback(account, feedback);
@@ -314,11 +346,11 @@ mod tests {
         }
     }
 
-    /// Answers a call of another account every 10 ms. Returns when a newcomer first had to pass a window.
+    /// Answers a call of another tenant every 10 ms. Returns when a newcomer first had to pass a window.
     fn crowded_at(window: &mut Windows<char>, wait_ms: impl Fn(u64) -> u64) -> Option<u64> {
         (0..5_000).step_by(10).find(|&ms| {
             let wait = Duration::from_millis(wait_ms(ms));
-            window.handle_feedback(&account("t", ms), waited(wait), None, at(ms));
+            window.handle_feedback(&account(&format!("t{ms}"), 0), waited(wait), None, at(ms));
             window.class_of(&account("new", 0), at(ms)) == Some(Crowd)
         })
     }
@@ -329,6 +361,17 @@ mod tests {
         assert_eq!(crowded_at(|_| 200), Some(580));
         assert_eq!(crowded_at(|ms| if ms % 1_000 < 400 { 900 } else { 0 }), None);
         assert_eq!(crowded_at(|ms| if ms % 20 == 0 { 1_000 } else { 0 }), None);
+    }
+
+    #[test]
+    fn a_crowd_of_a_few_tenants_databases_holds_back_no_other_tenant() {
+        let mut window = Windows::<char>::default();
+        for ms in (0..5_000).step_by(10) {
+            let greedy = account(&format!("greedy{}", ms % 7), ms);
+            window.handle_feedback(&greedy, waited(TARGET_WAIT * 2), None, at(ms));
+            assert_eq!(window.class_of(&account("calm", 0), at(ms)), None);
+        }
+        assert_eq!(window.class_of(&account("greedy0", "new"), at(5_000)), Some(Crowd));
     }
 
     #[test]
