@@ -44,7 +44,7 @@ Overloads of a few hundred databases had their windows already, and gain nothing
 **Test.** In the simulator's `cpu.rs`, `a_crowd_of_small_tenants_keeps_its_owner_at_useful_work` fails without 1, 2 or 5, `a_crowd_of_tenants_whose_requests_outlast_a_burst_keeps_its_owner_at_useful_work` without 5, and `an_owner_that_says_it_is_busy_is_not_pinged_for_each_call_that_is_overdue` without 3.
 `bodies_that_have_yet_to_come_cost_no_time_while_memory_is_plentiful` is for 4. The fault test of [overload_all](overload_all.md), which is expected to fail, shows what is left.
 
-**Cost.** While many tenants crowd an owner, and for 2 s more, a calm tenant's call waits for a place, ahead of those that have had more. Beside 20 greedy tenants the simulator's small commit took up to 0.6 s, in place of 0.1.
+**Cost.** While many tenants crowd an owner, and for 6 s more, a calm tenant's call waits for a place, ahead of those that have had more. Beside 20 greedy tenants the simulator's small commit took up to 0.6 s, in place of 0.1.
 On a busy owner, a request of many slices now has its account throttled sooner. Among equals the oldest request is served last, so in an overload that lasts it is the one that gets 429 after 15 s.
 
 **A bug that it brought.** A peer's garbled feedback could overflow a sum of durations, and end the node. The fuzzer of peers' messages found it. Nothing adds them now, and the charge is bounded: `garbled_feedback_overflows_nothing`.
@@ -53,13 +53,17 @@ On a busy owner, a request of many slices now has its account throttled sooner. 
 
 **Attacked.** In the simulator, and not on real nodes.
 
-- *The crowd's test* had failed on one seed, and its SQL had then been made a tenth cheaper. It has its first cost again. Without 5 it failed on 6 of 24 seeds, and with it on none: 20 s of work took 24 to 37 s, of the 40 allowed.
+- *The crowd's test* had failed on one seed, and its SQL had then been made a tenth cheaper. It has its first cost again. Without 5 it failed on 6 of 24 seeds, and with it on none. But on a later build it failed on 5 of 16, for a second cause.
+  A crowd was forgotten after 2 s, while an owner that works off calls whose clients give up is silent for 3. The whole backlog was then let through at once, and the collapse began again.
+  It is now remembered for 6 s, and 20 s of work takes about 24 on each of 40 seeds, of the 40 allowed. Clients that wait longer than 6 s for an attempt were not tried.
   Crowds whose requests are 2.5, 5 and 10 times as long took 19 to 20 s.
 - *The second window slowed a calm tenant* beside one greedy tenant with 300 databases, whose slow calls held the places. Its commits took up to 0.8 s, where they had taken 0.11. Now a tenant that has had no long wait goes around
   that window, unless most such tenants' calls wait long too. Beside one or five greedy tenants the longest took 0.15 s. The test is `a_crowd_of_a_few_tenants_databases_holds_back_no_other_tenant`.
 - *The body with the timer could keep the others asleep.* If its next piece had to wait for memory, it kept its post and looked no more. So a stalled body on the same connection kept the very memory that was wanted, and the calm one got 429.
   Now it leaves the post whenever it stops waiting for its client. The test is `a_body_that_waits_for_memory_gets_it_from_a_stalled_one_on_its_connection`.
-- *A crowded owner was killed, frozen and cut off from the bucket, and the bucket was stalled for 4 s,* on two seeds each, while the crowd went on. A calm tenant's 48 writes all succeeded at their first attempt,
-  and the slowest took about as long as with no second window. Only the stall sealed nobody, as it should. An interactive transaction took under 0.9 s in the crowd, and 1.5 without that window.
-- 200 new seeds with `--lasting` passed, and 200 without.
+- *A crowded owner was killed, frozen and cut off from the bucket, and the bucket was stalled for 4 s,* on two seeds each, while the crowd went on. It was half as much again as the owner could do.
+  Through the three failovers a calm tenant's 36 writes all succeeded within 10.5 s, against 9.9 with no second window. The stall sealed nobody, but **6 of its 12 writes failed after 15 s.** All 12 had succeeded with no second window, or with the memory of 2 s.
+  The likely cause is the order: they were the oldest in a backlog that never ended, and each of the crowd's tenants asks for as little as the calm one. That is the cost above, and it is kept, since the collapse was worse.
+  An interactive transaction took up to 1.1 s in the crowd, and 1.5 without that window.
+- 200 new seeds with `--lasting` passed, and 200 without, before the crowd was remembered for longer.
 - *Only read:* calls that are slow for their wakes report no wait, so they make no crowd. A ping that is left out is sent a second later, unless the owner has answered again.

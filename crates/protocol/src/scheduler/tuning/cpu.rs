@@ -58,8 +58,9 @@ pub const SMALLEST_WINDOW: f64 = 4.0;
 /// An owner is crowded once most calls of accounts that are not throttled have waited too long for
 /// this long. A short stall is worked off sooner.
 pub const CROWDED_AFTER: Duration = Duration::from_millis(500);
-/// It stays so for this long, which is several round trips, after they last did.
-pub const CROWD_MEMORY: Duration = Duration::from_secs(2);
+/// It stays so for this long after they last did. An owner that is working off calls whose clients give up
+/// answers none for the length of an attempt. Letting the whole backlog through then would begin it all again.
+pub const CROWD_MEMORY: Duration = Duration::from_secs(6);
 /// A refusal is not sent before its request is about this old. A client that retries at once
 /// would otherwise multiply the load that got it refused. It must still come before that
 /// client's timeout.
