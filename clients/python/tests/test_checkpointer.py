@@ -645,6 +645,20 @@ class Unlucky(RoostSaver):
         return thread
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the handler takes it")
+def test_no_error_handler_takes_the_error_of_a_subgraphs_save(
+    client: roost.Client, name: str
+) -> None:
+    def work(state: Turns) -> Turns:
+        return {"log": ["done"]}
+
+    inner = StateGraph(Turns).add_node(work).add_edge(START, "work").compile()
+    middle = StateGraph(Turns).add_node("in", inner).add_edge(START, "in").compile()
+    outer = StateGraph(Turns).add_node("in", middle, error_handler=work).add_edge(START, "in")
+    with pytest.raises(roost.Rejected):
+        outer.compile(Unlucky(client)).invoke({"log": []}, thread(name), durability="sync")
+
+
 @pytest.mark.parametrize("durability", ["sync", "async", "exit"])
 @pytest.mark.parametrize("stop", ["interrupt_after", "interrupt_before", "command"])
 async def test_no_way_out_of_a_nested_subgraph_drops_the_error_of_its_last_save(

@@ -474,3 +474,20 @@ async def test_nor_can_a_wrapper_that_has_another_id_or_another_event_loop(
         await compacting(wrapper).run_compaction({"force": True})
     assert await other.get_items() == HISTORY
     await wrapper.clear_session()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for the application")
+async def test_nor_can_a_wrapper_that_has_both(client: roost.Client, name: str) -> None:
+    other = RoostSession(name, client)
+    wrapper = cast(Any, InAnotherLoop(RoostSession(name, client)))
+    clear = wrapper.clear_session
+
+    async def clear_after_news() -> None:
+        await asyncio.create_task(other_worker(client, name, "news"), context=contextvars.Context())
+        await clear()
+
+    wrapper.session_id, wrapper.clear_session = f"outer-{name}", clear_after_news
+    await other.add_items(HISTORY)
+    with contextlib.suppress(roost.Rejected):
+        await compacting(wrapper).run_compaction({"force": True})
+    assert await other.get_items() == [*HISTORY, *said("news")], "an acknowledged turn is gone"

@@ -469,6 +469,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "charged for frames that are not kept")]
+    fn nor_are_those_of_a_stream_that_was_reset_while_another_body_waits() {
+        let ledger = Ledger::new(1 << 30);
+        let connection = connections(&ledger, 10)();
+        connection.belongs_to(&"proxied".parse().unwrap());
+        let (meter, _another) = (Meter::new(&connection, false), connection.leave_body_unread());
+        let mut state = meter.0.lock();
+        state.handle_read(PREFACE);
+        state.handle_read(&frame(RST_STREAM, 0, 4));
+        for _ in 0..2000 {
+            state.handle_read(&frame(DATA, 0, 1).repeat(100));
+            state.end_round();
+        }
+        assert!(ledger.held_bytes(Use::Requests) < 1 << 20, "charged for frames that are not kept");
+    }
+
+    #[test]
     fn frames_are_charged_while_their_answers_cannot_be_written() {
         let held_after = |written: Poll<io::Result<usize>>| {
             let ledger = Ledger::new(1 << 30);

@@ -188,6 +188,16 @@ async fn no_copy_of_a_read_optimizes_through_a_view_that_has_changed_since() {
     }
 }
 
+/// Stock SQLite runs it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is refused")]
+async fn a_query_can_optimize_through_a_view() {
+    let mut client = TestDatabase::with_table().await.client();
+    client.all_ok(&["CREATE VIRTUAL TABLE f USING fts4", "INSERT INTO f VALUES ('a')"]).await;
+    client.all_ok(&["CREATE VIEW v AS SELECT optimize(f) FROM f"]).await;
+    assert_ne!(client.sql("SELECT * FROM v").await, "SQLITE_AUTH", "it is refused");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_write_that_optimizes_a_search_table_fails_for_good() {
     let mut client = TestDatabase::with_table().await.client();

@@ -284,6 +284,28 @@ fn a_fence_behind_a_bad_cache_destroys_no_other_databases_commits() {
     }
 }
 
+/// A copy has no condition, so one that a proxy sends again after the swap copies the seal.
+#[test]
+#[should_panic(expected = "the other database does not come back")]
+fn nor_does_one_whose_copies_are_made_again_after_its_seals() {
+    play(1, roomy_ring(), async |stage| {
+        let delete = async |term| {
+            let _garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+            stage.delete(0).await.unwrap();
+            let copies = stage.bucket.keys(&keys::packs(term));
+            for source in stage.bucket.keys(&keys::log(term)) {
+                let of_its_cell = format!("/{}.", source.rsplit('/').next().unwrap());
+                for copy in copies.iter().filter(|key| key.contains(&of_its_cell)) {
+                    stage.bucket.restore(copy, stage.bucket.bytes(&source));
+                }
+            }
+        };
+        fence_and_put_back(&stage, delete).await;
+        let back = stage.sim.within(seconds(60), stage.clients.read_back(&name(1))).await;
+        assert!(back.is_some(), "the other database does not come back");
+    });
+}
+
 /// The sealer's losses bear the versions of the first fence's seals, which the second sets aside.
 #[test]
 fn losses_that_were_recorded_between_two_fences_are_taken_back() {

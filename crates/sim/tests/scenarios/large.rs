@@ -67,6 +67,22 @@ fn a_node_that_cannot_hear_is_sealed_soon_enough_for_a_large_commit_to_be_read()
     });
 }
 
+/// Two nodes take turns to seal, which leaves less time for the read.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn so_is_one_of_a_fleet_of_two() {
+    play(2, config(), async |stage| {
+        neighbours_on_a_narrow_bucket(&stage, 1.25e6).await;
+        let (owner, other) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
+        let no_checkpoint = BucketFault::Hang(Requests::Under("layers/"));
+        let _fault = stage.bucket.inject(Some(owner), no_checkpoint);
+        stage.write(0, commit_of(21 << 19)).await;
+        let _cut = stage.network.cut(other, owner, Cut::Silent);
+        let waited = stage.write_all(1, Manner { via: Some(other), ..Manner::DOGGED }).await;
+        assert!(waited < seconds(20), "too late for P5: {waited:?}");
+    });
+}
+
 /// Floods one node with commits that are just too small to overflow, and kills it. Returns how long
 /// a small commit of another of its databases waits during the flood, and after the kill.
 async fn flood_and_kill(

@@ -751,6 +751,16 @@ fn a_repeat_does_not_apply_again_once_its_damaged_database_is_restored() {
 }
 
 #[test]
+#[should_panic(expected = "the first reply is gone")]
+fn a_repeat_gets_its_first_reply_once_its_damaged_database_is_restored() {
+    play(1, config(), async |stage| {
+        let (write, backup) = write_and_lose_the_key(&stage).await;
+        stage.import(account(0), "restore", &backup).await.unwrap();
+        assert_eq!(told(&stage.send(&write).await), "ok", "the first reply is gone");
+    });
+}
+
+#[test]
 fn a_repeat_does_not_apply_again_once_its_damaged_database_is_deleted() {
     play(1, config(), async |stage| {
         let (write, _) = write_and_lose_the_key(&stage).await;
