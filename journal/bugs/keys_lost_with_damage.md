@@ -46,5 +46,6 @@ That was attacked by reading only. The notice is consulted only for a damaged da
 While a cache spoils every copy of the marker, each attempt gets a new stamp, so only a restore with no key goes through. The proof below stands.
 
 **Why no fix is possible** for the first reply. It was computed from a state that has gone, and its only stored copy is in the object that was destroyed. Two histories that differ only in that reply leave the same bucket, so no node can give the right one in both. It gives an error.
+`a_repeat_gets_its_first_reply_once_its_damaged_database_is_restored` is expected to fail.
 
 A wall clock that is over ten minutes ahead of the replacing node's ends a notice early.

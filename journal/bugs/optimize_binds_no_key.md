@@ -1,6 +1,6 @@
 # optimize_binds_no_key: a request that optimized bound no key, although a late copy of it could commit
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed; open for a query that optimizes and uses a view, which is now refused. **Kind:** wrong answer.
 
 **How it showed.** `PRAGMA optimize` found nothing to do, and cost no commit. After rows had been added, a copy under the same key wrote statistics, which change the order of rows.
 So could the copy of a `SELECT` that had been skipped, or had named a table that was not there yet.
@@ -22,7 +22,7 @@ A query cannot optimize through a view, as it can in stock SQLite: its first cop
 **Attacked.** Something did rest on the text. A query with `optimize(` in a string read a view, succeeded and bound no key. The view was then made to optimize, and a late copy merged the index.
 A query that optimizes is now refused if the authorizer sees it use a view, whatever its text (`no_copy_of_a_read_optimizes_through_a_view_that_has_changed_since`). SQLite reports a `WITH` in the same way, so that is refused too.
 The text still decides whether a failed query costs a write. That departs from the rule that SQLite says what SQL does, in the one place where SQLite can say nothing. A wrong guess costs its sender a write or a clear error.
-The refusal is a difference from stock SQLite, which `api.md` states. On a real node, such a view did not disturb `table_list`, `table_info`, the integrity check, `VACUUM` or `ANALYZE`, and a cached query of a view that had changed was refused.
+The refusal is a difference from stock SQLite, which `api.md` states: `a_query_can_optimize_through_a_view` is expected to fail. On a real node, such a view did not disturb `table_list`, `table_info`, the integrity check, `VACUUM` or `ANALYZE`, and a cached query of a view that had changed was refused.
 
 An older fault showed too. FTS4's `optimize()` cannot run inside a write, and SQLite says `SQLITE_BUSY`, which a node took for contention: it answered 429 for ever.
 With `optimize-in-write.patch` the statement fails with `SQLITE_LOCKED` (`a_write_that_optimizes_a_search_table_fails_for_good`).

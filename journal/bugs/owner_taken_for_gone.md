@@ -1,6 +1,6 @@
 # owner_taken_for_gone: a database whose log could not be read was replaced behind a living owner
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed; open for a fence's copy that a proxy sends again. **Kind:** lost data.
 
 **How it showed.** As in [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md), with one more fault: a firewall refused connections to the frozen owner, or its term's record was lost too.
 The database was deleted, and the owner thawed and acknowledged a write to it.
@@ -49,4 +49,8 @@ Real nodes of this build and of the first of version 2 sealed each other, with a
 The test of a small budget passed whether or not the fence's writes waited their turn. It now also counts them: without the turn they took more than the node's share.
 
 By reading only: a record that merely looks lost, behind a bad cache, gets a sound log fenced. That ends its term and deletes nothing, since each copy is read back or was written by us before the swap (rule 6), and readers find what the slot held (rule 4).
-A copy that a late write overtakes loses its swap. The store's copy is sent once, and has no condition: a proxy that sent it again after the swap would put the seal over it, and that slot would be a loss.
+A copy that a late write overtakes loses its swap.
+
+**What is left.** The store's copy is sent once, and has no condition. A proxy that sends it again after the swap puts the seal over what was set aside, which is then gone.
+If the record is put back, the term cannot be sealed, and its other databases wait without end. The log blames a newer format. That needs a lost record, a cell that fails its checksums, and such a proxy.
+`nor_does_one_whose_copies_are_made_again_after_its_seals` is expected to fail. No fix has been tried.

@@ -1,6 +1,6 @@
 # refill_from_another_task: a wrapper that works in tasks of its own let the SDK clear a session and refill it
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed; open for a wrapper that has another id and also leaves its caller's context. **Kind:** lost data.
 
 **How it showed.** A wrapper between the compaction and the session called it through `asyncio.create_task`, as `shield` and `wait_for` do. The compaction deleted the database, with a turn that another worker had just added.
 
@@ -15,4 +15,5 @@ A session refuses every change in that context. Elsewhere it refuses to clear or
 
 **Attacked.** The first fix searched the event loop's tasks for a wrapper of the same id. One with another id, or with another loop, still had the session deleted. Both were run.
 
-**Limits.** A wrapper that has another `session_id` and also calls from outside its caller's context, as through a queue, cannot be told from the application.
+**What is left.** A wrapper that has another `session_id` and also calls from outside its caller's context, as through a queue, cannot be told from the application.
+The SDK then clears the session and refills it, and a turn that comes just before that is lost: `test_nor_can_a_wrapper_that_has_both` is expected to fail.

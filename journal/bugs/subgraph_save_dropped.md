@@ -1,6 +1,6 @@
 # subgraph_save_dropped: a LangGraph run returned, though its subgraph had failed to save
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed; open for a node that has an `error_handler`. **Kind:** lost data.
 
 **How it showed.** Two workers answered the first of a subgraph's two questions. Both were shown the second, and only one answer was stored. The other's save had been refused with `Conflict`. Any other error of a save did the same,
 at a breakpoint too, and when a subgraph sent its parent a `Command`. `durability="sync"` did not help at an `interrupt_after`, which stops the subgraph before LangGraph waits for the save.
@@ -22,4 +22,6 @@ By reading, a saver cannot add a callback to a run that has begun either.
 (`test_nor_the_error_of_a_state_that_cannot_be_serialized`). And the fix had let a node's `retry_policy` take the `Conflict`. LangGraph then begins the subgraph again in another namespace, so the loser was shown
 the first question while the second was stored. A failed save is now never retried by a node, which costs a third wrapper (the first test above, with a policy). Both tests failed before.
 Also run: `ainvoke`, an `error_handler`, tasks that raise Roost's errors and catch them, and the saver in memory in the same process. The tests of subgraphs pass on LangGraph 1.3.1, 1.3.3, 1.3.5 and 1.3.6.
-A node's `error_handler` is given the error of its subgraph's save, as it is when the subgraph runs to its end.
+
+**What is left.** A node's `error_handler` is given the error of its subgraph's save, as it is when the subgraph runs to its end. Unless it raises that again, the run goes on.
+`test_no_error_handler_takes_the_error_of_a_subgraphs_save` is expected to fail. No fix has been tried.

@@ -1,6 +1,6 @@
 # two_nodes_broken_link: a fleet of two with a broken link could keep the node that no client reaches
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed; open for a database whose commits take over about 6 s to read. **Kind:** hang.
 
 **How it showed.** Two nodes lost their link, and clients reached only one. Half of the time the other sealed it, and nobody was served while the fault lasted. If one node could not dial the other, its clients were refused half of the time.
 
@@ -26,3 +26,6 @@ Clients came to both nodes, 0 to 8 s apart, in 192 runs. In the 14 where the tur
 Two real nodes, before those changes, were played through proxies that went silent, refused, blocked one direction or held large messages, with clients at either or both. In eight runs one term was sealed each time, and no acknowledged row was lost.
 The clients of the node that carried on waited 5 to 9 s, or 16 s for large messages. By reading, only a request that is routed to a database counts as a client, and no health check does. Any tenant's does, so one that reaches the cut-off node can tie the turns, and then the lower term wins, as it did before.
 Those changes were in turn only read. They move no more than the time of a seal. If only the node with the higher term finds the link late, both turns can fall together, and then each may seal the other.
+
+**What is left.** The late turn leaves about 6 s of P5's 20 to read a database's recent commits. With a cut in one direction and a read of 7 s, it is back after about 21 s:
+`so_is_one_of_a_fleet_of_two`, in the simulator's `large.rs`, is expected to fail.

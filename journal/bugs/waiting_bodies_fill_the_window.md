@@ -1,6 +1,6 @@
 # waiting_bodies_fill_the_window: eight bodies that waited held up all others on their connection
 
-**Status:** fixed. **Kind:** broken promise (P6).
+**Status:** fixed; open for frames that nobody takes, on a connection that tenants share. **Kind:** broken promise (P6).
 
 **How it showed.** Twelve large bodies waited for memory on one HTTP/2 connection. Another tenant's small request on it could not send its body until they had been refused, 8 s later.
 
@@ -25,3 +25,6 @@ It now takes 1,024 full streams to fill the window, which a tenant's waiting imp
   The cost is that frames which nobody takes, as of a stream that was reset, stay counted while a body waits or a transfer runs on that connection. On a node of 1 GiB, half a million get it cut.
 - A body that was [too large for its node](largest_requests.md) lay unread, and uncounted, while its owner was asked.
 - A tenant's [waiting imports](waiting_imports_keep_memory.md) got another refused.
+
+**What is left.** If a proxy passes such frames on, one tenant can get a connection cut that others share. The meter does not know which stream a frame is of.
+`nor_are_those_of_a_stream_that_was_reset_while_another_body_waits` shows the false charge, and is expected to fail. It has not been played through a real proxy.
