@@ -44,6 +44,7 @@ const PATCHES: &[&str] = &[
     "patches/uncommitted-schema.patch",
     "patches/namesakes.patch",
     "patches/fts3-automerge.patch",
+    "patches/half-parsed-schema.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

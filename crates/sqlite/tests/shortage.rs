@@ -105,3 +105,27 @@ fn a_table_is_forgotten_if_its_transaction_is_lost_while_a_virtual_one_is_connec
         BEGIN; CREATE TABLE a (x); SAVEPOINT p; ROLLBACK TO p";
     assert_forgotten(first, c"SELECT * FROM f");
 }
+
+#[test]
+fn a_schema_that_was_half_parsed_is_dropped_though_an_r_tree_has_a_blob_open() {
+    for allocations in 0.. {
+        let db = open();
+        // SAFETY: the connection is open until the end of the turn, and each text is a string.
+        unsafe {
+            let run = |sql: &CStr| {
+                ffi::sqlite3_exec(db, sql.as_ptr(), None, ptr::null_mut(), ptr::null_mut())
+            };
+            let first = c"CREATE VIRTUAL TABLE r USING rtree(id, a, b); CREATE TABLE t (x); \
+                BEGIN; SAVEPOINT p; CREATE TABLE a (x); INSERT INTO r VALUES (1, 2, 3); ROLLBACK TO p";
+            assert_eq!(run(first), ffi::SQLITE_OK);
+            COUNTDOWN.set(allocations);
+            run(c"SELECT * FROM t");
+            let has_failed = COUNTDOWN.replace(-1) < 0;
+            assert_eq!(run(c"SELECT * FROM t"), ffi::SQLITE_OK, "{allocations}");
+            ffi::sqlite3_close(db);
+            if !has_failed {
+                break;
+            }
+        }
+    }
+}
