@@ -975,3 +975,14 @@ async fn a_search_table_that_merges_as_it_commits_can_be_renamed_after_a_write()
     client.all_ok(&["BEGIN", fill, "ALTER TABLE f RENAME TO g", "COMMIT"]).await;
     assert_eq!(client.sql("SELECT count(*) FROM g WHERE g MATCH 'w*'").await, "5000");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_search_table_can_be_renamed_or_dropped_after_it_was_optimized_and_connected_again() {
+    for last in ["ALTER TABLE f RENAME TO g", "DROP TABLE f"] {
+        let mut client = TestDatabase::with_table().await.client();
+        let insert = "INSERT INTO f VALUES ('a')";
+        client.all_ok(&["CREATE VIRTUAL TABLE f USING fts4(x)", insert, insert]).await;
+        let optimize = "INSERT INTO f (f) VALUES ('optimize')";
+        client.all_ok(&["BEGIN", optimize, "ALTER TABLE t ADD y", last, "COMMIT"]).await;
+    }
+}
