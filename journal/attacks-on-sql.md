@@ -36,3 +36,8 @@ With undone statements mended, one in 5,000 found the rollback in the midst of p
 
 With all of them mended, 22,400 more scripts ran, 3,000 of them with SQLite's assertions on. One differed, for the snapshot that an R-tree keeps after a rollback, which the engine ends and the scripts did not.
 Earlier, two had a `COMMIT` refused because FTS5's tokenizer had run out of memory in that transaction, which is as SQLite intends. The scripts had no TEMP triggers, and did not go through the engine's streams.
+
+A third set had TEMP triggers, and FTS3, FTS4, FTS5, R-tree and `vec0` tables that were written to between changes of the schema that fail. Each search index was compared with its rows, at the end and in some scripts also in mid-transaction.
+Through the engine, 13,000 scripts ran on three streams, beside a twin that was given only the statements that had succeeded. 5,000 of them had `vec0`, and none had faults. One lost its `COMMIT`: [automerge_after_rename](bugs/automerge_after_rename.md).
+On our SQLite alone, with AddressSanitizer and cached statements, some 20,000 ran, most with failed allocations and interrupts. They found [half_parsed_schema_kept](bugs/half_parsed_schema_kept.md), and no bad use of memory.
+No script left a statement half run while another ran.

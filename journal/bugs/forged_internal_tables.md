@@ -13,3 +13,6 @@
 **Cost.** The export of a database that came from such a file is now refused too.
 
 **What failed.** Nothing else was tried.
+
+**Attacked.** The texts were compared with what SQLite 3.40 writes, also in UTF-16 and after `.dump`, `.clone`, `VACUUM INTO` and renames, and with older sources that make `sqlite_stat2` and `sqlite_stat3`. No file of an old version was imported.
+One old source, apparently of a draft, gives `sqlite_stat3` five columns. Such a file is refused until that table is dropped.

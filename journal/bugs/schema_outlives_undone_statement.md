@@ -19,3 +19,6 @@ the two `a_table_is_forgotten_if_its_transaction_is_lost_while_...` in `crates/s
 **Cost.** A change of the schema that fails in a transaction parses the schema once more.
 
 **What failed.** At first any statement that was undone dropped the schema, if its transaction had changed it. That was as correct, but each failed `INSERT` of a migration would have parsed it all again, and left its virtual tables in memory until the end.
+
+**Attacked.** With [more random scripts](../attacks-on-sql.md#the-parsed-schema), through the engine and under AddressSanitizer. Nothing crashed, and no row was lost. They found [half_parsed_schema_kept](half_parsed_schema_kept.md),
+which stock SQLite has too. Only read: that a module which compiles a statement in the midst of the client's cannot set off the deferred drop.

@@ -14,3 +14,6 @@ And a client's `f_content`, which is read-only while there is a search table `f`
 **Cost.** One more patch. A `_stat` table that was adopted before the fix cannot be told from the search table's own, and stays with it.
 
 **What failed.** Nothing else was tried.
+
+**Attacked.** The same [random scripts](../attacks-on-sql.md#the-parsed-schema) made, renamed and dropped search tables beside tables with their inner tables' names, and found nothing in this fix.
+Only read: that dropping one virtual table cannot unmark another's inner table, and that an import makes each table alone, so that a file's own `_stat` table is not in the way.
