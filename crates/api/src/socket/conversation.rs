@@ -10,7 +10,7 @@ use roost_hrana::socket::{
     ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, Request, hello_answer,
 };
 use roost_node::Caller;
-use roost_protocol::scheduler::memory::{Cause, Charge, Use};
+use roost_protocol::scheduler::memory::{Cause, Charge, OpenSocket, Use};
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, SOCKET_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
@@ -37,6 +37,8 @@ pub struct Conversation<'a, S> {
     work: Work<'a>,
     /// To the database, from the first hello that is admitted. Anyone can put its name in a URL.
     charge: Option<Charge>,
+    /// In the same account.
+    counted: Option<OpenSocket>,
     /// The handshake, which lasts as long as the socket. It pays until there is a `charge`.
     handshake: OpenRequest,
     /// By the latest hello.
@@ -62,7 +64,8 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
     pub fn new(wire: Wire<S>, work: Work<'a>, connection: &Arc<Connection>) -> Self {
         let mut handshake = connection.begin_request();
         handshake.hold(SOCKET_BYTES + MAX_HELLO_BYTES);
-        Self { wire, work, charge: None, handshake, admitted: None, unanswered_pings: 0, frames: 0 }
+        let (charge, counted, admitted) = (None, None, None);
+        Self { wire, work, charge, counted, handshake, admitted, unanswered_pings: 0, frames: 0 }
     }
 
     pub async fn run(mut self, draining: &CancellationToken) {
@@ -180,9 +183,13 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
                 let (caller, tenant) =
                     admitted.map_err(|denied| CloseCode::Policy.because(denied.message))?;
                 self.handshake.connection().belongs_to(&tenant);
-                self.handshake.hold(0);
                 let holder = self.work.memory_of(tenant.clone());
                 self.admitted = Some((caller, tenant));
+                if self.charge.as_ref().is_none_or(|charge| *charge.holder() != holder) {
+                    let counted = holder.try_open_socket();
+                    self.counted = Some(counted.map_err(|why| CloseCode::TryLater.because(why))?);
+                }
+                self.handshake.hold(0);
                 self.charge.get_or_insert_with(|| holder.charge(Use::Requests, 0)).move_to(&holder);
                 Ok(())
             }

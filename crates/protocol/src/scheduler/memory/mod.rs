@@ -15,6 +15,7 @@
 mod books;
 mod owed;
 mod reclaim;
+mod sockets;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +28,7 @@ use roost_format::Tenant;
 
 use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
+pub use self::sockets::OpenSocket;
 use super::Account;
 use super::tuning::memory::{
     ALONE_OF_FREE, DATABASE_WEIGHT, LEFT_BY_LARGE_REQUESTS, LEFT_BY_WAKES, LITTLE, REQUEST_BYTES,
@@ -241,7 +243,10 @@ impl Holder {
         let [node, tenant, database] = self.balances().map(Balance::read);
         let ledger = self.ledger();
         let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
-        if tenant.of(Use::Requests).saturating_sub(own_bytes) <= most {
+        // Idle sockets need no room to run. They count only as they do against the threshold.
+        let [idle_bytes, _] = self.socket_bytes();
+        let backlog = tenant.of(Use::Requests).saturating_sub(own_bytes + idle_bytes);
+        if backlog + idle_bytes / THRESHOLD_OF_FREE <= most {
             return Ok(());
         }
         let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());

@@ -158,17 +158,24 @@ fn a_backlog_of_requests_leaves_room_to_run_them_and_to_commit() {
     }
 }
 
-/// journal/bugs/idle_sockets_are_a_backlog.md
 #[test]
-#[should_panic(expected = "its idle sockets get every request refused")]
 fn the_sockets_that_a_tenant_is_granted_leave_room_for_their_requests() {
     use crate::scheduler::tuning::memory::SOCKET_BYTES;
 
-    let ledger = Ledger::new(CAPACITY);
-    let holders = Vec::from_iter((0..1000).map(|n| holder(&ledger, "t", n)));
-    let _sockets = fill(&holders, Use::Requests, SOCKET_BYTES);
-    let request = holders[0].try_charge_arrival(REQUEST_BYTES, 0);
-    assert!(request.is_ok(), "its idle sockets get every request refused");
+    for databases in [1, 1000] {
+        let ledger = Ledger::new(CAPACITY);
+        let holders = Vec::from_iter((0..databases).map(|n| holder(&ledger, "t", n)));
+        let at_threshold = fill(&holders, Use::Requests, SOCKET_BYTES).len();
+        let open = |it: &Holder| {
+            it.try_open_socket().ok().zip(it.try_charge(Use::Requests, SOCKET_BYTES).ok())
+        };
+        let sockets = Vec::from_iter(holders.iter().cycle().map_while(open));
+        assert!(sockets.len() > at_threshold * 3 / 4, "{} of {at_threshold}", sockets.len());
+        let request = holders[0].try_charge_arrival(MIB, 0);
+        assert!(request.is_ok(), "its idle sockets get every request refused");
+        drop(sockets);
+        assert_eq!(holders[0].socket_bytes(), [0, 0]);
+    }
 }
 
 #[test]

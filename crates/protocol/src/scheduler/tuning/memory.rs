@@ -113,6 +113,8 @@ pub const CONNECTION_BYTES: usize = 2 << 10;
 pub const DATABASE_BYTES: usize = 6 << 10;
 /// What a WebSocket holds when nothing is happening on it.
 pub const SOCKET_BYTES: usize = 32 << 10;
+/// New ones are held to a threshold that is lower by one part in this many.
+pub const LEFT_BY_SOCKETS: usize = 4;
 
 /// A database's writes are refused while it has this much that is not checkpointed, or as much
 /// in idempotency records, however much memory the node has. Its successor must read them all
