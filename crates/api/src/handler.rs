@@ -21,7 +21,7 @@ use roost_protocol::scheduler::memory::{Holder, Use};
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use serde::Serialize;
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::access::{Access, Denied, Guard};
 use crate::admin::{Errors, FleetHead, FleetRoute};
@@ -278,12 +278,16 @@ impl Handler {
         let Pass { access, holder } = pass;
         let SqlHead { endpoint, idempotency_key, strict, wants_route, attempt, .. } = head;
         let account @ Account { tenant, database: name } = holder.account();
+        let arrived = Instant::now();
         let read = self.count_while(account, body::read(&holder, connection, body)).await;
+        if let Err(refusal @ Problem::Node(Failure::Overloaded(_))) = read {
+            drop_rest(body, StatusCode::TOO_MANY_REQUESTS).await;
+            sleep_until(arrived + REFUSAL_DELAY).await;
+            attempt.end();
+            return Err(refusal);
+        }
         if let Err(Problem::TooLargeForNode) = read {
-            // HTTP/2 would take in more of it while its owner is asked.
-            let mut rest = std::mem::replace(body, Either::Right(Full::default()));
-            body::discard(&mut rest, StatusCode::PAYLOAD_TOO_LARGE).await;
-            drop(rest);
+            drop_rest(body, StatusCode::PAYLOAD_TOO_LARGE).await;
             self.confirm(&access, Some(name)).await?;
             let key = idempotency_key.as_deref();
             return Err(Box::pin(self.node.refuse_body(account, access.caller(), key))
@@ -340,6 +344,12 @@ async fn pass_if_a_step(
     }
     *body = Either::Right(Full::new(bytes));
     Ok(())
+}
+
+/// For a refusal that is not sent at once. HTTP/2 would take in more of its body meanwhile.
+async fn drop_rest(body: &mut Body, refusal: StatusCode) {
+    let mut rest = std::mem::replace(body, Either::Right(Full::default()));
+    body::discard(&mut rest, refusal).await;
 }
 
 /// Each caller has keys of its own, so guessing another's gets it no reply and spoils no request.

@@ -62,6 +62,18 @@ async fn a_revoked_admin_changes_no_rule_with_a_body_that_it_held_back() {
 }
 
 #[tokio::test]
+async fn a_revoked_token_has_nothing_asked_of_an_owner_with_a_body_that_is_too_large() {
+    let (issuer, flags) = (Issuer::new().await, &["--memory-mb=256", "--cache-mb=128"]);
+    let fleet = Fleet::start_with_keys_and_flags(1, &issuer, flags).await;
+    let (stolen, body) = (issuer.token("--db a --subject stolen").await, vec![0; 32 << 20]);
+    let line = "POST /db/a/v3/pipeline";
+    let mut held = Plain::begin(fleet.address(0), line, &stolen, body.len()).await;
+    fleet.operate(&format!("token revoke {stolen}")).await.ok();
+    held.send(body).await;
+    assert_eq!(held.status().await, Some(401));
+}
+
+#[tokio::test]
 async fn no_route_finishes_a_request_whose_key_was_removed_before_its_body_came() {
     let issuer = Issuer::new().await;
     let fleet = Fleet::start_with_keys(1, &issuer).await;

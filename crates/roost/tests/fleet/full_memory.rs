@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use reqwest::{Body, Client};
 use roost_api::{Guard, Server};
@@ -51,6 +51,14 @@ impl OwnNode {
         holder.charge(Use::Requests, holder.ledger_bytes() / 40 * fortieths)
     }
 
+    /// More than is left free, in another database of the tenant `calm`.
+    fn backlog(&self) -> Charge {
+        let tenant = Account::own(&"calm".parse().unwrap()).tenant;
+        let busy =
+            self.node.memory().holder(&Account { tenant, database: "busy".parse().unwrap() });
+        busy.charge(Use::Requests, busy.ledger_bytes() / 40 * 14)
+    }
+
     async fn full_for_a_while<T>(&self, work: impl Future<Output = T>) -> T {
         let hoard = self.hoard(40);
         let give_back = async {
@@ -93,12 +101,20 @@ async fn a_socket_waits_for_its_share_and_is_not_closed() {
 async fn an_unfinished_message_does_not_add_to_a_backlog_that_would_get_it_refused() {
     let node = OwnNode::start().await;
     let mut socket = Socket::open(node.address, "calm").await;
-    let tenant = Account::own(&"calm".parse().unwrap()).tenant;
-    let busy = node.node.memory().holder(&Account { tenant, database: "busy".parse().unwrap() });
-    let _backlog = busy.charge(Use::Requests, busy.ledger_bytes() / 40 * 14);
+    let _backlog = node.backlog();
     assert_eq!(socket.run(0, "SELECT 1").await.unwrap_err(), "OVERLOADED");
     let long = format!("SELECT '{}'", "x".repeat(200_000));
     assert_eq!(socket.run(1, &long).await.unwrap_err(), "1013");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_body_that_is_refused_as_it_comes_is_told_no_sooner_than_any_other() {
+    let node = OwnNode::start().await;
+    let _backlog = node.backlog();
+    let post = http2().post(node.url("calm/v3/pipeline")).body(vec![b' '; 200_000]);
+    let began = Instant::now();
+    assert_eq!(post.send().await.unwrap().status(), 429);
+    assert!(began.elapsed() > A_WHILE, "a client that retries at once would never rest");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
