@@ -15,3 +15,8 @@ With 1,000 connections 4,521 are now answered, and with 3,000 1,455, on a crowde
 **Cost.** While a tenant has such a backlog on a node, its long bodies get 429 there even if another node would have run them, and a long message costs its socket, with 1013.
 
 **Limits.** Bodies that all advance in exact step are refused together. In the test's first form, which had that, 168 of 1,500 ran, where 718 do at varied paces.
+
+**Attacked,** on real nodes. The fix moved these refusals to before the place where a 429 is delayed. So clients that retry at once made 23,000 such attempts in 20 s of `greed.py everything`, where they had made 600,
+and each counted towards a flood as if its client had given up. The calm tenant did not suffer. A body that is refused for memory is now discarded, and told after 1.5 s, and five runs had no early refusal of one.
+`a_body_that_is_refused_as_it_comes_is_told_no_sooner_than_any_other` fails without that. [Heads](heads_refused_at_once.md) are still refused at once, as they were before.
+By reading, a tenant within a sixteenth of the ledger is never refused by the new check.

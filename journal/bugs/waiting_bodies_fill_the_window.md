@@ -28,3 +28,7 @@ It now takes 1,024 full streams to fill the window, which a tenant's waiting imp
 
 **What is left.** If a proxy passes such frames on, one tenant can get a connection cut that others share. The meter does not know which stream a frame is of.
 `nor_are_those_of_a_stream_that_was_reset_while_another_body_waits` shows the false charge, and is expected to fail. It has not been played through a real proxy.
+
+**Attacked again,** with a calm client on one HTTP/2 connection to a node of 512 MiB. It sent 60,000 requests in frames of 16 bytes, 50 at a time, and three imports of 100 MB, two of them in frames of 1 KiB and beside those requests.
+All got 200. The charge went from 189 to 263 KiB, and was all given back when the connection closed. Streams that are reset during a transfer were not tried.
+`a_revoked_token_has_nothing_asked_of_an_owner_with_a_body_that_is_too_large` in `door.rs` now tests the check of the token before the owner is asked, and fails without it.

@@ -14,3 +14,5 @@ They wait for 10 s, which is longer than a tenant waits for memory that it is ow
 **Cost.** A timer for each waiting import. On a full node such an import is refused sooner.
 
 **What failed.** Nothing.
+
+**Attacked,** only by reading. An import is refused only before it has read anything, while others wait for memory and its tenant is over its equal share. Nothing was found.

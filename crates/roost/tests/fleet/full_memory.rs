@@ -117,6 +117,19 @@ async fn a_body_that_is_refused_as_it_comes_is_told_no_sooner_than_any_other() {
     assert!(began.elapsed() > A_WHILE, "a client that retries at once would never rest");
 }
 
+/// journal/bugs/heads_refused_at_once.md
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it is refused at once")]
+async fn a_head_that_is_refused_is_told_no_sooner_than_any_other() {
+    let (node, client) = (OwnNode::start().await, http2());
+    let _hoard = node.hoard(14);
+    for _ in 0..10 {
+        let (began, post) = (Instant::now(), client.post(node.url("hoarder/v3/pipeline")));
+        assert_eq!(post.body("{}").send().await.unwrap().status(), 429);
+        assert!(began.elapsed() > A_WHILE, "it is refused at once");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bodies_that_wait_for_memory_hold_up_no_other_on_their_connection() {
     let (node, client) = (OwnNode::start().await, http2());
