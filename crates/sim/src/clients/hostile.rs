@@ -34,6 +34,7 @@ const QUESTIONS: &[(&str, &str)] = &[
     ("INSERT INTO account SELECT 1, 5 WHERE false", "no error"),
     ("SELECT 'columns: ' || count(*) FROM pragma_table_info('account')", "columns: 2"),
     ("SELECT 'like: ' || ('a' LIKE 'A')", "like: 1"),
+    ("SELECT 'own: ' || sum(NOT builtin) FROM pragma_function_list WHERE name = 'like'", "own: 0"),
     ("SELECT 'counts: ' || last_insert_rowid() || total_changes()", "counts: 00"),
     ("SELECT 'balance: ' || balance FROM account", "balance: 5"),
 ];
@@ -45,6 +46,8 @@ const TRACES: &[&[&str]] = &[
     &["/**/; PRAGMA foreign_keys = OFF"],
     &["EXPLAIN PRAGMA case_sensitive_like = ON"],
     &["PRAGMA case_sensitive_like = ON", "PRAGMA query_only = ON"],
+    // The flag ends at its default, but the connection keeps a LIKE of its own.
+    &["PRAGMA case_sensitive_like = ON", "PRAGMA case_sensitive_like = OFF"],
     &["BEGIN", "PRAGMA defer_foreign_keys = ON"],
     &["BEGIN", "ALTER TABLE account ADD COLUMN secret NOT NULL", "COMMIT"],
     &["BEGIN", "ALTER TABLE account ADD COLUMN secret CHECK (secret) DEFAULT 0", "COMMIT"],
