@@ -7,33 +7,33 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 
 | bug | kind | what went wrong |
 |---|---|---|
-| [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores what a request tells it) |
+| [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
-| [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for the segments of a term whose record cannot be read, and for the damaged object itself) |
+| [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for the damaged object itself, and the segments beside a damaged pack) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
-| [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
+| [fleet_version_not_raised](fleet_version_not_raised.md) | availability, in a mixed fleet or after a rollback | An earlier build starts on a bucket that holds objects which it cannot read |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed for `DROP TABLE`; open for a `DELETE` or `REPLACE` on a later stream) |
-| [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if listings hang, or if the hole reaches the ring's last cell) |
-| [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open if the creation marker is lost too) |
-| [largest_requests](largest_requests.md) | broken promise | On a small node, a value of 15 MiB got 429 however often it was sent (fixed, except for a body that is itself too large for its node) |
+| [heads_refused_at_once](heads_refused_at_once.md) | wasted work under overload | A request with no memory for its head gets 429 without the usual delay |
+| [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; a reply that the damage destroyed cannot be given again) |
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
-| [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late |
+| [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) |
-| [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed for a statement that runs; open for a query that fails or is skipped) |
+| [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes and uses a view, which is now refused) |
 | [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet got little done, and did not recover (the collapse is fixed, and the marks on goodput and on the time to recover are still missed) |
-| [owner_taken_for_gone](owner_taken_for_gone.md) | lost data | A database whose log could not be read was replaced behind a living owner (fixed; open if a term loses both its record and the end of its log) |
+| [owner_taken_for_gone](owner_taken_for_gone.md) | lost data | A database whose log could not be read was replaced behind a living owner (fixed; open for a fence's copy that a proxy sends again) |
 | [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) |
 | [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) |
-| [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that fails at the last moment) |
-| [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed; open for replies whose merge finds no memory) |
-| [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits and kept replies; open for replies after a wake, old snapshots and threads) |
-| [slow_requests_livelock](slow_requests_livelock.md) | hang, broken promise ("An overload ends when its work is done") | Too many slow requests at once all miss their deadlines, again and again (fixed for retries with the same body; open for others, and for places that runaways have filled (P6)) |
-| [subgraph_save_dropped](subgraph_save_dropped.md) | lost data | A LangGraph run returned, though its subgraph had failed to save (fixed for `interrupt()`; open for a subgraph's breakpoints without `durability="sync"`) |
-| [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed for HTTP/2, and open for thousands of TLS connections) |
-| [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token can put off its own revocation |
-| [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for over 4 s at once) |
+| [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) |
+| [refill_from_another_task](refill_from_another_task.md) | lost data | A wrapper that works in tasks of its own let the SDK clear a session and refill it (fixed; open for a wrapper that has another id and also leaves its caller's context) |
+| [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s (made rarer, and open: one run in six still has a few that are late) |
+| [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed for a backlog of up to about ten seconds of load, and open beyond that) |
+| [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) |
+| [subgraph_save_dropped](subgraph_save_dropped.md) | lost data | A LangGraph run returned, though its subgraph had failed to save (fixed; open for a node that has an `error_handler`) |
+| [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches (fixed; open for a database whose commits take over about 6 s to read) |
+| [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
+| [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed; open for frames that nobody takes, on a connection that tenants share) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
 
 ## Fixed
@@ -42,11 +42,13 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 |---|---|---|
 | [applied_import_refused](applied_import_refused.md) | wrong answer | The repeat of an import that had been applied was told that it was not executed |
 | [authorizer_off](authorizer_off.md) | security, lost data, crash | A read-only token switched the sandbox off and wrote a file on the node |
+| [automerge_after_rename](automerge_after_rename.md) | wrong answer | A COMMIT failed after a search table was written to and renamed |
 | [b_tree_never_stops](b_tree_never_stops.md) | hang | A statement with thousands of cursors held its thread for seconds after it was stopped |
 | [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported |
 | [body_charge](body_charge.md) | refusal, memory | A body was charged for the braces in its values, and not for its arrays |
 | [borrowed_connection_memory](borrowed_connection_memory.md) | crash | Connections that waiting requests had borrowed were charged to nobody |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
+| [check_holds_too_much](check_holds_too_much.md) | wrong answer | An import held at once what SQL had needed only one at a time, and ran out of memory |
 | [checkpoint_refuses_writer](checkpoint_refuses_writer.md) | broken promise (P6) | A calm tenant's writes got 429 while its database was checkpointed |
 | [checkpoint_with_holes](checkpoint_with_holes.md) | lost data | A run that went on through a prune or a deletion saved checkpoints that lacked channels |
 | [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes |
@@ -72,13 +74,16 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [failed_batch_applies](failed_batch_applies.md) | wrong answer | A batch was reported as rolled back, and an earlier copy of it then committed |
 | [failed_query_writes](failed_query_writes.md) | broken promise | A query of an R-tree with a wrong column ended another stream's transaction |
 | [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
+| [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
 | [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
 | [follower_stalls](follower_stalls.md) | security | While listings hung, a node stopped reading the rules |
 | [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet got a sender held in another |
 | [foreign_object](foreign_object.md) | hang | A stray key stopped a first start, or made `verify` loop |
+| [forged_internal_tables](forged_internal_tables.md) | wrong answer | An import took any table that had one of SQLite's own names |
 | [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
 | [format_version](format_version.md) | wrong answer | A node on an older build's bucket was ready, and called every database damaged |
 | [frozen_socket](frozen_socket.md) | lost data | A keyed request that waited in a frozen node was applied again |
+| [fts3_stat_unknown](fts3_stat_unknown.md) | wrong answer | An FTS3 table failed a sound statement over a table of settings that was not there |
 | [fts4_automerge](fts4_automerge.md) | wrong answer | A full-text table merged its segments by a setting that another stream had rolled back |
 | [fts5_counters](fts5_counters.md) | wrong answer | A full-text table told how often other streams had searched it |
 | [fts5_locale](fts5_locale.md) | wrong answer | A text with a locale was indexed as a blob if its stream had changed connections |
@@ -86,13 +91,17 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [garbled_chunks_cached](garbled_chunks_cached.md) | false alarm | A garbled reply was kept on the disk, and the disk was blamed |
 | [gc_intents_full](gc_intents_full.md) | hang | Refused imports stopped every tenant's checkpoints on their node |
 | [given_up_database](given_up_database.md) | lost data | A failover replayed the old commits of a name that had been given up |
+| [grown_object_refused](grown_object_refused.md) | wrong answer | An export was refused for an object that ALTER TABLE had made long |
 | [guest_takes_the_streams](guest_takes_the_streams.md) | broken promise | A guest's idle streams got other tenants' transactions refused |
 | [h2_resets](h2_resets.md) | security, crash | One connection with no token filled a node with unread resets |
 | [half_failing_route](half_failing_route.md) | hang | A node that lost six reads in ten kept its databases, and they waited for a minute |
+| [half_parsed_schema_kept](half_parsed_schema_kept.md) | wrong answer | A sound database was called corrupt for the rest of a transaction |
 | [half_transaction](half_transaction.md) | lost data | After `ON CONFLICT ROLLBACK`, the rest of a Python transaction committed statement by statement |
 | [heap_disclosure](heap_disclosure.md) | security | `concat()` in a UTF-16 database returned other tenants' rows |
 | [hoarder_cannot_be_read](hoarder_cannot_be_read.md) | broken promise | A sleeping database with large kept replies was refused even a read |
+| [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them |
 | [idle_drop_applies](idle_drop_applies.md) | lost data | A DROP ... IF EXISTS that found nothing bound no key, and a late copy dropped what was made since |
+| [idle_sockets_are_a_backlog](idle_sockets_are_a_backlog.md) | availability, of that tenant alone | A node took more of a tenant's WebSockets than it would run requests for |
 | [import_outlasts_key](import_outlasts_key.md) | lost data | A slow copy of an import applied again, and erased later writes |
 | [import_schema_memory](import_schema_memory.md) | crash | An import of 1 MB took a node far past its memory |
 | [import_undecodable_row](import_undecodable_row.md) | wrong answer | A file with a row that cannot be decoded was imported |
@@ -102,6 +111,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
 | [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
 | [large_messages_hang](large_messages_hang.md) | hang | A node that only large messages did not reach kept its databases |
+| [largest_requests](largest_requests.md) | broken promise | On a small node, a value of 15 MiB got 429 however often it was sent |
 | [late_rule_change](late_rule_change.md) | security | A late copy of `roost tenant resume` undid a later suspension |
 | [like_poison](like_poison.md) | security, wrong answer, lost data | One tenant's pragma changed what LIKE matched in every database of the node |
 | [like_poison_by_memory](like_poison_by_memory.md) | security, wrong answer, lost data | A failed allocation changed what LIKE matched in every database of the node |
@@ -113,6 +123,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [many_tenants](many_tenants.md) | broken promise (P6) | Beside 180 greedy tenants, a calm one was refused far within its share |
 | [merge_outgrows_node](merge_outgrows_node.md) | crash | Every checkpoint of a large database rewrote most of it in memory |
 | [move_loses_temp](move_loses_temp.md) | broken promise | A handover gave a stream with TEMP tables an error, though moves promise none |
+| [named_parameters_never_stop](named_parameters_never_stop.md) | hang | Binding thousands of named arguments could not be paused or stopped |
 | [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
 | [neighbours_refused](neighbours_refused.md) | broken promise (P6) | Beside greedy tenants, a calm tenant's small commits got 429 |
 | [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
@@ -123,12 +134,14 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [overtaken_interrupt](overtaken_interrupt.md) | lost data | A LangGraph run that ended in an interrupt was acknowledged though another had overtaken it |
 | [own_commit_denied](own_commit_denied.md) | wrong answer | The Python client said that nothing was applied, after a COMMIT of the caller's own |
 | [padding_fills_the_link](padding_fills_the_link.md) | other promise | A tenant's large requests got a sound node sealed, if its link to its peers was full |
+| [paused_with_unpaid_memory](paused_with_unpaid_memory.md) | crash | Requests waited for a thread with megabytes that nobody had paid for |
 | [peer_room](peer_room.md) | hang | One tenant's large requests got a healthy node sealed |
 | [pending_writes_lost](pending_writes_lost.md) | lost data | A LangGraph run's acknowledged answer or update was lost to another worker's |
 | [pinned_buffers](pinned_buffers.md) | security, crash | A byte that HTTP/2 kept held on to the whole buffer that it was read into |
 | [policy_denied](policy_denied.md) | security | A node that could not read `policy` as it started admitted revoked tokens |
 | [pragmas_tell](pragmas_tell.md) | wrong answer | Another stream's read changed what module_list showed and what optimize committed |
 | [proxy_cut_by_two_tokens](proxy_cut_by_two_tokens.md) | one tenant harms another | The holder of two tenants' tokens could get a proxy's connection cut |
+| [proxy_taken_for_a_node](proxy_taken_for_a_node.md) | lost data, wrong answer | Our clients believed answers that a proxy had made up or cut short |
 | [prune_after_restore](prune_after_restore.md) | lost data | A prune emptied a LangGraph thread that had just been restored |
 | [python_import_wal](python_import_wal.md) | lost data | `import_file` left out the rows in a `-wal` file |
 | [quarantine_loses_tenant](quarantine_loses_tenant.md) | false refusal | Tokens that named only a scope were quarantined with the operators |
@@ -149,20 +162,25 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [repeated_begin_waits_behind_writers](repeated_begin_waits_behind_writers.md) | broken promise | A repeated BEGIN waited behind the writers that waited for it, and its transaction was lost |
 | [repeats_hold_the_threads](repeats_hold_the_threads.md) | hang | 1,500 small repeats stopped a healthy node, and got it sealed |
 | [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md) | lost data | An owner acknowledged a write to a database that had been deleted |
+| [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes |
 | [request_heads](request_heads.md) | security, crash | The headers of requests that waited were charged to nobody |
-| [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s |
 | [reused_key_applies](reused_key_applies.md) | wrong answer, lost data | A request was refused for reusing a key, and a copy of it applied a minute later |
 | [revoked_admin](revoked_admin.md) | security | A revoked admin token undid its own revocation |
+| [revoked_token_salvages](revoked_token_salvages.md) | security, lost data | A token deleted a damaged database ten seconds after its revocation had returned |
 | [rival_sealers](rival_sealers.md) | hang | On a narrow bucket every node stepped in to rescue a seal, which then never ended |
 | [route_drops_over_2mb](route_drops_over_2mb.md) | hang | A node whose route swallowed only large writes found itself well |
 | [rule_change_repeated](rule_change_repeated.md) | security | A change of the rules applied twice, or applied though it was refused |
 | [runaways_near_their_limit](runaways_near_their_limit.md) | hang | Runaways that shared their threads were answered late, or got 504 |
 | [scan_and_writer_deadlock](scan_and_writer_deadlock.md) | hang | Ordinary transactions on a database that had just woken deadlocked |
 | [scan_turns_unfair](scan_turns_unfair.md) | hang | One tenant's runaway queries failed every other tenant's cold reads |
+| [schema_outlives_rollback](schema_outlives_rollback.md) | lost data | After a failed ALTER TABLE and a rollback, a DELETE emptied another table, and a search index was corrupted |
+| [schema_outlives_undone_statement](schema_outlives_undone_statement.md) | lost data | After a failed ADD COLUMN, an UPDATE of that column overwrote another |
+| [schema_size_hidden](schema_size_hidden.md) | wrong answer | A request could commit a schema of nearly twice the limit, which no import takes |
 | [seal_pack_vanishes](seal_pack_vanishes.md) | hang | A blip as the sealer wrote the last pack held a failover up for a minute |
 | [seal_read_stalls](seal_read_stalls.md) | hang | Reads that stopped halfway held a failover up for 40 s |
 | [search_half_write](search_half_write.md) | lost data | A failed write to a full-text table left its deletions in the transaction |
 | [search_table_names](search_table_names.md) | lost data | A full-text table could take a name that made it unusable, or its export unfit to import |
+| [search_table_takes_namesake](search_table_takes_namesake.md) | lost data | Dropping a full-text table dropped a client's table too |
 | [search_text_in_utf16](search_text_in_utf16.md) | wrong answer | FTS5 stored another text than it had indexed, and the export was refused |
 | [secure_delete_revives](secure_delete_revives.md) | wrong answer | FTS5's secure delete brought an older entry back, and the export was refused |
 | [seek_holds_thread](seek_holds_thread.md) | hang | A read-only token held the request threads for seconds |
@@ -170,7 +188,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |
 | [silent_rollback](silent_rollback.md) | lost data | SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself |
 | [sleep_blocks_large_database](sleep_blocks_large_database.md) | hang | A large database answered nothing for 30 s as it fell asleep |
+| [slow_copy_outlasts_refusal](slow_copy_outlasts_refusal.md) | wrong answer; lost data for an import | A fork that was still writing its layers applied after another copy's refusal had expired |
 | [slow_import_repeat](slow_import_repeat.md) | lost data | A slow repeat of `roost import` outlived its key, and was applied again |
+| [slow_requests_livelock](slow_requests_livelock.md) | hang, broken promise ("An overload ends when its work is done", P6) | Too many slow requests at once all miss their deadlines, again and again |
 | [slowed_statement](slowed_statement.md) | wrong answer | A statement that others' SQL had slowed was stopped as a runaway |
 | [small_blocks_memory](small_blocks_memory.md) | crash | Small blocks took eight times what they were charged |
 | [small_request_flood](small_request_flood.md) | hang | One tenant's flood of small requests delayed the others, and got a healthy node sealed |
@@ -186,6 +206,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [stopped_caller_creates](stopped_caller_creates.md) | security | A request that its owner refused for its token had created the database |
 | [stopped_drop_column](stopped_drop_column.md) | security, crash | Hanging up or timing out during DROP COLUMN ended the node |
 | [stored_like](stored_like.md) | wrong answer | A write under case_sensitive_like corrupted an index on LIKE |
+| [strangers_fill_read_buffers](strangers_fill_read_buffers.md) | security, one client harms all | A stranger got every tenant's HTTP/1 requests of over 8 KiB cut |
 | [stray_transaction](stray_transaction.md) | lost data | A stopped query left its stream in a transaction that nobody had begun |
 | [streams_cut](streams_cut.md) | fairness between tenants | A stranger's hoard of streams got an honest proxy cut |
 | [stuck_interrupt](stuck_interrupt.md) | hang | After a write to an R-tree, one stopped query made every later statement fail |
@@ -194,19 +215,23 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [subclass_compaction](subclass_compaction.md) | lost data | A subclass of `RoostSession` lost every turn if its worker died during a compaction |
 | [subgraph_memory_hidden](subgraph_memory_hidden.md) | lost data | A refused LangGraph run hid what a subgraph remembered of an acknowledged one |
 | [summary_of_a_response](summary_of_a_response.md) | lost data | `run_compaction` erased a turn that the summarised response had not seen |
+| [summary_of_a_stale_read](summary_of_a_stale_read.md) | lost data | `run_compaction` erased turns that were added before the reads that the session checked |
+| [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing |
 | [temp_lost_silently](temp_lost_silently.md) | lost data | A stream lost its TEMP tables untold, and its DELETE emptied a permanent one |
 | [temp_outlives_its_loss](temp_outlives_its_loss.md) | lost data | A DELETE that was meant for a lost TEMP table emptied the permanent one, in two more ways |
 | [tenants_share_keys](tenants_share_keys.md) | lost data | Two tenants of one database shared idempotency keys |
 | [text_in_overflow](text_in_overflow.md) | hang | A large commit hung for ever if one of its objects began with text and a reply was lost |
+| [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation |
 | [tls_buffers](tls_buffers.md) | security, crash | A stranger filled a node with TLS messages that never ended |
 | [tokenizer_pointer](tokenizer_pointer.md) | security, crash | A read-only token read an address in the node, and made it call one |
 | [too_large_step_stays_open](too_large_step_stays_open.md) | wrong answer, brought by the fix of [largest_requests](largest_requests.md) | A step was told that its transaction was rolled back, and that could still commit |
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room |
+| [transfers_refused_at_once](transfers_refused_at_once.md) | broken promise (P6) | On a full node, transfers and sockets within their share were refused |
 | [trials_fill_the_link](trials_fill_the_link.md) | other promise | A node on a narrow link filled it with its own trials, and gave up its databases |
-| [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches |
 | [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads were stuck could keep its databases |
 | [two_workers](two_workers.md) | lost data | Of two workers' acknowledged turns on one LangGraph thread, one dropped out of its state |
 | [unfenced_owner](unfenced_owner.md) | lost data | A deleted database's old owner went on acknowledging writes |
+| [unfinished_bodies_collapse](unfinished_bodies_collapse.md) | availability, collapse under overload | A tenant that sent more large bodies than fit had next to none of them run |
 | [unfinished_heads](unfinished_heads.md) | security, crash | A stranger filled a node with HTTP/2 heads that never ended |
 | [unmarked_record](unmarked_record.md) | lost data | A first write was acknowledged before its creation marker had landed |
 | [unopenable_schema](unopenable_schema.md) | hang | A schema that took over 10 s to parse was committed, and no SQL could run there again |
@@ -218,8 +243,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [vec_rename](vec_rename.md) | wrong answer | A vec0 table that was renamed failed until it was renamed back |
 | [verify_blames_the_bucket](verify_blames_the_bucket.md) | wrong answer | One garbled reply made `verify` call a sound layer damaged |
 | [very_large_write_swallowed](very_large_write_swallowed.md) | hang | A route that swallowed only very large writes was found out after more than 20 s |
+| [waiting_imports_keep_memory](waiting_imports_keep_memory.md) | broken promise (P6) | Imports that waited for their turns got another tenant refused |
 | [waiting_repeats](waiting_repeats.md) | crash | 200 small repeats of one write took a node far past its memory |
 | [waiting_uploads](waiting_uploads.md) | crash | Imports that waited for a turn held their bodies uncharged |
+| [waiting_writers_called_slow](waiting_writers_called_slow.md) | false refusal (D12), brought by the fix of [slow_requests_livelock](slow_requests_livelock.md) | Small writes that had waited for their turn got 429 as slow requests |
 | [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
 
@@ -241,5 +268,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [soak_marks_loose](soak_marks_loose.md) | weak test | `soak.toml` had looser marks than its goals |
 | [stall_excused_refusals](stall_excused_refusals.md) | weak test | The lab excused a quick refusal because the bucket was stalled |
 | [stores_beside_load](stores_beside_load.md) | weak test | The tests on other stores ran beside steps that load the machine |
+| [taint_break_masked](taint_break_masked.md) | weak test | The simulator no longer noticed a tainted connection that was shared |
 | [tests_share_ports](tests_share_ports.md) | a test that fails now and then | Two tests of quarantine failed together, once |
 | [two_jobs_untested](two_jobs_untested.md) | weak test | Nothing tested that a database gets only one job of maintenance in a round |

@@ -1,6 +1,6 @@
 # restart_claims_late: after a whole fleet's restart, a few databases missed the 20 s
 
-**Status:** fixed. **Kind:** broken promise (P5).
+**Status:** made rarer, and open: one run in six still has a few that are late. **Kind:** broken promise (P5).
 
 **How it showed.** In `tests/faults/restart.toml`, 12 to 24 of 60,000 databases were late by up to 1.3 s, in three runs of three. None was at `9353c57`.
 After the first fix below, 0 to 3 were. Those were first asked for a write 17 s after the kill, and waited just over 3 s for it.
@@ -26,12 +26,14 @@ The bucket takes 875 writes a second there, so the claims are about 0.4 s ahead.
 |---|---|---|
 | `b536d18`, before | 42, 0 and 2 | 15.6, 11.4 and 11.3 s. The host was busy in the first |
 | `088e629`, after | 0, 0 and 0 | 9.8, 11.5 and 10.0 s |
+| `b536d18`, on another day | 0, 0 and 11 | 11.1, 11.2 and 11.4 s |
+| `74c3462`, in turns with those | 0, 0 and **3** | 9.6, 10.2 and 10.5 s |
 
-**The margin is small.** Three runs are few, and the older build has passed single runs too. The claims still take nearly all of the bucket's limit, so a busy host, a slower bucket
-or a few thousand more databases would make some late again.
+**There is no margin.** The claims still take nearly all of the bucket's limit. The two late requests that were read had been due 17 s after the kill, and took 3.1 and 3.2 s.
+`74c3462` makes more reads in [the seal of a young log](hole_passes_for_the_end.md) than `088e629`. Six runs cannot tell whether that matters.
 
 **Test.** `a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_does_not_need`, in the simulator, and
-`the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. They test the mechanisms. The 20 s are `tests/repro/fault_workload.py`, which needs a large machine.
+`the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. They test the mechanisms. The 20 s are `tests/repro/fault_workload.py`, which needs a large machine, and is expected to fail now and then.
 
 **Cost.** None seen.
 
