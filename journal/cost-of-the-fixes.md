@@ -37,3 +37,19 @@ Again no run had a violation or an unanswered request.
 The medians of CPU differ by 10%, and the two quietest runs by 7%. All three runs of `1b25c8d` missed the mark for p50, the last by 0.1 ms, and two that for p99. One run of `b536d18` missed both.
 
 This workload has no tokens, no failed requests and no faults, and few changes of schema, so it does not show the costs that fall on those.
+
+## At `120497b`
+
+The same again. No run had a violation or an unanswered request.
+
+| | `b536d18` | `120497b` |
+|---|---|---|
+| seconds spent waiting for the host's cores | 43, 8, 7 | 6, 2, 3 |
+| node CPU a request, µs | 371, 365, 368 | 400, 396, 389 |
+| commit p50, ms | 144, 137, 137 | 141, 140, 139 |
+| commit p99, ms | 263, 239, 236 | 243, 241, 249 |
+| commit p99.9, ms | 389, 370, 371 | 390, 388, 611 |
+| longest wait, ms | 1,479, 1,058, 1,115 | 1,257, 1,239, 1,046 |
+| largest node, MB | 1,950, 1,947, 1,940 | 1,966, 1,948, 1,954 |
+
+The medians of CPU differ by 8%. The first run of each missed the mark for p50, and that of `b536d18` the mark for p99 too.

@@ -136,3 +136,15 @@ On `b536d18` (seed 9505, 130 s) each of these found its bug, except the replacem
 
 Those scenes were `quota-tricks`, `weak-tokens`, `largest-requests`, `guest-*`, `hoarded-*-4`, `imports-quiet`, `frames-quiet`, `waiters-drains` and `moves-kill-source`; `exports`, `stops`, `mixed`, `runaways`, `blobs` and `bursts` with kills;
 `forks`, `memory` and `long-replies` with freezes; and `quota` and `crowd` with cuts. The other three hundred or so were not played.
+
+## At `120497b`
+
+| run | cores | result |
+|---|---|---|
+| the saved check of the promises, seeds 9601, 9602 and 9603, side by side | 8 each | 76 held in each, and none was broken. 188,567 writes were acknowledged in all, and the longest wait was 10.2 s. |
+| `storm`, beside those | 8 | No violation, and all was read back. It missed its mark of 8 s, with 10.1. |
+| `peak-kill`, full size | all 32 | No violation, nothing unanswered and no healthy takeover. **Two marks were missed:** the longest wait was 5.0 s (3), and the bystanders' p99 345 ms (280). |
+| `peak-kill` of `b536d18`, on the same machine two hours before | all 32 | **Failed,** with 16,652 violations, all P5's lateness, and 1,928,700 unanswered. It collapsed before the kill. Other load came by mistake, but only after that. |
+| `restart` of `74c3462`, three times | 32, of another machine | **One failed,** with [3 databases late](bugs/restart_claims_late.md). |
+
+This `peak-kill` never fell behind, so it does not show that the fleet would now [recover](bugs/retry_collapse.md) at that size.
