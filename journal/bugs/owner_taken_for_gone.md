@@ -1,6 +1,6 @@
 # owner_taken_for_gone: a database whose log could not be read was replaced behind a living owner
 
-**Status:** fixed; open for a fence's copy that a proxy sends again. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data.
 
 **How it showed.** As in [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md), with one more fault: a firewall refused connections to the frozen owner, or its term's record was lost too.
 The database was deleted, and the owner thawed and acknowledged a write to it.
@@ -26,7 +26,7 @@ For the fence without a record: `nor_does_one_whose_log_has_lost_its_end_too`, `
 Speed: one small read for each write to the log that was left in doubt, for which a watermark waits up to 0.3 s, and one more read for a segment whose cell held something unexpected.
 The first replacement behind a lost record reads the whole ring and makes up to 1,024 writes, and each later one 512 small reads. On a large fleet's budget the first may have to be sent again, and goes on where it stopped. Those writes wait their turn as its tenant's.
 A fence's seal is of format version 3. An earlier build leaves such a term *sealing*, and its databases wait for a newer node.
-A store that cannot copy an object leaves the replacement with `DAMAGED` while any cell is unreadable, until that is removed. The copy has run on the test bucket, SeaweedFS and Azurite, and on no real cloud.
+A store that cannot copy an object on a condition leaves the replacement with `DAMAGED` while any cell is unreadable, until that is removed. The copy and its condition have run on the test bucket, SeaweedFS, Azurite and our stand-in for Google, and on no real cloud.
 
 **What failed.** At first the owner only looked at its record, and did not settle its doubts beforehand. A spell of lost replies then came back a round later as commits of four round trips, which a test forbids.
 Writing an unreadable object elsewhere from what was read is unsound: if the fault is a cache's, what is saved is the bad copy, and the only good one is destroyed.
@@ -51,6 +51,12 @@ The test of a small budget passed whether or not the fence's writes waited their
 By reading only: a record that merely looks lost, behind a bad cache, gets a sound log fenced. That ends its term and deletes nothing, since each copy is read back or was written by us before the swap (rule 6), and readers find what the slot held (rule 4).
 A copy that a late write overtakes loses its swap.
 
-**What is left.** The store's copy is sent once, and has no condition. A proxy that sends it again after the swap puts the seal over what was set aside, which is then gone.
-If the record is put back, the term cannot be sealed, and its other databases wait without end. The log blames a newer format. That needs a lost record, a cell that fails its checksums, and such a proxy.
-`nor_does_one_whose_copies_are_made_again_after_its_seals` is expected to fail. No fix has been tried.
+**A copy that was sent again.** The store's copy had no condition. A proxy that sent it again after the swap put the seal over what was set aside, which was then gone.
+If the record was put back, the sealer followed that seal to itself, blamed a newer format, and left the term *sealing* for ever.
+
+- *Fix.* The copy is conditional on the source's version, which the swap ends. No reply shows whether a store heeds that, so each copy follows one of a wrong version, which the store must refuse.
+  A store that makes it counts as one that cannot copy. A seal that leads back to itself, as an earlier build may have left, is now a loss like any other: the term is sealed, its databases answer `DAMAGED`, and putting the copy back repairs them.
+- *Test.* `nor_does_one_whose_copies_are_made_again_after_its_seals`, with a store that heeds the version and one that does not, and `a_seal_in_place_of_what_it_set_aside_is_a_loss_until_that_is_put_back`. Both failed before.
+  `the_store_copies_an_object_only_while_it_has_the_version_that_is_named` is among the tests of any store.
+- *Cost.* One more request for each cell that fails its checksums. Nothing that is stored has changed.
+- *What was rejected.* Copying by way of a second key needs no condition, but a proxy that repeats both copies in order defeats it.

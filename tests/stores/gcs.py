@@ -95,6 +95,8 @@ def answer(method, path, headers, body):
     if method == "PUT" and key and (source := headers["x-goog-copy-source"]):
         if not (found := objects.get(unquote(source).lstrip("/").partition("/")[2])):
             return error(404, "NoSuchKey")
+        if int(headers.get("x-goog-copy-source-if-generation-match", found.generation)) != found.generation:
+            return error(412, "PreconditionFailed")
         write(key, found.body, None)
         return xml(200, "<CopyObjectResult></CopyObjectResult>")
     if method == "PUT" and key:

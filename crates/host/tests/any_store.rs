@@ -176,11 +176,21 @@ async fn reads_that_bypass_caches_get_the_same_answers() {
 }
 
 #[tokio::test]
-async fn the_store_copies_an_object() {
+async fn the_store_copies_an_object_only_while_it_has_the_version_that_is_named() {
     let store = Store::new().await;
     let bucket = store.under("copies");
-    create(&bucket, "log/1", "segment").await;
-    bucket.copy(LANE, "log/1", "log/1.aside").await.unwrap();
-    assert_eq!(bucket.get(LANE, "log/1.aside", None).await.unwrap().unwrap().bytes, "segment");
-    assert!(bucket.copy(LANE, "log/2", "log/2.aside").await.is_err());
+    let version = create(&bucket, "log/1", "segment").await;
+    let copy = async |version| bucket.copy(LANE, "log/1", version, "log/1.aside").await.unwrap();
+    let aside = async || bucket.get(LANE, "log/1.aside", None).await.unwrap().map(|it| it.bytes);
+    let another = version.another();
+    assert!(!copy(&another).await);
+    assert_eq!(aside().await, None);
+    assert!(copy(&version).await);
+    assert_eq!(aside().await.unwrap(), "segment");
+
+    let sealed = bucket.put(LANE, "log/1", "seal".into(), Condition::Matches(version.clone()));
+    assert!(matches!(sealed.await, Put::Won(_)));
+    assert!(!copy(&version).await);
+    assert_eq!(aside().await.unwrap(), "segment");
+    assert!(!matches!(bucket.copy(LANE, "log/2", &version, "log/2.aside").await, Ok(true)));
 }

@@ -127,14 +127,16 @@ pub trait Bucket: Send + Sync {
         self.list_page(runtime, prefix, after, usize::MAX)
     }
 
-    /// Has the store copy an object, so that its bytes pass through nothing on the way. Not every
-    /// store can, and no reply is proof that it has.
+    /// Has the store copy an object, so that its bytes pass through nothing on the way. It is false
+    /// if the store refuses because the source has another version. Not every store can copy, one that
+    /// can may ignore the version, and no reply is proof that it has copied.
     fn copy(
         &self,
         _: Runtime,
         _from: &str,
+        _if_it_has: &Version,
         _to: &str,
-    ) -> BoxFuture<'static, Result<(), BucketError>> {
+    ) -> BoxFuture<'static, Result<bool, BucketError>> {
         Box::pin(async { Err(BucketError::Failed("the bucket cannot copy".into())) })
     }
 
@@ -187,6 +189,21 @@ impl Object {
 /// Whatever the store wants back in a compare-and-swap: an ETag or a generation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version(pub String);
+
+impl Version {
+    /// One that differs in a digit, so that a store finds it well formed.
+    pub fn another(&self) -> Self {
+        let mut text = self.0.clone();
+        let last = text.rfind(|it: char| it.is_ascii_alphanumeric());
+        match last {
+            Some(at) => {
+                text.replace_range(at..=at, if text[at..].starts_with('0') { "1" } else { "0" })
+            }
+            None => text.push('0'),
+        }
+        Self(text)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {

@@ -39,6 +39,7 @@ pub(super) async fn copy(request: S3Request<CopyObjectInput>) -> S3Result<CopyOb
         return Err(s3_error!(NotImplemented, "A copy's source is a bucket and a key."));
     };
     let source = find(&passage, bucket, key).await?;
+    conditions::check_read(source.etag, input.copy_source_if_match, None)?;
     passage.admit(Charge::Put, &input.key).await?;
     let path = path(&input.bucket, &input.key);
     let written = passage.write(Access::Write, move |store| {

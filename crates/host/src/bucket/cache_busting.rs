@@ -6,11 +6,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use http::header::AUTHORIZATION;
-use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
-use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
 use object_store::client::HttpRequest;
 use parking_lot::Mutex;
+
+use super::signing::Signer;
 
 /// Longer than any request that met the bad bytes.
 const DURATION: Duration = Duration::from_secs(30);
@@ -31,37 +30,11 @@ impl CacheBusting {
     }
 }
 
-/// A signature covers the query, so a request with a new one is signed again. A token does not.
-#[derive(Clone, Debug)]
-pub(super) enum Signer {
-    Amazon(AwsCredentialProvider),
-    Google,
-    Azure(AzureCredentialProvider),
-}
-
 /// `None` if it cannot be signed.
 pub(super) async fn with_a_new_url(request: &HttpRequest, signer: &Signer) -> Option<HttpRequest> {
     let (url, mut unseen) = (request.uri(), request.clone());
     let separator = if url.query().is_some() { '&' } else { '?' };
     let nonce: u64 = rand::random();
     *unseen.uri_mut() = format!("{url}{separator}{PARAMETER}={nonce:016x}").parse().ok()?;
-    let authorization = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
-    match (signer, authorization.and_then(|it| it.split_once(' '))) {
-        (Signer::Amazon(credentials), Some((_, signature))) => {
-            // Credential=KEY/DATE/REGION/SERVICE/aws4_request, ...
-            let region = signature.split_once("/s3/aws4_request")?.0.rsplit('/').next()?;
-            let credential = credentials.get_credential().await.ok()?;
-            let authorizer = AwsAuthorizer::new(&credential, "s3", region).with_sign_payload(false);
-            authorizer.try_authorize(&mut unseen, None).ok()?;
-        }
-        (Signer::Azure(credentials), Some(("SharedKey", signature))) => {
-            let account = signature.split_once(':')?.0;
-            let credential = credentials.get_credential().await.ok()?;
-            // This authorizer adds its header beside any that is there.
-            unseen.headers_mut().remove(AUTHORIZATION);
-            AzureAuthorizer::new(&credential, account).try_authorize(&mut unseen).ok()?;
-        }
-        _ => {}
-    }
-    Some(unseen)
+    signer.sign_again(unseen).await
 }

@@ -11,9 +11,10 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 
 use super::aws_profile::Profile;
-use super::cache_busting::{CacheBusting, Signer};
+use super::cache_busting::CacheBusting;
 use super::credentials::renewed_in_background;
 use super::location::{Cloud, Location};
+use super::signing::Signer;
 use super::vetting::VettingConnector;
 
 /// Only a backstop: the node gives up on a request long before this.

@@ -3,12 +3,14 @@
 mod aws_profile;
 mod cache_busting;
 mod client;
+mod copying;
 mod credentials;
 mod location;
 pub mod outcome;
 mod probation;
 pub mod probe;
 pub mod settings;
+mod signing;
 mod vetting;
 
 use std::ops::Range;
@@ -159,12 +161,24 @@ impl Bucket for CloudBucket {
         &self,
         runtime: Runtime,
         from: &str,
+        version: &Version,
         to: &str,
-    ) -> BoxFuture<'static, Result<(), BucketError>> {
+    ) -> BoxFuture<'static, Result<bool, BucketError>> {
         let (store, from, to) = (self.store(runtime), self.path(from), self.path(to));
+        let version = version.clone();
         self.handles.within(runtime, async move {
-            let copied = store.copy_opts(&from, &to, CopyOptions::default()).await;
-            copied.map_err(|error| BucketError::Failed(vetting::reason(&error)))
+            match copying::if_source_has(
+                version,
+                store.copy_opts(&from, &to, CopyOptions::default()),
+            )
+            .await
+            {
+                Ok(()) => Ok(true),
+                Err(error) if verdict(Request::Write, &error) == Verdict::ConditionFailed => {
+                    Ok(false)
+                }
+                Err(error) => Err(BucketError::Failed(vetting::reason(&error))),
+            }
         })
     }
 

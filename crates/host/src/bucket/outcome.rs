@@ -71,6 +71,10 @@ impl Verdict {
             (404, Some("NoSuchKey" | "BlobNotFound")) if names_a_key => Self::NoSuchKey,
             (404, _) if broken!(AnyNotFoundIsAbsence) => Self::NoSuchKey,
             (412, Some("PreconditionFailed" | "ConditionNotMet")) => Self::ConditionFailed,
+            // Azure's answers to a copy whose source has another version.
+            (412, Some("SourceConditionNotMet" | "CannotVerifyCopySource")) => {
+                Self::ConditionFailed
+            }
             // Azure's answer to a second create. Any other 409 is a race that decided nothing.
             (409, Some("BlobAlreadyExists")) => Self::ConditionFailed,
             (416, _) if request == Request::Read => Self::PastTheEnd,

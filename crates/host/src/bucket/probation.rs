@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_node::world::{
-    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime,
+    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
 };
 use tokio::sync::SetOnce;
 
@@ -78,9 +78,10 @@ impl Bucket for OnProbation {
         &self,
         runtime: Runtime,
         from: &str,
+        version: &Version,
         to: &str,
-    ) -> BoxFuture<'static, Result<(), BucketError>> {
-        self.once_passed(self.bucket.copy(runtime, from, to))
+    ) -> BoxFuture<'static, Result<bool, BucketError>> {
+        self.once_passed(self.bucket.copy(runtime, from, version, to))
     }
 
     fn bypass_caches(&self) {

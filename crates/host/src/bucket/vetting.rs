@@ -16,9 +16,11 @@ use object_store::client::{
 use object_store::{ClientOptions, RetryError};
 use roost_node::world::BucketError;
 
-use super::cache_busting::{CacheBusting, Signer, with_a_new_url};
+use super::cache_busting::{CacheBusting, with_a_new_url};
+use super::copying::{is_copy, with_its_condition};
 use super::credentials::NoCredentials;
 use super::outcome::{Origin, Reply, Request, Verdict};
+use super::signing::Signer;
 
 /// How much of a stranger's reply is quoted in an error.
 const QUOTED_BYTES: usize = 120;
@@ -82,10 +84,21 @@ impl HttpService for VettingClient {
         {
             return Ok(response);
         }
-        let is_copy = request.headers().keys().any(|name| name.as_str().ends_with("-copy-source"));
+        // The reply to a copy is not vetted, since its sender reads what was made.
+        if is_copy(&request) {
+            let unsigned = || {
+                HttpError::new(
+                    HttpErrorKind::Unknown,
+                    std::io::Error::other("the copy cannot be given its condition"),
+                )
+            };
+            return self
+                .send(with_its_condition(request, signer).await.ok_or_else(unsigned)?)
+                .await;
+        }
         let response = self.send(request).await?;
-        // An object may be large, so it is vetted by its reader, which gathers it anyway. So is a copy.
-        if kind == Request::Read || is_copy || !response.status().is_success() {
+        // An object may be large, so it is vetted by its reader, which gathers it anyway.
+        if kind == Request::Read || !response.status().is_success() {
             return Ok(response);
         }
         let (head, body) = response.into_parts();

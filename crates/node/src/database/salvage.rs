@@ -433,8 +433,8 @@ fn unfenced(term: TermId, slot: &Damaged) -> Failure {
     let (record, log) = (keys::term(term), keys::log(term));
     Failure::Damaged(format!(
         "The database may still have an owner, which cannot be fenced while neither {record} nor {} \
-        can be read and the bucket does not copy the latter. Try again, put one back, or give up all \
-        the damaged objects under {log} by removing them",
+        can be read and the bucket makes no conditional copy of the latter. Try again, put one back, or \
+        give up all the damaged objects under {log} by removing them",
         slot.key
     ))
 }

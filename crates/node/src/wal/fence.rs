@@ -8,7 +8,10 @@
 //!
 //! The seal is a swap on the version that was read before the copy was made. So if it wins, the copy is
 //! of what it replaced. An object that fails its checksums is copied by the store itself, since the
-//! fault may be that of a cache on the way to us.
+//! fault may be that of a cache on the way to us. That copy is conditional on the same version, so one
+//! that lands after the swap cannot put the seal in place of what was set aside.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -47,6 +50,7 @@ async fn seal_cell(
     cell: Cell,
 ) -> Result<(), Damaged> {
     let (store, key) = (&cluster.store, keys::cell(term, cell));
+    let mut uncopied = None;
     loop {
         let (displaced, when) = match store.get_checked(why, &key, None, bundle::check).await {
             None => (Displaced::Nothing, Condition::Absent),
@@ -55,6 +59,10 @@ async fn seal_cell(
                 let number = cluster.tasks.random();
                 let aside = keys::set_aside(term, cell, number);
                 if !set_aside(store, why, &key, &aside, &found, checked).await {
+                    // The holder, or another fence, may have written since the read.
+                    if uncopied.replace(found.version.clone()) != Some(found.version) {
+                        continue;
+                    }
                     return Err(Damaged { key, damage: checked.err().unwrap_or(Damage::Changing) });
                 }
                 let version = found.version.0.clone();
@@ -79,9 +87,11 @@ async fn set_aside(
         let written = store.write(why, aside, found.bytes.clone(), Condition::Absent).await;
         return matches!(written, Written::Won(_));
     }
+    if !store.copy(why, key, &found.version, aside).await {
+        return false;
+    }
     // Only the copy itself shows that the store has made one.
     let length = found.bytes.len();
-    store.copy(why, key, aside).await;
     let copy = store.get(why, aside, Some(0..length as u64 + 1)).await;
     copy.is_some_and(|copy| copy.bytes.len() == length)
 }
@@ -108,14 +118,19 @@ pub(super) async fn behind_fence_noting(
     mut note: impl FnMut(&Version),
 ) -> Object {
     note(&content.version);
-    for _ in 0..MOST_FENCES {
+    let mut followed = BTreeSet::new();
+    loop {
         let (number, version) = match Displaced::by(&content.bytes) {
-            Err(_) => break,
+            Err(_) => return content,
             Ok(Displaced::Nothing) => {
                 return Object { bytes: seal_for(record, slot, &Condition::Absent), ..content };
             }
             Ok(Displaced::Object { number, version }) => (number, Version(version)),
         };
+        // The seal has been copied over what it set aside, which is then as lost as if it were removed.
+        if !followed.insert(number) || followed.len() > MOST_FENCES {
+            return Object { bytes: Bytes::new(), ..content };
+        }
         note(&version);
         let aside = keys::set_aside(record.member.term, record.ring.cell(slot), number);
         let found = store.get_checked(why, &aside, None, bundle::check).await;
@@ -126,5 +141,4 @@ pub(super) async fn behind_fence_noting(
             content.bytes = bundle::seal();
         }
     }
-    content
 }

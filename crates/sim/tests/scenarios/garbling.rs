@@ -9,8 +9,8 @@ use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::{
-    CachesBadCopies, CachesBadCopiesByUrl, CannotCopy, CutsObjects, Garbles, Hang, LateWrites,
-    StallUnder,
+    CachesBadCopies, CachesBadCopiesByUrl, CannotCopy, CopiesAnyVersion, CutsObjects, Garbles,
+    Hang, LateWrites, RepeatsCopies, StallUnder,
 };
 use roost_sim::world::{Cut, Machine, Requests};
 
@@ -284,11 +284,30 @@ fn a_fence_behind_a_bad_cache_destroys_no_other_databases_commits() {
     }
 }
 
-/// A copy has no condition, so one that a proxy sends again after the swap copies the seal.
 #[test]
-#[should_panic(expected = "the other database does not come back")]
 fn nor_does_one_whose_copies_are_made_again_after_its_seals() {
+    for ignores_versions in [false, true] {
+        play(1, roomy_ring(), move |stage| async move {
+            let _store = ignores_versions.then(|| stage.bucket.inject(None, CopiesAnyVersion));
+            let delete = async |_| {
+                let faults = [CachesBadCopies("log/"), RepeatsCopies]
+                    .map(|it| stage.bucket.inject(None, it));
+                assert_eq!(stage.delete(0).await.is_err(), ignores_versions);
+                drop(faults);
+                stage.sim.sleep(seconds(2)).await;
+            };
+            fence_and_put_back(&stage, delete).await;
+            let back = stage.sim.within(seconds(60), stage.clients.read_back(&name(1))).await;
+            assert!(back.is_some(), "the other database does not come back");
+        });
+    }
+}
+
+/// An earlier build's copies had no condition, so a proxy could do this.
+#[test]
+fn a_seal_in_place_of_what_it_set_aside_is_a_loss_until_that_is_put_back() {
     play(1, roomy_ring(), async |stage| {
+        let (mut intact, mut log) = (Vec::new(), String::new());
         let delete = async |term| {
             let _garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
             stage.delete(0).await.unwrap();
@@ -296,13 +315,22 @@ fn nor_does_one_whose_copies_are_made_again_after_its_seals() {
             for source in stage.bucket.keys(&keys::log(term)) {
                 let of_its_cell = format!("/{}.", source.rsplit('/').next().unwrap());
                 for copy in copies.iter().filter(|key| key.contains(&of_its_cell)) {
+                    intact.push((copy.clone(), stage.bucket.bytes(copy)));
                     stage.bucket.restore(copy, stage.bucket.bytes(&source));
                 }
             }
+            log = keys::log(term);
         };
         fence_and_put_back(&stage, delete).await;
-        let back = stage.sim.within(seconds(60), stage.clients.read_back(&name(1))).await;
-        assert!(back.is_some(), "the other database does not come back");
+        match stage.request(stage.running()[0], pipeline(1, r#"{"requests":[]}"#)).await {
+            Err(Unanswered::Failed(Failure::Damaged(why))) => {
+                assert!(why.contains(&log) && !why.contains("version"), "{why}");
+            }
+            other => panic!("{other:?}"),
+        }
+        intact.into_iter().for_each(|(key, bytes)| stage.bucket.restore(&key, bytes));
+        stage.sim.sleep(seconds(10)).await;
+        stage.clients.read_back(&name(1)).await;
     });
 }
 

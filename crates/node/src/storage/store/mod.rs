@@ -241,13 +241,26 @@ impl Store {
         }
     }
 
-    /// One attempt, which may fail or land late. Only a read of `to` tells.
-    pub async fn copy(&self, why: Purpose<'_>, from: &str, to: &str) {
+    /// One attempt to copy that version of `from`. Unless it is false, a read of `to` tells whether it did.
+    ///
+    /// The request may land late, or a proxy may send it again, when `from` holds something else. Only
+    /// the condition makes that harmless. So the store must first refuse a copy of a wrong version.
+    pub async fn copy(&self, why: Purpose<'_>, from: &str, version: &Version, to: &str) -> bool {
+        let heeds_versions = self.send_copy(why, from, &version.another(), to).await == Some(false);
+        heeds_versions && self.send_copy(why, from, version, to).await != Some(false)
+    }
+
+    async fn send_copy(
+        &self,
+        why: Purpose<'_>,
+        from: &str,
+        version: &Version,
+        to: &str,
+    ) -> Option<bool> {
         self.writes.take(why.priority(), self.payer(why), 1).await;
-        let copied = self.tasks.within(COPY_TIME, self.bucket.copy(why.runtime(), from, to)).await;
-        if let Some(Err(error)) = copied {
-            tracing::debug!(%error, from, "a copy failed");
-        }
+        let copied =
+            self.tasks.within(COPY_TIME, self.bucket.copy(why.runtime(), from, version, to));
+        copied.await?.inspect_err(|error| tracing::debug!(%error, from, "a copy failed")).ok()
     }
 
     /// The conditional write.

@@ -57,6 +57,10 @@ pub enum BucketFault {
     CachesBadCopiesByUrl(&'static str),
     /// The store has no request that copies an object.
     CannotCopy,
+    /// It has one, and copies whatever version the source has.
+    CopiesAnyVersion,
+    /// A proxy keeps each request to copy, and sends it again when this fault ends.
+    RepeatsCopies,
 }
 
 /// The requests that a fault picks out.

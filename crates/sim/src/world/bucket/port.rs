@@ -185,17 +185,40 @@ impl world::Bucket for Port {
         &self,
         _: Runtime,
         source: &str,
+        version: &Version,
         key: &str,
-    ) -> BoxFuture<'static, Result<(), BucketError>> {
+    ) -> BoxFuture<'static, Result<bool, BucketError>> {
         let (from, source, target) = (self.machine, source.to_owned(), key.to_owned());
-        let sent = self.send(Verb::Put, key, 0, Progress::default(), move |bucket| {
+        let version = version.clone();
+        let copy = move |bucket: &Shared| {
             if bucket.has_fault(from, |it| it == BucketFault::CannotCopy) {
                 return Err(Mishap::Store(501, "NotImplemented"));
             }
-            let bytes = bucket.get(&source, None)?.bytes;
-            bucket.put(from, target, bytes, &Condition::Absent).map(|_| ((), 0))
-        });
-        sent.map(|answer| answer.map_err(|mishap| BucketError::Failed(mishap.reason()))).boxed()
+            let found = bucket.get(&source, None)?;
+            if found.version != version
+                && !bucket.has_fault(from, |it| it == BucketFault::CopiesAnyVersion)
+            {
+                return Err(Mishap::Store(412, "PreconditionFailed"));
+            }
+            let old = bucket.objects.lock().get(&target).map(|it| it.version.clone());
+            let whatever_is_there = old.map_or(Condition::Absent, Condition::Matches);
+            bucket.put(from, target, found.bytes, &whatever_is_there).map(|_| (true, 0))
+        };
+        let repeats = |it| it == BucketFault::RepeatsCopies;
+        if self.bucket.has_fault(from, repeats) {
+            let (bucket, copy) = (self.bucket.clone(), copy.clone());
+            let again = async move {
+                bucket.hold_while(from, repeats).await;
+                _ = copy(&bucket);
+            };
+            self.bucket.sim.spawn(Process::WORLD, None, again.boxed());
+        }
+        let sent = self.send(Verb::Put, key, 0, Progress::default(), copy);
+        let judge = |mishap: Mishap| match mishap.verdict(Request::Write) {
+            Verdict::ConditionFailed => Ok(false),
+            _ => Err(BucketError::Failed(mishap.reason())),
+        };
+        sent.map(move |answer| answer.or_else(judge)).boxed()
     }
 
     fn bypass_caches(&self) {
