@@ -1,27 +1,24 @@
 # subgraph_save_dropped: a LangGraph run returned, though its subgraph had failed to save
 
-**Status:** fixed; open for a node that has an `error_handler`. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data.
 
 **How it showed.** Two workers answered the first of a subgraph's two questions. Both were shown the second, and only one answer was stored. The other's save had been refused with `Conflict`. Any other error of a save did the same,
-at a breakpoint too, and when a subgraph sent its parent a `Command`. `durability="sync"` did not help at an `interrupt_after`, which stops the subgraph before LangGraph waits for the save.
+at a breakpoint too, and when a subgraph sent its parent a `Command`. If the node had an `error_handler`, or caught the error itself, the loser went on and hid the winner's answer.
+If it had a `retry_policy`, a subgraph that had failed to save or to read was begun again in another namespace, so an answer could go to another question. A stream that was closed at its interrupt dropped the error too.
 
-**Cause.** LangGraph raises the error of a background save only if no exception is on its way, and a subgraph stops by raising one.
+**Cause.** LangGraph raises the error of a background save only if no exception is on its way, and a subgraph stops by raising one. Otherwise it treats a subgraph's failure to save as its node's own.
 
-**Fix.** Importing `roost.langgraph` wraps the exits of LangGraph's two executors. If the exception is only such a signal, and a task has failed with one of Roost's errors, that error is raised instead.
-So the subgraph's node fails just as it does when the subgraph runs to its end.
+**Fix.** The saver's first error in a run fails that run (`_run.py`). The saver serves it no more, and it raises the error in place of its next output or its end.
+To know the run, importing `roost.langgraph` wraps a graph's `stream` and `astream`, which put a note in the config that subgraphs inherit. A subgraph passes the failure up as LangGraph passes an interrupt, so nothing retries or handles it.
+If a version of LangGraph ran a graph by another way, the saver would miss the note and refuse to save.
 
-**Test.** `test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_question`, `test_a_run_whose_subgraph_could_not_save_does_not_stop_quietly_at_its_breakpoint`
-and `test_no_way_out_of_a_nested_subgraph_drops_the_error_of_its_last_save`. Each fails without the fix.
+**Test.** In `test_checkpointer.py`: `test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_question` and those that follow it, down to `test_a_run_that_nothing_watches_is_refused`.
+Each fails without the fix, but for `test_a_node_may_handle_the_failure_of_a_graph_that_has_a_thread_of_its_own`, which guards that use.
 
-**Cost.** The package depends on a private module of LangGraph's, and warns as it is imported if that has gone.
+**Cost.** Two public methods of every graph are wrapped. After a failed save, the results of the run's other tasks are not stored either, so those run again on resuming.
 
 **What failed.** The first fix remembered the error in the saver, and raised it when the root stored the interrupt. But at a breakpoint the root stores nothing, and need not call the saver again.
-By reading, a saver cannot add a callback to a run that has begun either.
+The second wrapped three private functions of LangGraph's, to raise the error in the subgraph's node and keep it from a retry. A handler could still take it, and if those functions had gone there was only a warning.
+Nothing that LangGraph gives a saver names the run: its `RunControl` can be shared by many, and the root's checkpoint changes without a save under `durability="exit"`.
 
-**Attacked.** Two faults were found, and mended. A state that could not be serialized was still dropped in silence, since that is no error of Roost's. The saver now marks whatever error a save raises, and the wrappers go by the mark
-(`test_nor_the_error_of_a_state_that_cannot_be_serialized`). And the fix had let a node's `retry_policy` take the `Conflict`. LangGraph then begins the subgraph again in another namespace, so the loser was shown
-the first question while the second was stored. A failed save is now never retried by a node, which costs a third wrapper (the first test above, with a policy). Both tests failed before.
-Also run: `ainvoke`, an `error_handler`, tasks that raise Roost's errors and catch them, and the saver in memory in the same process. The tests of subgraphs pass on LangGraph 1.3.1, 1.3.3, 1.3.5 and 1.3.6.
-
-**What is left.** A node's `error_handler` is given the error of its subgraph's save, as it is when the subgraph runs to its end. Unless it raises that again, the run goes on.
-`test_no_error_handler_takes_the_error_of_a_subgraphs_save` is expected to fail. No fix has been tried.
+**Attacked.** The attack on the second fix found that the error of a state that could not be serialized was dropped, and that a retry took a `Conflict`. Their tests hold for this one.

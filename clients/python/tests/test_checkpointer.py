@@ -1,6 +1,9 @@
 """The checkpointer, under LangGraph's conformance suite and real graphs."""
 
+import asyncio
 import contextlib
+import functools
+import inspect
 import itertools
 import operator
 import os
@@ -14,7 +17,9 @@ from langchain_core.messages import AIMessage, RemoveMessage
 from langgraph.channels import DeltaChannel
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.conformance import checkpointer_test, validate
+from langgraph.errors import GraphInterrupt
 from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.pregel import Pregel
 from langgraph.types import Command, Durability, RetryPolicy, interrupt
 from proxy import EXPIRED, Proxy
 
@@ -645,7 +650,6 @@ class Unlucky(RoostSaver):
         return thread
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the handler takes it")
 def test_no_error_handler_takes_the_error_of_a_subgraphs_save(
     client: roost.Client, name: str
 ) -> None:
@@ -689,3 +693,100 @@ async def test_nor_the_error_of_a_state_that_cannot_be_serialized(
         graph.invoke({"log": []}, thread(name), durability=durability)
     with pytest.raises(TypeError):
         await graph.ainvoke({"log": []}, thread(f"{name}-async"), durability=durability)
+
+
+@pytest.mark.parametrize("taker", ["handler", "except"])
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+@pytest.mark.parametrize("is_async", [False, True])
+async def test_a_node_that_takes_its_subgraphs_conflict_does_not_hide_the_other_workers_answer(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    taker: str,
+    durability: Durability,
+    is_async: bool,
+) -> None:
+    inner, handled = asking(client, Turns).builder.compile(), []
+
+    def handle(state: Turns) -> Turns:
+        handled.append(state)
+        return {"log": ["gave up"]}
+
+    def call(state: Turns) -> Any:
+        try:
+            return inner.invoke(state)
+        except GraphInterrupt:
+            raise
+        except Exception:
+            if taker == "handler":
+                raise
+            return {"log": ["gave up"]}
+
+    def overtake() -> None:
+        if len(proxy.seen) == 2:
+            fast.invoke(Command(resume={asked.id: "fast"}), thread(name))
+
+    outer = StateGraph(Turns).add_node(call, error_handler=handle).add_edge(START, "call")
+    fast: Any = outer.compile(RoostSaver(client))
+    slow: Any = outer.compile(RoostSaver(proxied))
+    [asked] = fast.invoke({"log": []}, thread(name))["__interrupt__"]
+    proxy.after_each = overtake
+    invoke: Any = slow.ainvoke if is_async else functools.partial(asyncio.to_thread, slow.invoke)
+    with pytest.raises(roost.Conflict):
+        await invoke(Command(resume={asked.id: "slow"}), thread(name), durability=durability)
+    assert slow.invoke(Command(resume="next"), thread(name))["log"] == ["fast", "next"]
+    assert handled == []
+
+
+def test_a_subgraph_that_could_not_be_read_is_not_begun_again_by_a_retry(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    def refuse_the_subgraphs_read() -> None:
+        if len(proxy.seen) == 1:
+            proxy.faults = [EXPIRED]
+
+    graph = with_a_subgraph(proxied, RetryPolicy(initial_interval=0, jitter=False))
+    graph.invoke({"log": []}, thread(name))
+    [second] = graph.invoke(Command(resume="one"), thread(name))["__interrupt__"]
+    proxy.seen.clear()
+    proxy.after_each = refuse_the_subgraphs_read
+    with pytest.raises(roost.Rejected):
+        graph.invoke(Command(resume={second.id: "two"}), thread(name), durability="exit")
+    assert graph.invoke(Command(resume={second.id: "two"}), thread(name))["log"] == ["one", "two"]
+
+
+def test_a_stream_that_is_closed_at_its_interrupt_raises_the_error_of_its_last_save(
+    client: roost.Client, name: str
+) -> None:
+    fast = asking(client, Turns)
+    slow = asking(client, Turns, lambda: fast.invoke(Command(resume="fast"), thread(name)))
+    fast.invoke({"log": []}, thread(name))
+    chunks = slow.stream(Command(resume="slow"), thread(name), durability="exit")
+    assert "__interrupt__" in next(chunks)
+    with pytest.raises(roost.Conflict):
+        chunks.close()
+
+
+def test_a_node_may_handle_the_failure_of_a_graph_that_has_a_thread_of_its_own(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    def call(state: Turns) -> Any:
+        proxy.faults = [EXPIRED]
+        with pytest.raises(roost.Rejected):
+            child.invoke({"log": []}, thread(f"{name}-child"))
+        return child.invoke({"log": []}, thread(f"{name}-child"))
+
+    child = turns(RoostSaver(proxied))
+    graph = StateGraph(Turns).add_node(call).add_edge(START, "call").compile(RoostSaver(client))
+    assert (
+        graph.invoke({"log": []}, thread(name)) == child.get_state(thread(f"{name}-child")).values
+    )
+
+
+def test_a_run_that_nothing_watches_is_refused(
+    client: roost.Client, name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Pregel, "stream", inspect.unwrap(Pregel.stream))
+    with pytest.raises(RuntimeError, match="does not support this version"):
+        turns(RoostSaver(client)).invoke({"log": []}, thread(name))

@@ -18,11 +18,11 @@ from .._async import AsyncClient
 from .._databases import Databases
 from .._plan import Plan
 from .._sync import Client
-from ._background import raise_dropped_errors, saving
 from ._pieces import Hints
+from ._run import in_run, watch_runs
 from ._thread import Thread
 
-raise_dropped_errors()
+watch_runs()
 
 
 class RoostSaver(BaseCheckpointSaver[str]):
@@ -58,10 +58,12 @@ class RoostSaver(BaseCheckpointSaver[str]):
         return f"{count + 1:010}.{secrets.token_hex(8)}"
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return self._databases.run(self._thread_of(config).get(config))
+        with in_run(config):
+            return self._databases.run(self._thread_of(config).get(config))
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return await self._databases.arun(self._thread_of(config).get(config))
+        with in_run(config):
+            return await self._databases.arun(self._thread_of(config).get(config))
 
     def list(
         self,
@@ -72,9 +74,10 @@ class RoostSaver(BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> Iterator[CheckpointTuple]:
         plan = self._thread_of(config).find(config or {}, filter or {}, before, limit)
-        for place in self._databases.run(plan):
-            if found := self.get_tuple(place):
-                yield found
+        with in_run(config):
+            for place in self._databases.run(plan):
+                if found := self.get_tuple(place):
+                    yield found
 
     async def alist(
         self,
@@ -85,9 +88,10 @@ class RoostSaver(BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> AsyncIterator[CheckpointTuple]:
         plan = self._thread_of(config).find(config or {}, filter or {}, before, limit)
-        for place in await self._databases.arun(plan):
-            if found := await self.aget_tuple(place):
-                yield found
+        with in_run(config):
+            for place in await self._databases.arun(plan):
+                if found := await self.aget_tuple(place):
+                    yield found
 
     def put(
         self,
@@ -96,7 +100,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        with saving():
+        with in_run(config):
             plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
             return self._databases.run(plan)
 
@@ -107,7 +111,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        with saving():
+        with in_run(config):
             plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
             return await self._databases.arun(plan)
 
@@ -118,7 +122,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        with saving():
+        with in_run(config):
             plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
             self._databases.run(plan)
 
@@ -129,7 +133,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        with saving():
+        with in_run(config):
             plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
             await self._databases.arun(plan)
 

@@ -28,6 +28,7 @@ from .._plan import Plan
 from .._stream import Stream
 from . import _sql as sql
 from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, join
+from ._run import require_watched
 
 _PAGE_ROWS = 256
 _REQUEST_BYTES = 4 << 20
@@ -69,6 +70,8 @@ class Thread:
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> Plan[RunnableConfig]:
+        if metadata.get("source") == "loop" and _is_of_a_run(config):
+            require_watched(config)
         ns, values = _namespace(config), checkpoint["channel_values"]
         versions = {name: str(version) for name, version in checkpoint["channel_versions"].items()}
         rebuilt = [*(metadata.get("counters_since_delta_snapshot") or ())]
