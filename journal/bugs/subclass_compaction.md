@@ -10,6 +10,6 @@
 
 **Test.** `test_a_death_during_the_compaction_of_a_subclass_leaves_the_old_history_or_the_new`, and `test_a_compaction_that_would_clear_and_refill_through_a_wrapper_is_refused`. Both fail without the fix.
 
-**Cost.** A compaction with a wrapper between it and the session is refused where it used to run unsafely; the wrapper must go outermost. The refusal knows two private functions of the SDK by name, and its test fails if they are renamed.
+**Cost.** A compaction with a wrapper between it and the session is refused where it used to run unsafely; the wrapper must go outermost. The refusal [wraps a private function](refill_from_another_task.md) of the SDK.
 
 **Attacked.** See [manual_compaction](manual_compaction.md) for subclasses that read in other ways. By reading, nothing else was found.

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import contextvars
+import importlib
+import sys
 import time
 from collections.abc import Awaitable, Callable
 from types import SimpleNamespace
 from typing import Any, cast
 
 import pytest
-from agents import Agent, RunConfig, Runner, TResponseInputItem, function_tool
+from agents import Agent, RunConfig, Runner, SQLiteSession, TResponseInputItem, function_tool
 from agents.extensions.memory.encrypt_session import EncryptedSession
 from agents.memory import OpenAIResponsesCompactionSession, Session, SessionSettings
 from agents.testing import ScriptedModel, assistant_message, function_call
@@ -476,7 +478,6 @@ async def test_nor_can_a_wrapper_that_has_another_id_or_another_event_loop(
     await wrapper.clear_session()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for the application")
 async def test_nor_can_a_wrapper_that_has_both(client: roost.Client, name: str) -> None:
     other = RoostSession(name, client)
     wrapper = cast(Any, InAnotherLoop(RoostSession(name, client)))
@@ -491,3 +492,102 @@ async def test_nor_can_a_wrapper_that_has_both(client: roost.Client, name: str) 
     with contextlib.suppress(roost.Rejected):
         await compacting(wrapper).run_compaction({"force": True})
     assert await other.get_items() == [*HISTORY, *said("news")], "an acknowledged turn is gone"
+
+
+async def test_nor_can_a_wrapper_that_only_queues_its_changes(
+    client: roost.Client, name: str
+) -> None:
+    stored, queued = RoostSession(name, client), list[Any]()
+
+    async def flush() -> None:
+        while queued:
+            with contextlib.suppress(roost.Rejected):
+                await asyncio.create_task(queued.pop(0)(), context=contextvars.Context())
+
+    class Queueing:
+        session_id = f"outer-{name}"
+
+        async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
+            await flush()
+            return await stored.get_items(limit)
+
+        async def add_items(self, items: list[TResponseInputItem]) -> None:
+            queued.append(lambda: stored.add_items(items))
+
+        async def clear_session(self) -> None:
+            queued.extend([lambda: other_worker(client, name, "news"), stored.clear_session])
+
+    await stored.add_items(HISTORY)
+    await compacting(cast(Any, Queueing())).run_compaction({"force": True})
+    await flush()
+    assert await stored.get_items() == [*HISTORY, *said("news")]
+
+
+async def test_a_refused_refill_does_not_put_back_what_another_worker_has_cleared(
+    client: roost.Client, name: str
+) -> None:
+    other = RoostSession(name, client)
+    wrapper = cast(Any, InAnotherLoop(RoostSession(name, client)))
+    clear = wrapper.clear_session
+
+    async def clear_after_another_process() -> None:
+        client.database(other.database_name).delete()
+        await clear()
+
+    wrapper.clear_session = clear_after_another_process
+    await other.add_items(HISTORY)
+    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
+        await compacting(wrapper).run_compaction({"force": True})
+    assert await other.get_items() == []
+
+
+@pytest.mark.parametrize("method", ["clear_session", "add_items"])
+async def test_a_subclass_that_leaves_its_callers_context_loses_nothing_either(
+    client: roost.Client, name: str, method: str
+) -> None:
+    later: list[Any] = []
+
+    class Detached(RoostSession):
+        async def clear_session(self) -> None:
+            context = contextvars.Context() if method == "clear_session" else None
+            await asyncio.create_task(super().clear_session(), context=context)
+
+        async def add_items(self, items: list[TResponseInputItem]) -> None:
+            later.extend(items)
+
+    other = RoostSession(name, client)
+    await other.add_items(HISTORY)
+    with pytest.raises(roost.Error) as raised:
+        await compacting(Detached(name, client)).run_compaction({"force": True})
+    assert (await other.get_items(), raised.value.code) == (HISTORY, "UNSAFE_COMPACTION")
+
+
+async def test_a_clear_waits_for_the_refill_of_another_store_and_both_succeed(
+    client: roost.Client, name: str
+) -> None:
+    foreign, session = cast(Any, InTasks(cast(Any, SQLiteSession("s")))), RoostSession(name, client)
+    clear, clearing = foreign.clear_session, []
+
+    async def clear_beside_a_bystander() -> None:
+        clearing.append(asyncio.create_task(session.clear_session(), context=contextvars.Context()))
+        await clear()
+
+    foreign.clear_session = clear_beside_a_bystander
+    await session.add_items(HISTORY)
+    await foreign.add_items(HISTORY)
+    await compacting(foreign).run_compaction({"force": True})
+    await clearing[0]
+    assert (await foreign.get_items(), await session.get_items()) == (SUMMARY, [])
+
+
+@pytest.mark.parametrize(
+    "function", ["_replace_underlying_session_items", "_run_compaction_locked"]
+)
+@pytest.mark.parametrize("instead", [None, lambda self: None], ids=["missing", "changed"])
+def test_an_sdk_whose_compaction_has_changed_is_refused_at_import(
+    monkeypatch: pytest.MonkeyPatch, function: str, instead: object
+) -> None:
+    monkeypatch.setattr(OpenAIResponsesCompactionSession, function, instead)
+    monkeypatch.delitem(sys.modules, "roost.agents")
+    with pytest.raises(ImportError, match=function):
+        importlib.import_module("roost.agents")

@@ -13,6 +13,7 @@ from types import FrameType
 from typing import Any, TypeAlias, TypeVar, cast
 
 from agents import TResponseInputItem
+from agents import __version__ as sdk_version
 from agents.memory import (
     OpenAIResponsesCompactionSession,
     Session,
@@ -22,10 +23,12 @@ from agents.memory import (
     coerce_session_settings,
     resolve_session_limit,
 )
+from agents.run_internal import session_persistence
 
+from . import _refills as refills
 from ._async import AsyncClient
 from ._databases import Databases, Query, expect, inserts, or_empty, read
-from ._errors import Conflict, Rejected, SqlError
+from ._errors import Conflict, SqlError
 from ._hrana import Row, Statement
 from ._sync import Client
 
@@ -42,9 +45,7 @@ _ADD_FIRST = "INSERT INTO items VALUES (? + (SELECT coalesce(max(id), 0) FROM it
 _ID_GAP_BITS = 36
 _CHANGED = "SESSION_CHANGED"
 _EXPECT_NEWEST = expect(_CHANGED, "(SELECT max(id) FROM items) IS ?")
-# The SDK's function that clears a session in order to refill it, and undoes that if it fails.
-_REFILLER = "_replace_underlying_session_items"
-# Those in which it reads for a compaction, and not for a model.
+# The SDK's functions in which it reads for a compaction, and not for a model.
 _COMPACTORS = ("_run_compaction_locked", "_defer_compaction")
 # Of a compaction's reads, only those made in this one go into the summary.
 _READS_FOR_A_SUMMARY = ("_ensure_compaction_candidates",)
@@ -87,10 +88,6 @@ _summarised: ContextVar[_Read | None] = ContextVar("summarised", default=None)
 """What the latest compaction read for its summary, unless it remembered an empty session."""
 _turn: ContextVar[tuple[object, set[_History]] | None] = ContextVar("turn", default=None)
 """The session that was last read for a model, what it held, and what it has made of that since."""
-_this_refill: ContextVar[object] = ContextVar("this_refill", default=None)
-
-_refills: dict[object, Session] = {}
-"""Those that are under way in any thread, each with what the SDK takes for its session."""
 
 
 def _as_one_read(get_items: _F) -> _F:
@@ -189,6 +186,7 @@ class RoostSession(SessionABC):
 
     @_as_one_read
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
+        refills.note_read(self.database_name)
         limit = resolve_session_limit(limit, self.session_settings)
         # One more shows whether the limit hides any.
         found = await self._rows((_NEWEST, [-1 if limit is None else max(limit, 0) + 1]))
@@ -203,11 +201,11 @@ class RoostSession(SessionABC):
         if replacement := self._replacement_under_way():
             replacement.items += items
         elif items:
-            _refuse_to_refill()
+            await refills.check_addition(self.session_id, self.database_name)
             await self._change([], then_add=items)
 
     async def pop_item(self) -> TResponseInputItem | None:
-        self._refuse_to_empty_for_a_refill()
+        await refills.check_removal(self.session_id, self.database_name)
         pop = self._databases.arun(or_empty(self._database.execute(_POP), None))
         popped = await await_session_mutation(pop)
         return json.loads(popped.rows[0][0]) if popped and popped.rows else None
@@ -217,16 +215,9 @@ class RoostSession(SessionABC):
         if replacement := self._replacement_under_way():
             replacement.items.clear()
             return
-        self._refuse_to_empty_for_a_refill()
+        await refills.check_removal(self.session_id, self.database_name)
         await await_session_mutation(self._databases.arun(self._database.delete()))
         _summarised.set(None)
-
-    def _refuse_to_empty_for_a_refill(self) -> None:
-        """A wrapper may call from where the SDK's context does not reach, as another thread."""
-        _refuse_to_refill()
-        for target in _refills.copy().values():
-            if target.session_id == self.session_id and not isinstance(target, RoostSession):
-                raise _unsafe_compaction()
 
     # The SDK's compaction looks for the next two by name. Without them it clears the session and
     # then refills it, and a worker that dies in between has lost the whole conversation.
@@ -255,6 +246,9 @@ class RoostSession(SessionABC):
             await self.add_items(items)
         finally:
             _replacement.reset(token)
+        if items and not replacement.items:
+            # The subclass adds them later, or from another context.
+            raise refills.unsafe_compaction()
         await self._replace(newest.pop(), ["DELETE FROM items"], replacement.items)
         return True
 
@@ -351,34 +345,41 @@ def _summarises_a_response(compactor: FrameType | None) -> bool:
     return known.get("resolved_mode") == "previous_response_id" and not known.get("is_automatic")
 
 
-def _refuse_to_refill() -> None:
-    if _this_refill.get() in _refills:
-        raise _unsafe_compaction()
+def _databases_of(session: Session) -> set[str] | None:
+    """Those that a compaction of it could clear, outside a transaction."""
+    if isinstance(session, RoostSession):
+        return {session.database_name} if session._has_storage_of_its_own() else set()
+    # The SDK's own sessions either are stores, or name what they wrap.
+    while type(session).__module__.startswith("agents."):
+        if not hasattr(session, "underlying_session"):
+            return set()
+        session = session.underlying_session
+    return None
 
 
-def _noted(refill: Callable[..., Awaitable[None]]) -> Callable[..., Awaitable[None]]:
-    """A stack ends at its task, but a context goes on into the tasks that a wrapper starts."""
+def _check_the_sdk() -> None:
+    """If the stack no longer showed what a read is for, a summary could replace unseen turns."""
+    compaction = OpenAIResponsesCompactionSession
+    needed: list[tuple[object, str, set[str]]] = [
+        (compaction, _COMPACTORS[0], {"resolved_mode", "is_automatic", *_READS_FOR_A_SUMMARY}),
+        (compaction, _COMPACTORS[0], {refills.REFILLER}),
+        (compaction, _COMPACTORS[1], set()),
+        (compaction, _READS_FOR_A_SUMMARY[0], set()),
+        (compaction, refills.REFILLER, {"_atomic_replace_items", "clear_session"}),
+        (session_persistence, _READS_FOR_A_RUN[0], {"wrapper"}),
+        (session_persistence, _READS_FOR_A_MODEL[0], {*_READS_FOR_A_RUN}),
+    ]
+    for owner, name, mentions in needed:
+        function: Any = inspect.unwrap(getattr(owner, name, None) or object)
+        code = getattr(function, "__code__", None)
+        if code is None or not mentions <= {
+            *(code.co_names + code.co_varnames + code.co_cellvars + code.co_consts)
+        }:
+            raise ImportError(
+                f"RoostSession cannot keep compaction safe with openai-agents {sdk_version}, "
+                f"whose {name} is missing or has changed; install openai-agents 0.30"
+            )
 
-    @functools.wraps(refill)
-    async def noting(compaction: Any, *args: Any, **kwargs: Any) -> None:
-        token = _this_refill.set(this := object())
-        _refills[this] = compaction.underlying_session
-        try:
-            await refill(compaction, *args, **kwargs)
-        finally:
-            del _refills[this]
-            _this_refill.reset(token)
 
-    return noting
-
-
-if _refill := getattr(OpenAIResponsesCompactionSession, _REFILLER, None):
-    setattr(OpenAIResponsesCompactionSession, _REFILLER, _noted(_refill))
-
-
-def _unsafe_compaction() -> Rejected:
-    return Rejected(
-        "UNSAFE_COMPACTION",
-        "a wrapper between the compaction and this session would clear it and then refill it, "
-        "which can lose the conversation; put the wrapper around the compaction",
-    )
+_check_the_sdk()
+refills.watch(_databases_of)
