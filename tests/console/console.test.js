@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
+import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -55,6 +57,39 @@ test("opening a database creates nothing, and SQL then does", async (t) => {
   const [owner] = await fleet.ownerAndOther("notes");
   await sees(page, "#details", owner.name);
   await sees(page, "#details", /^entities\/.*\/notes$/);
+});
+
+test("SQL applies once, though the browser sends it again when a connection breaks", async (t) => {
+  let repliesToLose = 1;
+  const balancer = createServer((front) => {
+    const back = connect(new URL(fleet.nodes[0].url).port, "127.0.0.1");
+    let isDoomed = false;
+    front.on("data", (bytes) => (isDoomed ||= bytes.includes("INSERT") && repliesToLose-- > 0)).pipe(back);
+    back.on("data", (bytes) => (isDoomed ? front.destroy() : front.write(bytes)));
+    for (const [one, other] of [[front, back], [back, front]]) one.on("error", () => {}).on("close", () => other.destroy());
+  });
+  await once(balancer.listen(0, "127.0.0.1").unref(), "listening");
+  const page = await open(t, `http://127.0.0.1:${balancer.address().port}/#db/once`);
+  await run(page, "CREATE TABLE t (x)", "0 rows changed");
+  await run(page, "INSERT INTO t VALUES (1)", /1 row changed|may or may not/);
+  await run(page, "SELECT count(*) FROM t", /^1 row ·/);
+  assert.deepEqual(await page.locator("#rows td").allTextContents(), ["1"]);
+});
+
+test("an answer that may follow a commit says so, and a stamp that is asked for is used", async (t) => {
+  const answers = [
+    { status: 502, body: "<html>" },
+    { status: 409, json: { code: "KEYS_LOST", message: "begin it with after-0123abcd- and so on" } },
+  ];
+  let key;
+  const page = await open(t, `${fleet.nodes[0].url}/#db/doubts`, (page) =>
+    page.route("**/pipeline", (route) => {
+      key = route.request().headers()["idempotency-key"];
+      return answers.length ? route.fulfill(answers.shift()) : route.continue();
+    }),
+  );
+  for (const outcome of ["may or may not have run", "cannot tell", "0 rows changed"]) await run(page, "CREATE TABLE t (x)", outcome);
+  assert.match(key, /^after-0123abcd-/);
 });
 
 test("a busy database is among the heaviest, and leads to its page", async (t) => {

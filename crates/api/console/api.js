@@ -21,18 +21,18 @@ export function askForToken(refusal = "") {
 }
 
 /** Gives the reply's JSON. A 401 executed nothing, so the request is sent again with a new token. */
-export async function request(path, { patienceMs = 30_000, ...options } = {}) {
+export async function request(path, { patienceMs = 30_000, key, ...options } = {}) {
   for (;;) {
     const { token } = sessionStorage;
     $("change-token").hidden = !token;
-    const headers = token ? { Authorization: `Bearer ${token}` } : {};
+    const headers = { ...(token && { Authorization: `Bearer ${token}` }), ...(key && { "Idempotency-Key": key }) };
     const signal = AbortSignal.timeout(patienceMs);
     const reply = await fetch(path, { ...options, headers, signal }).catch(() => {
       throw new Error(`${location.host} does not answer. Every node serves this console.`);
     });
     const body = await reply.json().catch(() => ({ message: `HTTP status ${reply.status}` }));
     if (reply.ok) return body;
-    if (reply.status !== 401) throw Object.assign(new Error(body.message), { status: reply.status });
+    if (reply.status !== 401) throw Object.assign(new Error(body.message), { status: reply.status, code: body.code });
     if (token === sessionStorage.token) await askForToken(token ? body.message : "");
   }
 }

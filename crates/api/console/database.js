@@ -9,6 +9,8 @@ const CHARACTERS_SHOWN = 2000;
 const WRAPPED_FROM = 40;
 
 let opened = "";
+/** What the keys must begin with, if a database has lost some of its own. */
+let keyStamp = "";
 
 /** Only looks: a link to this page must neither create a database nor run anything. */
 export async function openDatabase(name) {
@@ -61,7 +63,9 @@ function record({ key, owner, txid, awake_s, inline_pages, inline_idempotency_re
 
 async function send(name, work) {
   const requests = [work, { type: "get_autocommit" }, { type: "close" }];
-  const { results } = await request(`/db/${name}/v3/pipeline`, { method: "POST", body: JSON.stringify({ requests }) });
+  // A browser sends even a POST again, unasked, if a connection that it has used before breaks.
+  const key = keyStamp + crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const { results } = await request(`/db/${name}/v3/pipeline`, { method: "POST", key, body: JSON.stringify({ requests }) });
   const [{ response, error }, autocommit] = results;
   return { result: response?.result, error, leftOpen: autocommit.response?.is_autocommit === false };
 }
@@ -99,12 +103,21 @@ function say(kind, words) {
   $("outcome").replaceChildren(html("span", { class: kind }, words));
 }
 
+/** The answer may be a proxy's, or be to the browser's second copy and say nothing of the first. */
+function failure({ status, code, message }) {
+  if (code === "KEYS_LOST") {
+    keyStamp = message.match(/after-[0-9a-f]{8}-/)?.[0] ?? "";
+    return "This database was damaged lately, and cannot tell whether the SQL has run. Look, and then run it again.";
+  }
+  const isRefusal = status < 500 && status !== 408 && status !== 429;
+  return isRefusal ? message : `${message.replace(/\.$/, "")}. The SQL may or may not have run.`;
+}
+
 async function run(name) {
   const began = performance.now();
-  const { result, error, leftOpen } = await execute(name, $("sql").value).catch((error) => {
-    const doubt = error.status ? "" : " The SQL may or may not have run.";
-    return { error: { message: error.message + doubt } };
-  });
+  const { result, error, leftOpen } = await execute(name, $("sql").value).catch((error) => ({
+    error: { message: failure(error) },
+  }));
   if (name !== opened) return;
   if (error) return say("bad", error.message);
   if (result?.cols.length) showRows(result);
