@@ -20,7 +20,8 @@ The import also checks each private function that the session relies on, and the
 Each fails without its fix, but for `test_a_clear_waits_for_the_refill_of_another_store_and_both_succeed`, which guards bystanders.
 
 **Cost.** One private method of the SDK is wrapped. The refill of a session whose class is neither the SDK's nor ours costs two reads of one item. Meanwhile a clear or a pop of any `RoostSession` in the process waits,
-and is refused if that refill fails or takes over 2 s. A subclass that passes none of a summary on is refused.
+and is refused if that refill fails or takes over 2 s. A subclass that passes none of a summary on is refused, and so is the application's own clear or pop
+of a session while a subclass or a wrapper is replacing it.
 
 **What failed.** The first fix searched the event loop's tasks for a wrapper of the same id, and the second went by the context or the id. A wrapper that changed both got past them.
 Making every clear a compare-and-swap would not do: a death before the refill would still lose all, and an application's own clear must not depend on what it last read.

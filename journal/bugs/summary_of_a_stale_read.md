@@ -22,3 +22,6 @@ and `test_the_summary_of_a_response_needs_the_model_and_not_just_the_sdk_to_have
 **Attacked.** A resumed run was taken to go on from the last turn through the same session object. So the summary of its response erased a turn that was taken there while it waited for its approval.
 What a run has seen is now kept on its context, which the SDK carries into the resumed run (`test_the_summary_of_a_resumed_run_replaces_no_turn_that_was_taken_while_it_waited`).
 A run whose state was serialised has lost that, and is compacted in the `input` mode. The rest was only read.
+
+A later attack found that an earlier compaction's read could pass for this one's. If the session was cleared from another task and then restored from a backup, a summary of nothing replaced it.
+A read now counts only for the compaction that made it (`test_nor_is_one_that_has_been_restored_to_what_an_earlier_compaction_read`, which failed before).

@@ -7,6 +7,7 @@ import importlib
 import sys
 import time
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
 
@@ -329,6 +330,22 @@ async def test_a_session_that_the_sdk_remembers_as_empty_is_not_replaced_by_a_su
     assert await other.get_items() == HISTORY
     await session.run_compaction({"force": True})
     assert await other.get_items() == SUMMARY
+
+
+async def test_nor_is_one_that_has_been_restored_to_what_an_earlier_compaction_read(
+    client: roost.Client, name: str, tmp_path: Path
+) -> None:
+    stored = RoostSession(name, client)
+    session, db = compacting(stored), client.database(stored.database_name)
+    session.should_trigger_compaction = lambda _: False
+    await stored.add_items(HISTORY)
+    await session.run_compaction()
+    db.export_file(tmp_path / "backup")
+    await asyncio.create_task(session.clear_session())
+    db.import_file(tmp_path / "backup")
+    with pytest.raises(roost.Conflict):
+        await session.run_compaction({"force": True})
+    assert await stored.get_items() == HISTORY
 
 
 @pytest.mark.parametrize("history", [[], said("yes")])

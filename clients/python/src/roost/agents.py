@@ -76,7 +76,7 @@ class _Read:
     is_for_a_response: bool = False
     """It served a requested compaction that summarises a model's response, and not the items."""
     compaction: object = None
-    """The SDK's session that it served."""
+    """The one compaction that it served."""
 
 
 _F = TypeVar("_F", bound=Callable[..., Awaitable[list[TResponseInputItem]]])
@@ -115,7 +115,8 @@ def _as_one_read(get_items: _F) -> _F:
 
 
 def _note_for_summary(seen: _Read, compactor: FrameType) -> None:
-    seen.compaction = compactor.f_locals.get("self")
+    # A mark stands for the frame, which would keep all its items in memory.
+    seen.compaction = compactor.f_locals.setdefault("_roost_mark", object())
     if _caller_among(_READS_FOR_A_SUMMARY):
         _summarised.set(seen)
     elif (earlier := _summarised.get()) and earlier.compaction is not seen.compaction:
