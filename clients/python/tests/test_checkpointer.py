@@ -9,7 +9,7 @@ import operator
 import os
 from collections.abc import AsyncGenerator, Callable, Sequence
 from pathlib import Path
-from typing import Annotated, Any, TypedDict
+from typing import Annotated, Any, TypedDict, cast
 
 import pytest
 from conversation import agent, question, thread
@@ -20,7 +20,7 @@ from langgraph.checkpoint.conformance import checkpointer_test, validate
 from langgraph.errors import GraphInterrupt
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.pregel import Pregel
-from langgraph.types import Command, Durability, RetryPolicy, interrupt
+from langgraph.types import Command, Durability, RetryPolicy, StateUpdate, interrupt
 from proxy import EXPIRED, Proxy
 
 import roost
@@ -583,6 +583,42 @@ def test_an_update_that_saves_no_checkpoint_is_not_hidden_by_a_run_that_has_not_
     proxy.after_each = lambda: say(fast, not is_update_slow) if len(proxy.seen) == 1 else None
     say(slow, is_update_slow)
     assert set() < acknowledged <= set(fast.get_state(thread(name)).values["log"])
+
+
+@pytest.mark.parametrize("kind", ["two steps", "a copy", "an edited copy"])
+@pytest.mark.parametrize("is_async", [False, True])
+async def test_no_step_of_an_update_hides_a_turn_that_came_after_its_first_read(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, kind: str, is_async: bool
+) -> None:
+    fast, slow = (turns(RoostSaver(it)) for it in (client, proxied))
+    update: Any = functools.partial(asyncio.to_thread, slow.bulk_update_state)
+    edit = StateUpdate({"log": ["edit"]}, "model")
+    copy = StateUpdate(None if kind == "a copy" else cast(Any, [edit]), "__copy__")
+    steps = [[edit], [edit]] if kind == "two steps" else [[copy]]
+
+    async def update_with_a_rival_after(requests: int) -> bool:
+        """Whether the rival came before the update had ended."""
+        config = thread(f"{name}-{requests}")
+
+        def interfere() -> None:
+            if len(proxy.seen) == requests:
+                fast.invoke({"log": ["rival"]}, config)
+
+        fast.invoke({"log": []}, config)
+        proxy.seen.clear()
+        proxy.after_each = interfere
+        try:
+            await (slow.abulk_update_state if is_async else update)(config, steps)
+        except roost.Conflict:
+            assert len(proxy.seen) > requests
+        has_come = len(proxy.seen) >= requests
+        assert ("rival" in fast.get_state(config).values["log"]) == has_come
+        return has_come
+
+    requests = 1
+    while await update_with_a_rival_after(requests):
+        requests += 1
+    assert requests > 2
 
 
 def with_a_subgraph(client: roost.Client, retry: RetryPolicy | None = None, **options: Any) -> Any:

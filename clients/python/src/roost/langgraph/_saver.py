@@ -21,8 +21,10 @@ from .._sync import Client
 from ._pieces import Hints
 from ._run import in_run, watch_runs
 from ._thread import Thread
+from ._update import watch_updates
 
 watch_runs()
+watch_updates()
 
 
 class RoostSaver(BaseCheckpointSaver[str]):

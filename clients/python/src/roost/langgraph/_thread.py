@@ -29,6 +29,7 @@ from .._stream import Stream
 from . import _sql as sql
 from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, join
 from ._run import require_watched
+from ._update import known_latest
 
 _PAGE_ROWS = 256
 _REQUEST_BYTES = 4 << 20
@@ -88,6 +89,10 @@ class Thread:
                 expectations.append((sql.PUT_CHILDS_RUN, [ns, parent, parent.run]))
         if expectations and rebuilt:
             expectations.append(_expect_known_writes(config, rebuilt))
+        latest = known_latest().get((self._database.name, ns))
+        if latest and not expectations:
+            # It is an update's copy of a checkpoint, and does not build on its parent.
+            expectations.append(_expect_latest(ns, checkpoint["id"], latest, None))
         if ns and metadata.get("source") in ("input", "loop"):
             expectations += _expect_no_rival_at_root(config)
         held = {name: version for name, version in versions.items() if name in values}
@@ -117,6 +122,7 @@ class Thread:
 
         yield from self._save(statements)
         self._hints.note_saved(checkpoint["id"])
+        known_latest()[self._database.name, ns] = checkpoint["id"]
         return self._config(ns, checkpoint["id"])
 
     def put_writes(
@@ -179,7 +185,8 @@ class Thread:
         [found], channels, pieces, writes = results
         found_id, parent, metadata_type, metadata, checkpoint_type, packed, latest = found
         checkpoint_id = _ReadId(found_id)
-        checkpoint_id.run, checkpoint_id.latest = secrets.token_hex(8), latest
+        checkpoint_id.run = secrets.token_hex(8)
+        checkpoint_id.latest = known_latest().setdefault((self._database.name, ns), latest)
         checkpoint_id.written = [name for _, name, *_ in writes]
         checkpoint_id.results = Counter(t for t, name, *_ in writes if name not in WRITES_IDX_MAP)
         checkpoint_id.answers = {task: data for task, name, _, data in writes if name == RESUME}
@@ -338,12 +345,18 @@ def _expect_no_rival(
         latest = None
     else:
         return []
+    return [_expect_latest(ns, checkpoint_id, latest, parent or None)]
+
+
+def _expect_latest(
+    ns: str, checkpoint_id: str, latest: str | None, parent: str | None
+) -> Statement:
     if latest is not None and checkpoint_id < latest:
         message = (
             "the latest checkpoint is dated later than this one; is this machine's clock slow?"
         )
         raise Conflict(sql.THREAD_CHANGED, message)
-    return [(sql.EXPECT_LATEST, [ns, checkpoint_id, latest, parent or None])]
+    return sql.EXPECT_LATEST, [ns, checkpoint_id, latest, parent]
 
 
 def _found_nothing(config: RunnableConfig, source: str | None) -> bool:
