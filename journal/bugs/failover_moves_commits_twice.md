@@ -13,7 +13,7 @@ So does a sealed owner, which used to delete its overflow objects whenever a lat
 **Test.** `a_database_with_a_large_commit_is_back_in_time_if_reading_that_once_allows_it` in the simulator's `large.rs`, and all of `borrowing.rs`. In half of the seeds every claim borrows that can.
 The ownership model has borrowing claims, with two terms. With three and the sweep it passed once, in 323 s of a debug build on a busy machine, and is left out of the tests. The seeds seldom keep one from its checkpoint until the sweep, so that wait rests on the model and the scenarios. Of 1,000 new storms 428 had such a claim, and 97 one that borrowed from two logs. None failed, nor did any of 1,000 lasting seeds.
 
-**Cost.** Such a record is of format version 3. Until the checkpoint, a node of an earlier build answers `DAMAGED` for that database and does not sweep the log. The replayed pages stay in memory
+**Cost.** Such a record is of format version 3, so a fleet of version 2 must be [upgraded](fleet_version_not_raised.md) before any claim borrows. Until the checkpoint, a node of an earlier build answers `DAMAGED` for that database and does not sweep the log. The replayed pages stay in memory
 until then too, and the sweep may come two minutes later. The commits are still read once, so P5 still needs a link that can do that in about 15 s.
 
 **What failed.**
@@ -31,7 +31,7 @@ until then too, and the sweep may come two minutes later. The commits are still 
 - *Nodes of the earlier build joining* beside a living borrower. One became the database's home, and so every node answered `DAMAGED`, the borrower too, for as long as the checkpoint was held up.
 
 Each time a node of this build then had every row. But after a rollback the database stays refused until one runs, which [operating.md](../../docs/operating.md#draining-and-upgrades) now says.
-The version of `fleet` is not raised, so an earlier build [still starts on such a bucket](fleet_version_not_raised.md).
+The version of `fleet` was not raised, so an earlier build still started on such a bucket, which is [mended](fleet_version_not_raised.md).
 
 In the simulator: checkpoints held up for 500 s, with borrowers that die and claims that land late; seven borrowers on a node of 256 MB; and three on a link of 1.25 MB/s, which were back in 12 s and not 24, and held up no neighbour.
 Two scenes are now in `borrowing.rs`: a claim that lands for a wake that fails, and the erasure of a deleted neighbour from a lender's log. The seeds must reach a claim that borrows from two logs.

@@ -25,7 +25,7 @@ For the fence without a record: `nor_does_one_whose_log_has_lost_its_end_too`, `
 **Cost.** Format: an open term's record has one more field, of up to 480 versions, or about 18 KB on S3. It is the last, and earlier builds pass over it, so the version stays. A term that such a build holds or seals is not fenced in this way.
 Speed: one small read for each write to the log that was left in doubt, for which a watermark waits up to 0.3 s, and one more read for a segment whose cell held something unexpected.
 The first replacement behind a lost record reads the whole ring and makes up to 1,024 writes, and each later one 512 small reads. On a large fleet's budget the first may have to be sent again, and goes on where it stopped. Those writes wait their turn as its tenant's.
-A fence's seal is of format version 3. An earlier build leaves such a term *sealing*, and its databases wait for a newer node.
+A fence's seal is of format version 3, so a fleet of version 2 must be [upgraded](fleet_version_not_raised.md) first. An earlier build leaves such a term *sealing*, and its databases wait for a newer node.
 A store that cannot copy an object on a condition leaves the replacement with `DAMAGED` while any cell is unreadable, until that is removed. The copy and its condition have run on the test bucket, SeaweedFS, Azurite and our stand-in for Google, and on no real cloud.
 
 **What failed.** At first the owner only looked at its record, and did not settle its doubts beforehand. A spell of lost replies then came back a round later as commits of four round trips, which a test forbids.
@@ -58,5 +58,6 @@ If the record was put back, the sealer followed that seal to itself, blamed a ne
   A store that makes it counts as one that cannot copy. A seal that leads back to itself, as an earlier build may have left, is now a loss like any other: the term is sealed, its databases answer `DAMAGED`, and putting the copy back repairs them.
 - *Test.* `nor_does_one_whose_copies_are_made_again_after_its_seals`, with a store that heeds the version and one that does not, and `a_seal_in_place_of_what_it_set_aside_is_a_loss_until_that_is_put_back`. Both failed before.
   `the_store_copies_an_object_only_while_it_has_the_version_that_is_named` is among the tests of any store.
+  With a real node behind a proxy that garbled the log and later sent every copy again, the store refused them all and no row was lost. With `001e154` it made them, and the other database did not answer.
 - *Cost.* One more request for each cell that fails its checksums. Nothing that is stored has changed.
 - *What was rejected.* Copying by way of a second key needs no condition, but a proxy that repeats both copies in order defeats it.

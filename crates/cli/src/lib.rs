@@ -15,6 +15,7 @@ mod sql;
 mod status;
 mod table;
 mod tenant;
+mod upgrade;
 mod usage;
 mod verify;
 
@@ -55,6 +56,8 @@ pub enum Command {
     Doctor(Args<doctor::Args>),
     /// Check the data in a bucket, with or without a fleet running
     Verify(Args<verify::Args>),
+    /// Raise a fleet's format version, once every node has this build
+    Upgrade(Args<upgrade::Args>),
 }
 
 #[derive(clap::Args)]
@@ -83,6 +86,7 @@ impl Command {
             Self::Tenant(command) => command.run(),
             Self::Doctor(args) => args.run(doctor::run),
             Self::Verify(args) => args.run(verify::run),
+            Self::Upgrade(args) => args.run(upgrade::run),
         }
     }
 }

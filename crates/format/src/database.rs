@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{BORROWING_VERSION, VERSION, unwrap, wrap};
+use crate::envelope::{LATEST_VERSION, VERSION, unwrap, wrap};
 use crate::{
     Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, PackedPage, PageNo, Stored,
 };
@@ -134,16 +134,15 @@ impl Stored for DatabaseRecord {
             return wrap(Self::KIND, VERSION, self);
         }
         assert!(self.owner.is_some(), "a release holds all of its database's commits");
-        wrap(Self::KIND, BORROWING_VERSION, &(self, &self.borrowed))
+        wrap(Self::KIND, LATEST_VERSION, &(self, &self.borrowed))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
         match unwrap(Self::KIND, VERSION, bytes) {
-            Err(Damage::Newer(BORROWING_VERSION)) => {}
+            Err(Damage::Newer(LATEST_VERSION)) => {}
             plain => return plain,
         }
-        let (record, borrowed): (Self, Vec<Borrowed>) =
-            unwrap(Self::KIND, BORROWING_VERSION, bytes)?;
+        let (record, borrowed): (Self, Vec<Borrowed>) = unwrap(Self::KIND, LATEST_VERSION, bytes)?;
         let ends = std::iter::once(record.txid).chain(borrowed.iter().map(|it| it.last));
         let is_sound = record.owner.is_some() && ends.is_sorted_by(|a, b| a < b);
         is_sound.then_some(Self { borrowed, ..record }).ok_or(Damage::Malformed)

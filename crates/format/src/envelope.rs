@@ -9,12 +9,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) const VERSION: u8 = 2;
-/// Of a database's record that [borrows](crate::Borrowed) commits. A build that
-/// does not know of those must neither claim the database nor sweep their log.
-pub(crate) const BORROWING_VERSION: u8 = 3;
-/// Of the index of [a fence's seal](crate::bundle::Displaced). A build that cannot look behind one must
-/// leave the log to a build that can.
-pub(crate) const FENCE_VERSION: u8 = 3;
+/// Of what a build of [`VERSION`] must leave alone: a database's record that [borrows](crate::Borrowed)
+/// commits, and the index of [a fence's seal](crate::bundle::Displaced). Neither may be written until
+/// [`fleet`](crate::FleetRecord) bears this version too, and so keeps such builds from starting.
+pub const LATEST_VERSION: u8 = 3;
 
 /// Why stored bytes cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,8 +24,8 @@ pub enum Damage {
     #[error("it has format version {0}, which this node does not know: upgrade the node")]
     Newer(u8),
     #[error(
-        "it has format version {0}, and this build only reads {VERSION}: export the databases \
-         with the build that wrote them, and import them into a new fleet"
+        "it has format version {0}, and this build reads none before {VERSION}: export the \
+         databases with the build that wrote them, and import them into a new fleet"
     )]
     Obsolete(u8),
     #[error("it is malformed")]
@@ -102,7 +100,7 @@ pub fn appended<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
 
 /// The first fields of a structure, unchecked.
 pub(crate) fn peek<T: DeserializeOwned>(kind: [u8; 4], start: &[u8]) -> Option<T> {
-    let [VERSION | BORROWING_VERSION, body @ ..] = start.strip_prefix(&kind)? else { return None };
+    let [VERSION | LATEST_VERSION, body @ ..] = start.strip_prefix(&kind)? else { return None };
     postcard::from_bytes(body).ok()
 }
 

@@ -31,7 +31,7 @@ pub use crash::{
     SqlPrint, TokenId,
 };
 pub use database::{Borrowed, CreationMarker, DatabaseRecord, MAX_INLINE_BYTES, RecordHead};
-pub use envelope::{Damage, Stored, appended, is_intact};
+pub use envelope::{Damage, LATEST_VERSION, Stored, appended, is_intact};
 pub use idempotency::{
     Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey, Step,
 };

@@ -1,8 +1,10 @@
 //! `terms/<term>`: a node's lease, and the table of contents of its log.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, DatabaseName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
+use crate::envelope::{LATEST_VERSION, VERSION, unwrap, wrap};
+use crate::{Cell, Damage, DatabaseName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
 
 /// Who holds a term, and where to reach them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,8 +153,24 @@ impl Stored for TermRecord {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FleetRecord {
     pub secret: [u8; 32],
+    /// Its envelope bears the [`LATEST_VERSION`], so other objects may too.
+    #[serde(skip)]
+    pub is_upgraded: bool,
 }
 
 impl Stored for FleetRecord {
     const KIND: [u8; 4] = *b"flet";
+
+    fn encode(&self) -> Bytes {
+        wrap(Self::KIND, if self.is_upgraded { LATEST_VERSION } else { VERSION }, self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, Damage> {
+        match unwrap(Self::KIND, VERSION, bytes) {
+            Err(Damage::Newer(LATEST_VERSION)) => {
+                Ok(Self { is_upgraded: true, ..unwrap(Self::KIND, LATEST_VERSION, bytes)? })
+            }
+            earlier => earlier,
+        }
+    }
 }

@@ -32,6 +32,7 @@ mod wal;
 pub mod world;
 
 pub use cluster::policy::quarantine::{CrashExit, ListedCrash};
+pub use cluster::upgrade::{Upgrade, upgrade_fleet};
 pub use config::Config;
 pub use frontend::files::Export;
 pub use frontend::ledger::Stored;

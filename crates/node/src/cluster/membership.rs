@@ -10,7 +10,8 @@ use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use roost_format::{
-    Damage, FleetRecord, Member, PolicyRecord, Stored, TermId, TermRecord, TermState, keys,
+    Damage, FleetRecord, LATEST_VERSION, Member, PolicyRecord, Stored, TermId, TermRecord,
+    TermState, keys,
 };
 use roost_protocol::health::PEERS_FOR_A_DECISION;
 use roost_protocol::padding;
@@ -189,8 +190,10 @@ pub(crate) async fn next_listing(cluster: &Cluster, last_read: &mut TermId) -> V
     join(refresh(cluster), read_in_turn(cluster, last_read)).await.0
 }
 
+/// The mark says which version of the format this build knows, for an [upgrade](super::upgrade).
 pub(crate) async fn mark_member(cluster: &Cluster, term: TermId) {
-    cluster.store.write(Purpose::Lease, &keys::member(term), Bytes::new(), Condition::Absent).await;
+    let mark = Bytes::from_static(&[LATEST_VERSION]);
+    cluster.store.write(Purpose::Lease, &keys::member(term), mark, Condition::Absent).await;
 }
 
 /// A term whose record is written, and that is not yet among the members. It gives a node that
@@ -246,7 +249,7 @@ pub(crate) async fn fleet_record(store: &Store, tasks: &Tasks) -> Result<FleetRe
         // First, so that a fleet without one is known to have lost it.
         let no_rules = PolicyRecord::default().encode();
         store.write(Purpose::Lease, keys::POLICY, no_rules, Condition::Absent).await;
-        let fleet = FleetRecord { secret: tasks.random_bytes() };
+        let fleet = FleetRecord { secret: tasks.random_bytes(), is_upgraded: true };
         store.write(Purpose::Lease, keys::FLEET, fleet.encode(), Condition::Absent).await;
     }
 }

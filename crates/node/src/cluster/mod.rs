@@ -12,9 +12,11 @@ pub(crate) mod placement;
 pub(crate) mod policy;
 pub(crate) mod probe;
 pub(crate) mod roster;
+pub(crate) mod upgrade;
 pub(crate) mod witness;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use roost_format::{Damage, TermId, TermRecord, keys};
@@ -43,6 +45,8 @@ pub(crate) struct Cluster {
     pub identities: Identities,
     pub outbound: Outbound,
     pub demand: Mutex<Demand>,
+    /// `fleet` has been seen to be [upgraded](upgrade).
+    pub has_seen_upgrade: AtomicBool,
 }
 
 impl Cluster {
@@ -57,6 +61,7 @@ impl Cluster {
             identities: Identities::default(),
             outbound: Outbound::default(),
             demand: Mutex::default(),
+            has_seen_upgrade: AtomicBool::new(false),
         });
         cluster.store.set_witness(witness::peers_of(&cluster));
         cluster.store.set_carrier(carrier::peers_of(&cluster));

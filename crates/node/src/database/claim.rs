@@ -32,6 +32,7 @@ use super::spill::Spill;
 use super::table::Absent;
 use super::{Service, Term, marker, quota};
 use crate::cluster::messages::Released;
+use crate::cluster::upgrade::is_upgraded;
 use crate::config::Config;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
@@ -135,6 +136,9 @@ pub(super) async fn wake(
                 record.revision = 0;
             }
             let mut borrower = found.and_then(|it| borrow(&service.config, it, &record, reading));
+            if borrower.is_some() && !Box::pin(is_upgraded(&service.cluster, why)).await {
+                borrower = None;
+            }
             let spill = match borrower {
                 None => Box::pin(Spill::write(term, why, &mut record)).await,
                 Some(_) => None,

@@ -42,8 +42,8 @@ use crate::runtime::steps::Steps;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::is_marked;
 use crate::storage::store::Written;
-use crate::wal::fence_without_record;
 use crate::wal::recovery::Unreadable;
+use crate::wal::{Unfenced, fence_without_record};
 use crate::world::{Condition, Instant, Runtime};
 
 /// More claims than any database sees between two losses, and in thousands, more commits.
@@ -429,13 +429,21 @@ fn unbound(refusal: Failure) -> Failure {
     }
 }
 
-fn unfenced(term: TermId, slot: &Damaged) -> Failure {
+fn unfenced(term: TermId, why: &Unfenced) -> Failure {
     let (record, log) = (keys::term(term), keys::log(term));
+    let reason = match why {
+        Unfenced::BeforeUpgrade => format!(
+            "{record} cannot be read and the fleet has an earlier format. Put that back, or run \
+            `roost upgrade` once every node has this build"
+        ),
+        Unfenced::Uncopied(cell) => format!(
+            "neither {record} nor {cell} can be read and the bucket makes no conditional copy of \
+            the latter. Try again, put one back, or give up all the damaged objects under {log} \
+            by removing them"
+        ),
+    };
     Failure::Damaged(format!(
-        "The database may still have an owner, which cannot be fenced while neither {record} nor {} \
-        can be read and the bucket makes no conditional copy of the latter. Try again, put one back, or \
-        give up all the damaged objects under {log} by removing them",
-        slot.key
+        "The database may still have an owner, which cannot be fenced while {reason}"
     ))
 }
 

@@ -14,7 +14,7 @@ use futures::channel::oneshot;
 use futures::future::join3;
 use roost_engine::{Caller, Engine};
 use roost_format::{
-    Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, Reason, Tenant,
+    Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Reason, Tenant,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::cpu::Class;
@@ -81,7 +81,13 @@ impl Node {
             placement::read_stored(&store),
         )
         .await;
-        let secret = fleet?.secret;
+        let FleetRecord { secret, is_upgraded } = fleet?;
+        cluster.has_seen_upgrade.store(is_upgraded, Ordering::Relaxed);
+        if !is_upgraded {
+            tracing::warn!(
+                "this fleet has an earlier format: once every node has this build, run `roost upgrade`"
+            );
+        }
         let policy = match policy {
             Ok(policy) => policy,
             // The fleet may have been created since.

@@ -29,7 +29,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::cells::{is_free, seal_for};
 pub(crate) use self::compactor::pack_for_another;
 use self::epochs::LoggedEpochs;
-pub(crate) use self::fence::{behind_fence, fence_without_record};
+pub(crate) use self::fence::{Unfenced, behind_fence, fence_without_record};
 use self::garbage::Series;
 pub(crate) use self::gate::Gate;
 use self::lease::Lease;

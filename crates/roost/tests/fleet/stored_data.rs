@@ -276,7 +276,7 @@ async fn a_node_does_not_start_in_a_fleet_of_another_format() {
     fleet.kill_and_wipe(0).await;
     let objects = fleet.objects();
     let ours = objects.get(keys::FLEET).await.unwrap();
-    for (step, advice) in [(1, "upgrade the node"), (-1, "export the databases")] {
+    for (step, advice) in [(1, "upgrade the node"), (-2, "export the databases")] {
         objects.set(keys::FLEET, Some(of_another_version(ours.clone(), step))).await;
         let before = (objects.get(keys::FLEET).await, objects.keys("terms/").await);
         let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
@@ -285,6 +285,29 @@ async fn a_node_does_not_start_in_a_fleet_of_another_format() {
         assert!(verified.out.contains("UNCHECKED fleet"));
         assert_eq!((objects.get(keys::FLEET).await, objects.keys("terms/").await), before);
     }
+}
+
+#[tokio::test]
+async fn a_fleet_of_the_earlier_format_serves_and_is_upgraded_once_no_earlier_node_has_a_term() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.db(0, "notes").create_notes().await;
+    fleet.kill_and_wipe(0).await;
+    let objects = fleet.objects();
+    let upgraded = objects.get(keys::FLEET).await.unwrap();
+    let earlier = Some(of_another_version(upgraded.clone(), -1));
+    objects.set(keys::FLEET, earlier.clone()).await;
+    objects.set(&objects.keys(keys::MEMBERS).await[0], Some(Vec::new())).await;
+    fleet.roost(&["upgrade"]).await.fails(1, "are of an earlier build");
+
+    fleet.start_node(0).await;
+    let notes = fleet.db(0, "notes").notes().await;
+    fleet.roost(&["verify"]).await.ok();
+    assert_eq!(objects.get(keys::FLEET).await, earlier);
+    for _ in 0..2 {
+        fleet.roost(&["upgrade"]).await.ok();
+        assert_eq!(objects.get(keys::FLEET).await.unwrap(), upgraded);
+    }
+    assert_eq!(fleet.db(0, "notes").notes().await, notes);
 }
 
 /// The first owner dies with a commit that is larger than a part. Whether its checkpoint had stored

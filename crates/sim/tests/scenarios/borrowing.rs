@@ -10,6 +10,7 @@ use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Cut, InForce, Machine, Requests};
 
 use crate::damage::{REMOVE, expect_damage};
+use crate::newer::{restart_in_an_earlier_format, set_upgraded};
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
 
 /// It goes to an overflow object, and its checkpoint needs a layer.
@@ -50,15 +51,42 @@ fn a_log_is_swept_only_once_its_borrower_has_made_a_checkpoint_which_is_due_at_o
     });
 }
 
-/// A known issue: nothing raises the version of `fleet`, which is all that keeps an earlier build out.
 #[test]
-#[should_panic(expected = "an earlier build would still start")]
 fn no_record_is_of_a_later_version_than_its_fleet() {
     play(2, borrowing(), async |stage| {
         let _no_layers = borrow(&stage).await;
         let version = |key: &str| stage.bucket.bytes(key)[4];
         let (record, fleet) = (version(&keys::database(&name(0))), version(keys::FLEET));
         assert!(record <= fleet, "an earlier build would still start");
+    });
+}
+
+#[test]
+fn no_claim_borrows_until_its_fleet_is_upgraded_which_running_nodes_notice() {
+    play(1, borrowing(), async |stage| {
+        restart_in_an_earlier_format(&stage, 3).await;
+        let no_layers = stage.bucket.inject(None, BucketFault::Hang(Requests::Under("layers/")));
+        stage.write(0, LARGE).await;
+        stage.crash(stage.owner(0));
+        stage.write(0, ROW).await;
+        assert_eq!(stage.bucket.bytes(&keys::database(&name(0)))[4], 2);
+        drop(no_layers);
+        set_upgraded(&stage, true);
+        drop(borrow(&stage).await);
+        until_swept(&stage).await;
+    });
+}
+
+/// An earlier build borrowed without raising the version of `fleet`.
+#[test]
+fn what_was_borrowed_before_an_upgrade_is_taken_in_by_the_next_claim() {
+    play(2, borrowing(), async |stage| {
+        let no_layers = borrow(&stage).await;
+        restart_in_an_earlier_format(&stage, 1).await;
+        stage.write(0, ROW).await;
+        assert_eq!(lenders(&stage), 0);
+        drop(no_layers);
+        until_swept(&stage).await;
     });
 }
 

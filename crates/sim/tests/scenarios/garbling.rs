@@ -15,6 +15,7 @@ use roost_sim::world::BucketFault::{
 use roost_sim::world::{Cut, Machine, Requests};
 
 use crate::damage::{FLIP_FIRST, REMOVE, replace_the_node};
+use crate::newer::set_upgraded;
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const DATABASES: usize = 6;
@@ -237,6 +238,27 @@ fn a_database_whose_term_has_lost_both_its_record_and_its_log_is_deleted() {
             || objects.iter().for_each(|it| stage.bucket.tamper(it, |_| Some(b"noise".into())));
         replace_the_node(&stage, harm).await;
         stage.delete(0).await.expect("the damaged database cannot be deleted");
+    });
+}
+
+#[test]
+fn no_log_is_fenced_without_its_record_until_its_fleet_is_upgraded() {
+    play(1, small_ring(), async |stage| {
+        stage.write(0, ROW).await;
+        let term = term_of_the_first(&stage);
+        set_upgraded(&stage, false);
+        replace_the_node(&stage, || stage.bucket.tamper(&keys::term(term), REMOVE)).await;
+        let cells = || {
+            Vec::from_iter(
+                stage.bucket.keys(&keys::log(term)).iter().map(|key| stage.bucket.bytes(key)),
+            )
+        };
+        let before = cells();
+        let refusal = format!("{:?}", delete_through(&stage, stage.running()[0]).await);
+        assert!(refusal.contains("roost upgrade"), "{refusal}");
+        assert_eq!(cells(), before);
+        set_upgraded(&stage, true);
+        stage.delete(0).await.unwrap();
     });
 }
 

@@ -1,7 +1,7 @@
 //! Objects of a format that is newer than the node. It cannot read them, and must not take that
 //! for damage that it may write over or seal in as a loss.
 
-use roost_format::{Stored, TermRecord, TermState, keys};
+use roost_format::{FleetRecord, Stored, TermRecord, TermState, keys};
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
@@ -25,6 +25,18 @@ fn shift(stage: &Stage, key: &str, step: i8) -> Vec<u8> {
         Some(bytes)
     });
     stage.bucket.bytes(key)
+}
+
+pub fn set_upgraded(stage: &Stage, is_upgraded: bool) {
+    let fleet = FleetRecord::decode(&stage.bucket.bytes(keys::FLEET)).unwrap();
+    stage.bucket.restore(keys::FLEET, FleetRecord { is_upgraded, ..fleet }.encode().into());
+}
+
+/// So many new nodes take the place of those that run, in a fleet that an earlier build created.
+pub async fn restart_in_an_earlier_format(stage: &Stage, nodes: usize) {
+    stage.running().into_iter().for_each(|machine| stage.crash(machine));
+    set_upgraded(stage, false);
+    stage.grow(nodes).await;
 }
 
 #[test]

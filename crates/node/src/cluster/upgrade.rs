@@ -1,0 +1,77 @@
+//! Raising the format version of a fleet that an earlier build created.
+//!
+//! A node reads `fleet` as it starts, and refuses a version that it does not know. Nothing else keeps an
+//! earlier build out, and nothing stops one that is already running. So nodes write only the version that
+//! `fleet` bears, and an operator raises that once the last such node is gone. No node can tell when that
+//! is, since a process that is frozen or cut off has no open term, and joins again without starting.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use roost_format::{FleetRecord, LATEST_VERSION, Stored, TermId, TermRecord, TermState, keys};
+
+use super::Cluster;
+use crate::config::Config;
+use crate::request::Damaged;
+use crate::runtime::metrics::Metrics;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
+use crate::storage::store::Store;
+use crate::world::{Bucket, Condition, Host};
+
+const WHY: Purpose<'static> = Purpose::InTurn;
+
+/// Whether this node may write objects of the latest version. Until it may, each call reads `fleet`.
+pub(crate) async fn is_upgraded(cluster: &Cluster, why: Purpose<'_>) -> bool {
+    if !cluster.has_seen_upgrade.load(Relaxed)
+        && let Ok(Some((fleet, _))) = cluster.store.read::<FleetRecord>(why, keys::FLEET).await
+    {
+        cluster.has_seen_upgrade.fetch_or(fleet.is_upgraded, Relaxed);
+    }
+    cluster.has_seen_upgrade.load(Relaxed)
+}
+
+/// How an attempt to upgrade a fleet ended.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Upgrade {
+    /// By this attempt, or an earlier one.
+    Done,
+    NoFleet,
+    /// Nodes of these names are of an earlier build, and have open terms. Nothing was changed.
+    HeldUpBy(Vec<String>),
+}
+
+/// It needs no node, and tries each request until the bucket answers.
+pub async fn upgrade_fleet(
+    host: Arc<dyn Host>,
+    bucket: Arc<dyn Bucket>,
+) -> Result<Upgrade, Damaged> {
+    let store =
+        Store::new(bucket, Tasks::new(host), Arc::new(Metrics::new()), &Config::new("", ""));
+    loop {
+        let Some((fleet, version)) = store.read::<FleetRecord>(WHY, keys::FLEET).await? else {
+            return Ok(Upgrade::NoFleet);
+        };
+        if fleet.is_upgraded {
+            return Ok(Upgrade::Done);
+        }
+        let members = store.list(WHY, keys::MEMBERS, None).await;
+        let terms = members.iter().filter_map(|key| keys::term_of_member(key));
+        let earlier = join_all(terms.map(|term| earlier_holder(&store, term))).await;
+        let earlier = Vec::from_iter(earlier.into_iter().flatten());
+        if !earlier.is_empty() {
+            return Ok(Upgrade::HeldUpBy(earlier));
+        }
+        let upgraded = FleetRecord { is_upgraded: true, ..fleet };
+        store.write(WHY, keys::FLEET, upgraded.encode(), Condition::Matches(version)).await;
+    }
+}
+
+/// A term whose record is lost holds nothing up, since it cannot be fenced until the upgrade.
+async fn earlier_holder(store: &Store, term: TermId) -> Option<String> {
+    let mark = store.get(WHY, &keys::member(term), None).await?;
+    let (record, _) = store.read::<TermRecord>(WHY, &keys::term(term)).await.ok()??;
+    let is_earlier = mark.bytes.first().is_none_or(|&version| version < LATEST_VERSION);
+    (is_earlier && record.state == TermState::Open).then_some(record.member.name)
+}
