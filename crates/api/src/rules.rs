@@ -81,22 +81,27 @@ impl Handler {
             }
             RuleRoute::Recount(name) => {
                 let after = listing::query(query)?.after;
-                return Ok(json_reply(&json!({ "next": self.node.recount(&name, after).await? })));
+                let next =
+                    self.node.recount(&name, after, access.caller(), access.tenant()).await?;
+                return Ok(json_reply(&json!({ "next": next })));
             }
             RuleRoute::Suspension(name) if is_put => Edit::Suspend(name),
             RuleRoute::Suspension(name) => Edit::Resume(name),
             RuleRoute::Quota(name) if is_put => {
-                let quota =
-                    quota_change(self.read_json(connection, body).await?)?.applied_to(&name, None);
+                let quota = quota_change(self.read_json(access, connection, body).await?)?
+                    .applied_to(&name, None);
                 Edit::SetQuota(name, quota)
             }
-            RuleRoute::Quota(name) if method == Method::PATCH => {
-                Edit::ChangeQuota(name, quota_change(self.read_json(connection, body).await?)?)
-            }
+            RuleRoute::Quota(name) if method == Method::PATCH => Edit::ChangeQuota(
+                name,
+                quota_change(self.read_json(access, connection, body).await?)?,
+            ),
             RuleRoute::Quota(name) => Edit::RemoveQuota(name),
             RuleRoute::Revocation(id) if is_put => {
-                let RevocationBody { expires } = self.read_json(connection, body).await?;
-                Edit::Revoke(id, expires)
+                let RevocationBody { expires } = self.read_json(access, connection, body).await?;
+                // Or a thief could forestall its revocation with one that the next change would drop.
+                let at_least = access.expiry_of(id).map_or(0, |UnixTime(own)| own);
+                Edit::Revoke(id, expires.map(|given| given.max(at_least)))
             }
             RuleRoute::Revocation(id) => Edit::Reinstate(id),
         };

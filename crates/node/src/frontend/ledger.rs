@@ -266,14 +266,18 @@ impl Frontend {
         quota: &StorageQuota,
         names: Vec<DatabaseName>,
         is_first: bool,
+        by: Caller,
+        payer: Option<&Tenant>,
     ) -> Result<(), Failure> {
         let charges = stream::iter(names).map(|name| self.charge_of(quota, name));
         let charges: Result<Vec<_>, _> = charges.buffered(MEASURED_AT_ONCE).try_concat().await;
         // The ledger is tried all the same: a damaged database cannot be restored without it.
         let statements = charges.clone().unwrap_or_else(|_| vec![statement(READ, [text("")])]);
+        self.policy.authorize(by, payer)?;
         match run(self, quota, statements).await {
             Err(Failure::Damaged(_)) => {
-                self.delete(&Account::own(&quota.ledger()), BOOKKEEPER, None).await?;
+                self.policy.authorize(by, payer)?;
+                self.delete(&Account::own(&quota.ledger()), by, None).await?;
                 if !is_first {
                     let message =
                         "The ledger was damaged, and is now empty. Recount from the start.";

@@ -72,6 +72,8 @@ impl Node {
         &self,
         tenant: &Tenant,
         after: Option<DatabaseName>,
+        by: Caller,
+        payer: Option<&Tenant>,
     ) -> Result<Option<DatabaseName>, Failure> {
         self.0.policy.catch_up().await?;
         let none =
@@ -83,7 +85,7 @@ impl Node {
         let query = ListingQuery { prefix, after, limit: RECOUNTED_PER_PAGE, deleted: true };
         let Listing { mut databases, next } = self.list(&query).await?;
         databases.extend(own);
-        self.0.frontend.recount_page(&quota, databases, is_first).await?;
+        self.0.frontend.recount_page(&quota, databases, is_first, by, payer).await?;
         Ok(next)
     }
 }

@@ -394,7 +394,9 @@ fn a_database_under_a_quota_is_restored_and_deleted_though_several_objects_are_d
             };
             replace_the_node(&stage, harm_all).await;
             // The ledger was on that node too. The damaged database cannot be measured yet.
-            let recount = async |node: Node| node.recount(&"acme".parse().unwrap(), None).await;
+            let recount = async |node: Node| {
+                node.recount(&"acme".parse().unwrap(), None, Caller::ANY_WRITER, None).await
+            };
             _ = stage.call(stage.running()[0], recount).await;
             assert!(stage.import(own(), "restore", &backup).await.is_ok(), "{kinds:?}");
             stage.call(stage.running()[0], recount).await.unwrap();

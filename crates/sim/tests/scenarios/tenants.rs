@@ -176,7 +176,8 @@ fn no_fault_takes_a_tenant_past_its_quota_or_makes_a_refusal_untrue() {
         assert!(told.executed.iter().all(|row| row.0 % 2 == 1 || found.contains(row)));
 
         stage.sim.sleep(seconds(10)).await;
-        let recount = async |node: Node| node.recount(&tenant(), None).await;
+        let recount =
+            async |node: Node| node.recount(&tenant(), None, Caller::ANY_WRITER, None).await;
         assert!(matches!(stage.call(Machine(1), recount).await, Ok(None)));
         let (counted, truth) = stage.counted_and_true().await;
         assert_eq!(counted, truth);
@@ -482,7 +483,11 @@ fn a_recount_that_finds_the_ledger_damaged_on_a_later_page_has_to_begin_again() 
         stage.bucket.tamper(&keys::database(&ledger), FLIP_FIRST);
 
         let recount = async |after| {
-            stage.call(Machine(0), async |node: Node| node.recount(&tenant(), after).await).await
+            stage
+                .call(Machine(0), async |node: Node| {
+                    node.recount(&tenant(), after, Caller::ANY_WRITER, None).await
+                })
+                .await
         };
         let later = recount(Some(name(1))).await;
         assert!(format!("{later:?}").contains("Recount from the start"), "{later:?}");
@@ -490,6 +495,36 @@ fn a_recount_that_finds_the_ledger_damaged_on_a_later_page_has_to_begin_again() 
         let (counted, truth) = stage.counted_and_true().await;
         assert_eq!((counted, truth.databases), (truth, 3));
     });
+}
+
+#[test]
+fn a_recount_that_waits_spares_a_damaged_ledger_once_its_token_is_revoked() {
+    for wait in 0..3 {
+        play(1, sleepy(), move |stage| async move {
+            stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+            stage.sql(0, &[CREATE]).await.unwrap();
+            let in_force = stage.node(Machine(0)).unwrap().in_force();
+            let ledger = in_force.storage_quota_of(&tenant()).unwrap().ledger();
+            stage.sim.sleep(seconds(60)).await;
+            stage.until(|| stage.audit.owner(&ledger).is_none()).await;
+            let key = keys::database(&ledger);
+            stage.bucket.tamper(&key, FLIP_FIRST);
+            let damaged = stage.bucket.bytes(&key);
+
+            let stalled =
+                &*[keys::database(&name(0)), key.clone(), "births/".into()][wait].clone().leak();
+            let stall = stage.bucket.inject(None, BucketFault::StallUnder(stalled));
+            let thief = stage.operator(1, Machine(0));
+            let recount = async move |node: Node| node.recount(&tenant(), None, thief, None).await;
+            let stop = async {
+                stage.sim.sleep(seconds(3)).await;
+                stage.edit(Machine(0), revoke(1)).await;
+                drop(stall);
+            };
+            _ = join(stage.call(Machine(0), recount), stop).await;
+            assert!(stage.bucket.bytes(&key) == damaged, "{stalled}: the ledger was deleted");
+        });
+    }
 }
 
 #[test]
