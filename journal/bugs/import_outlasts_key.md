@@ -13,7 +13,7 @@ The question is an ordinary `Prepare` for a file that does not exist, so an olde
 
 **Cost.** An import with a key that lasts over a minute keeps its database awake, and gives a new name its empty record early. It ends with 504 if the owner gives no answer for eight minutes.
 
-**Limits.** The record must still be there at the first answer. That holds for a copy that arrives by its [date](copy_outlives_key.md), if the owner answers within two minutes.
+**Limits.** The record must still be there at the first answer. That holds for a copy that arrives by its [date](copy_outlives_key.md), since the first answer [must come within 110 s](late_import_misses_its_key.md).
 
 **Attacked.** In the simulator, the first question started the clock on the key's [note in the marker](keys_lost_with_damage.md), which then ended too soon. That is mended.
 The rest was only read. A question that meets the import's own record changes no answer, and another copy that applies while layers are written ends their epoch, so the key is looked up again.

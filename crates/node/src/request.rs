@@ -85,6 +85,10 @@ impl Failure {
             || self.has_code(&[Self::DATABASE_QUOTA, Self::STORAGE_QUOTA])
     }
 
+    pub(crate) fn is_for_damage(&self) -> bool {
+        matches!(self, Self::Damaged(_)) || self.has_code(&[Self::KEYS_LOST])
+    }
+
     /// What binds a key to this failure, if it is final.
     pub(crate) fn record(&self, key: RequestKey, request: u64) -> Option<IdempotencyRecord> {
         match self {

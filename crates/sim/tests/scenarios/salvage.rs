@@ -4,7 +4,10 @@ use bytes::Bytes;
 use futures::future::join;
 use futures::{TryStreamExt, stream};
 use roost_format::{Quota, Sender, TokenId, keys};
-use roost_node::{Account, Admitted, Caller, Config, Description, Edit, Failure, KeyStamp, Node};
+use roost_node::{
+    Account, Admitted, Caller, Config, Description, Edit, Failure, KeyStamp, Node, Request,
+};
+use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault;
@@ -578,6 +581,67 @@ fn a_copy_of_an_import_that_outlasts_the_key_of_another_erases_no_later_write() 
             assert_eq!(stage.import_slowly("new", &file, 900).await, "Ok(())");
         });
     }
+}
+
+/// The copy arrives just by its date, and its tenant is over its share when the owner is first asked.
+#[test]
+fn nor_does_one_that_arrives_late_and_whose_first_question_is_refused() {
+    for (refused_s, told) in [(10, Failure::REPLY_DELETED), (200, "OutcomeUnknown")] {
+        play(1, config(), move |stage| async move {
+            stage.run(0, &["CREATE TABLE t (x)"]).await;
+            let (via, file) = (stage.running()[0], stage.export(0).await.unwrap());
+            stage.import(own(), "k", &file).await.unwrap();
+            stage.run(0, &["CREATE TABLE since (x)"]).await;
+            let since = stage.export(0).await.unwrap();
+            let keep_awake = async |time_s| {
+                for _ in 0..time_s / 5 {
+                    let read = pipeline(0, r#"{"requests":[]}"#);
+                    let read = stage.request(via, Request { tenant: name(1).into(), ..read });
+                    join(read, stage.sim.sleep(seconds(5))).await.0.unwrap();
+                }
+            };
+            keep_awake(490).await;
+            let (send, sent) = futures::channel::oneshot::channel();
+            let slow = Box::pin(stream::once(async { Ok::<Bytes, Failure>(sent.await.unwrap()) }));
+            let import = async move |node: Node| {
+                node.import(&own(), Caller::ANY_WRITER, Some("k"), slow).await
+            };
+            let upload = async {
+                keep_awake(55).await;
+                let holder = stage.node(via).unwrap().memory().holder(&own());
+                let backlog = holder.charge(Use::Requests, holder.ledger_bytes() / 2);
+                keep_awake(refused_s).await;
+                drop(backlog);
+                keep_awake(120).await;
+                _ = send.send(file.clone());
+            };
+            let ending = format!("{:?}", join(stage.call(via, import), upload).await.0);
+            assert!(stage.export(0).await.unwrap() == since, "it applied again");
+            assert!(ending.contains(told), "{ending}");
+        });
+    }
+}
+
+#[test]
+fn a_slow_restore_is_told_the_stamp_when_the_marker_is_lost_too() {
+    play(1, config(), async |stage| {
+        let file = import_and_lose(&stage, "entities/").await;
+        stage
+            .bucket
+            .keys("births/")
+            .iter()
+            .for_each(|key| stage.bucket.tamper(key, |_| Some(vec![1; 40])));
+        let (send, sent) = futures::channel::oneshot::channel();
+        let slow = Box::pin(stream::once(async { Ok::<Bytes, Failure>(sent.await.unwrap()) }));
+        let import =
+            async move |node: Node| node.import(&own(), Caller::ANY_WRITER, Some("k"), slow).await;
+        let upload = async {
+            stage.sim.sleep(seconds(200)).await;
+            _ = send.send(file);
+        };
+        let told = join(stage.call(stage.running()[0], import), upload).await.0.unwrap_err();
+        assert!(stamp_in(&told).is_some(), "{told:?}");
+    });
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 use super::export::Snapshot;
 use super::spool::Spool;
 use super::stage::{Stretches, replace};
-use super::{confirm, in_background, watch_key};
+use super::{FIRST_ANSWER_WITHIN, confirm, in_background, watch_key};
 use crate::cluster::admin::{AdminKind, Answer, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
@@ -143,7 +143,7 @@ async fn watch_upload(
 ) -> Failure {
     // The file's hash is not known yet. No file has this one, so any record is another request's.
     let probe = Replacement::new(caller, &account.tenant, key, AdminKind::Import, b"");
-    match watch_key(frontend, account, probe).await {
+    match watch_key(frontend, account, probe, FIRST_ANSWER_WITHIN).await {
         Ok(Answer::Refused(why)) if why != Failure::key_reused() => _ = settled.set(why),
         Ok(_) => _ = settled.set(Failure::outlived_key()),
         Err(unwatched) => return unwatched,

@@ -31,6 +31,9 @@ use crate::world::Runtime;
 
 /// A dated copy arrives with two minutes of its key left.
 const PROBE_EVERY: Duration = Duration::from_secs(60);
+/// So a first answer that comes later than this proves nothing.
+const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(110);
+const PROBE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// With the time that an answer may take, this is less than a key lasts.
 const MAX_UNWATCHED: Duration = Duration::from_secs(480);
 
@@ -146,25 +149,31 @@ async fn stay(frontend: &Arc<Frontend>, account: &Account, pin: Pin) {
 
 /// A slow replacement may outlast the record of another copy, and would then apply in spite of it. So the
 /// owner is asked now and then, and this returns the first answer that ends the request. It fails if a
-/// record could have come and gone since the last answer.
+/// record could have expired unseen. `limit` is how long that takes before the first answer.
 async fn watch_key(
     frontend: &Arc<Frontend>,
     account: &Account,
     replacement: Replacement,
+    mut limit: Duration,
 ) -> Result<Answer, Failure> {
     if replacement.key.is_made_up() {
         return std::future::pending().await;
     }
-    let next_answer = async || loop {
-        frontend.tasks.sleep(PROBE_EVERY).await;
-        if let Ok(answer) = ask(frontend, account, AdminOp::Prepare(replacement)).await {
-            break answer;
-        }
-    };
+    let tasks = &frontend.tasks;
+    let (mut answered, mut pause) = (tasks.now(), PROBE_EVERY);
     loop {
-        match frontend.tasks.within(MAX_UNWATCHED, Box::pin(next_answer())).await {
-            Some(Answer::Ready(_)) => {}
-            Some(ended) => return Ok(ended),
+        let probe = async {
+            tasks.sleep(pause).await;
+            ask(frontend, account, AdminOp::Prepare(replacement)).await
+        };
+        let answer = tasks.within(answered + limit - tasks.now(), Box::pin(probe)).await;
+        pause = PROBE_EVERY;
+        match answer {
+            Some(Ok(Answer::Ready(_))) => (answered, limit) = (tasks.now(), MAX_UNWATCHED),
+            Some(Ok(ended)) => return Ok(ended),
+            // A database that is damaged does not age.
+            Some(Err(failure)) if failure.is_for_damage() => limit = MAX_UNWATCHED,
+            Some(Err(_)) => pause = PROBE_AGAIN_AFTER,
             None => {
                 return Err(Failure::unknown("The database's owner has not answered for too long"));
             }

@@ -16,7 +16,7 @@ use roost_format::{
 use roost_protocol::scheduler::Account;
 
 use super::limits::size_buffer;
-use super::{ask, conclude, stay, watch_key};
+use super::{MAX_UNWATCHED, ask, conclude, stay, watch_key};
 use crate::cluster::admin::{AdminOp, Answer, Contents, Pin, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
@@ -56,7 +56,7 @@ pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
         let mut stage = Stage::new(frontend, account, pin);
         let write = async { stage.write(read().await?).await };
         let write = unless(stay(frontend, account, pin), write);
-        let watch = watch_key(frontend, account, replacement);
+        let watch = watch_key(frontend, account, replacement, MAX_UNWATCHED);
         let contents = match select(pin!(write), pin!(watch)).await {
             Either::Left((Some(Ok(contents)), _)) => contents,
             Either::Left((Some(Err(Halt::Failed(failure))), _)) => return Err(failure),
