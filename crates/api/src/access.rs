@@ -6,7 +6,7 @@ use std::sync::Arc;
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-use roost_format::{DatabaseName, Sender, Tenant};
+use roost_format::{DatabaseName, Sender, Tenant, TokenId};
 use roost_node::{Account, Admitted, Caller, Failure, Node, Subject};
 
 use crate::browser;
@@ -56,6 +56,8 @@ pub struct Access {
     /// `None` if each database is its own.
     tenant: Option<Tenant>,
     caller: Caller,
+    /// `None` without keys.
+    expires: Option<UnixTime>,
 }
 
 impl Access {
@@ -66,7 +68,7 @@ impl Access {
         let admitted =
             Some(Admitted { signer: Some(key.signer()), is_suspendable: has_tenant, pauses: 0 });
         let caller = Caller { subject, read_only, sender, has_tenant, admitted };
-        Self { scope, mode, tenant, caller }
+        Self { scope, mode, tenant, caller, expires: Some(claims.expires) }
     }
 
     /// Nothing tells an operator from a client, so it is the database, as its own tenant, that is suspended.
@@ -74,7 +76,7 @@ impl Access {
         let sender = Sender::Address(client.to_canonical());
         let admitted = Some(Admitted { signer: None, is_suspendable: true, pauses: 0 });
         let caller = Caller { sender, admitted, ..Caller::ANY_WRITER };
-        Self { scope: Scope::Admin, mode: Mode::ReadWrite, tenant: None, caller }
+        Self { scope: Scope::Admin, mode: Mode::ReadWrite, tenant: None, caller, expires: None }
     }
 
     /// For a request that arrived after so many of the node's [pauses](Node::pauses).
@@ -96,6 +98,18 @@ impl Access {
 
     pub fn caller(&self) -> Caller {
         self.caller
+    }
+
+    /// When a token expires, if it is this one.
+    pub fn expiry_of(&self, token: TokenId) -> Option<UnixTime> {
+        self.expires.filter(|_| self.caller.sender == Sender::Token(token))
+    }
+
+    /// Who pays for a request about the fleet. Each token has a share of its own, or a thief could use
+    /// up the one that its revocation needs.
+    pub fn fleet_account(&self) -> Account {
+        let name = format!("operator-{}", self.caller.sender).replace(':', "-");
+        Account::own(&DatabaseName::internal(&name))
     }
 
     /// Like the other checks of a database, it returns who pays for the request.

@@ -214,8 +214,7 @@ impl Handler {
             Route::Fleet(route) => {
                 let access = access(None)?;
                 route.check(&head.method, &access)?;
-                let operators = DatabaseName::internal("operators").into();
-                connection.belongs_to(access.tenant().unwrap_or(&operators));
+                connection.belongs_to(&access.fleet_account().tenant);
                 let query = head.uri.query().unwrap_or_default().to_owned();
                 let key = idempotency_key(headers, access.caller())?;
                 Job::Fleet(access, route, FleetHead { method: head.method.clone(), query, key })

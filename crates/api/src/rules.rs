@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use futures::future::join;
 use http::Method;
-use roost_format::{DatabaseName, Rules, Tenant, TokenId};
-use roost_node::{Account, Edit, QuotaChange};
+use roost_format::{Rules, Tenant, TokenId};
+use roost_node::{Edit, QuotaChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
@@ -17,6 +17,7 @@ use crate::connections::Connection;
 use crate::handler::{Body, Handler, Reply, json_reply};
 use crate::listing;
 use crate::problem::Problem;
+use crate::token::UnixTime;
 
 #[derive(Debug, PartialEq)]
 pub enum RuleRoute {
@@ -113,10 +114,11 @@ impl Handler {
 
     async fn read_json<T: DeserializeOwned>(
         &self,
+        access: &Access,
         connection: &Connection,
         body: &mut Body,
     ) -> Result<T, Problem> {
-        let payer = self.node.memory().holder(&Account::own(&DatabaseName::internal("rules")));
+        let payer = self.node.memory().holder(&access.fleet_account());
         body::read_json(&payer, connection, body).await?.map_err(Problem::BadRule)
     }
 }

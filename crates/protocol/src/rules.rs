@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use roost_format::{DatabaseName, Quota, Rules, Tenant, TokenId};
+use roost_format::{DatabaseName, Quota, Rules, Sender, Tenant, TokenId};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -62,6 +62,27 @@ pub enum BadEdit {
 
 /// The next revision. Making an edit twice is the same as making it once, so it can be retried.
 pub fn edited(rules: &Rules, edit: &Edit, wall_clock: Duration) -> Result<Rules, BadEdit> {
+    edited_up_to(MAX_RULES, rules, edit, wall_clock)
+}
+
+/// The same, with one more place for a token that revokes itself. Its operator may have no other, and
+/// could not then keep a thief from taking each place that it freed.
+pub fn edited_by(
+    sender: Sender,
+    rules: &Rules,
+    edit: &Edit,
+    wall_clock: Duration,
+) -> Result<Rules, BadEdit> {
+    let is_own = matches!(*edit, Edit::Revoke(token, _) if sender == Sender::Token(token));
+    edited_up_to(MAX_RULES + usize::from(is_own), rules, edit, wall_clock)
+}
+
+fn edited_up_to(
+    most: usize,
+    rules: &Rules,
+    edit: &Edit,
+    wall_clock: Duration,
+) -> Result<Rules, BadEdit> {
     let mut next = Rules { revision: rules.revision.saturating_add(1), ..rules.clone() };
     let forget_before = wall_clock.saturating_sub(KEPT_AFTER_EXPIRY).as_secs();
     next.revoked.retain(|_, expires| expires.is_none_or(|expires| expires >= forget_before));
@@ -93,7 +114,7 @@ pub fn edited(rules: &Rules, edit: &Edit, wall_clock: Duration) -> Result<Rules,
         }
     }
     let count = next.revoked.len() + next.suspended.len() + next.quotas.len();
-    if count > MAX_RULES { Err(BadEdit::TooMany) } else { Ok(next) }
+    if count > most { Err(BadEdit::TooMany) } else { Ok(next) }
 }
 
 /// A tenant's limits on its databases and their bytes. No database is under two of these.

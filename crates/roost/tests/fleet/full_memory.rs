@@ -6,16 +6,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use reqwest::{Body, Client};
+use reqwest::{Body, Client, Method};
 use roost_api::{Guard, Server};
 use roost_host::{Handles, Port, ScratchFile, TcpNetwork};
 use roost_node::world::World;
 use roost_node::{Account, Config, Node};
 use roost_protocol::scheduler::memory::{Charge, Use};
 use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use crate::harness::{Db, Fleet, Socket};
+use crate::harness::{Call, Db, Fleet, Socket, until};
 
 /// Long enough for a request to arrive and for a slow client to be looked at, and far short of a wait's limit.
 const A_WHILE: Duration = Duration::from_secs(1);
@@ -174,4 +176,25 @@ async fn imports_that_wait_for_their_turns_give_back_what_another_tenant_is_owed
         _ = futures::future::join_all((0..36).map(import)) => unreachable!("four have turns"),
         status = calm => assert_eq!(status, 200),
     }
+}
+
+/// Without keys, senders are told apart by their addresses, and only Linux has a second on loopback.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_operators_unfinished_bodies_get_no_revocation_of_anothers_refused() {
+    const SENT_BYTES: usize = 4 << 20;
+    let node = OwnNode::start().await;
+    let mut thief = TcpStream::connect(node.address).await.unwrap();
+    let head =
+        "PUT /tenants/a/quota HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9000000\r\n\r\n";
+    thief.write_all(&[head.as_bytes(), &vec![b' '; SENT_BYTES]].concat()).await.unwrap();
+    let memory = node.node.memory();
+    let payer = || memory.holdings().into_iter().find(|&(_, bytes)| bytes >= SENT_BYTES);
+    until("the body to be charged", async || payer().is_some()).await;
+    let payer = memory.holder(&payer().unwrap().0);
+    let _more_of_them = payer.charge(Use::Requests, payer.ledger_bytes() / 40 * 22);
+
+    let revoke = Call::new(Method::PUT, node.address, "/revocations/token-0000000000000001");
+    let reply = revoke.body("{}").sent_from([127, 0, 0, 2].into()).send().await;
+    assert_eq!(reply.status, 200, "{reply:?}");
 }

@@ -46,6 +46,18 @@ async fn a_revoked_token_is_refused_by_every_node_until_it_is_reinstated() {
 }
 
 #[tokio::test]
+async fn a_token_cannot_revoke_itself_for_less_than_its_life() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let stolen = issuer.token("--admin --subject only").await;
+    let path = format!("/revocations/{}", roost_api::token::id_of(&stolen));
+    let forestall = Call::new(Method::PUT, fleet.address(0), &path).body(r#"{"expires": 0}"#);
+    assert_eq!(forestall.token(&stolen).executed().await.status, 200);
+    fleet.operate("tenant suspend other").await.ok();
+    assert_eq!(refusal(&fleet, 0, "a", &stolen).await, revoked());
+}
+
+#[tokio::test]
 async fn only_an_admin_who_may_write_changes_the_rules() {
     let issuer = Issuer::new().await;
     let fleet = Fleet::start_with_keys(1, &issuer).await;

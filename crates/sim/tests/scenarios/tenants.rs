@@ -1313,6 +1313,20 @@ fn so_is_one_that_keeps_the_list_of_rules_full() {
 }
 
 #[test]
+fn a_token_can_revoke_itself_though_the_list_of_rules_is_full() {
+    play_seeds(1, 1, config(), async |stage| {
+        let junk = |number: usize| TokenId((number as u64 + 5000).to_be_bytes());
+        let mut record = PolicyRecord::decode(&stage.bucket.bytes(keys::POLICY)).unwrap();
+        record.rules.revoked.extend((0..MAX_RULES).map(|number| (junk(number), None)));
+        record.rules.revision += 1;
+        stage.bucket.restore(keys::POLICY, record.encode().into());
+        stage.edit_as(1, Machine(0), revoke(1)).await.unwrap();
+        assert!(stage.edit_as(2, Machine(0), revoke(2)).await.is_err(), "the list has no bound");
+        stage.edit_as(3, Machine(0), Edit::Reinstate(junk(0))).await.unwrap();
+    });
+}
+
+#[test]
 fn of_two_tokens_that_revoke_each_other_one_is_left() {
     play(2, config(), async |stage| {
         let crowd = (0..8)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::join;
 use roost_engine::Caller;
 use roost_format::{Damage, PolicyRecord, Rules, Sender, Stored, Tenant, keys};
-use roost_protocol::rules::{Edit, InForce, edited};
+use roost_protocol::rules::{Edit, InForce, edited_by};
 use tokio::sync::watch;
 
 use super::repeats::Request;
@@ -161,7 +161,8 @@ impl Policy {
                 true => return Err(Failure::retry(BEING_REVOKED)),
                 false => {}
             }
-            let next = edited(&rules, edit, tasks.wall_clock()).map_err(|why| format!("{why}."));
+            let next = edited_by(by.sender, &rules, edit, tasks.wall_clock());
+            let next = next.map_err(|why| format!("{why}."));
             match &next {
                 Ok(next) => records.intend(request, next),
                 // Another copy has read later rules, and may yet win.
