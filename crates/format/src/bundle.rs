@@ -16,8 +16,10 @@ use crate::{Damage, DatabaseName, Epoch, LogRecord, PackId, Slot, Stored, TermId
 
 /// No store takes an object this large in one write.
 const MAX_BYTES: u64 = 1 << 40;
-/// Of a segment or a seal: the length, an envelope, the choice, and two numbers of ten bytes.
-const LONGEST_LABEL_END: usize = 1 + 9 + 1 + 2 * 10;
+/// No segment or pack is written as large, so an index that says so is forged.
+const MAX_ERASED_BYTES: u64 = 128 << 20;
+/// The length, an envelope, the choice, and up to three numbers of ten bytes.
+const LONGEST_LABEL_END: usize = 1 + 9 + 1 + 3 * 10;
 
 /// What a bundle is, and where it belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +94,17 @@ impl Run {
             if record.txid == TxId(txid) { Ok(record) } else { Err(Damage::Misplaced) }
         });
         records.collect()
+    }
+
+    /// What takes its place when it is erased. It depends on the index alone.
+    fn blanks(&self) -> Option<Vec<u8>> {
+        let mut blanks = Vec::new();
+        for txid in self.first.0..=self.last.0 {
+            let share = (self.bytes - blanks.len() as u64) / (self.last.0 - txid).checked_add(1)?;
+            let blank = LogRecord::blank(&self.name, self.epoch, TxId(txid), share as usize)?;
+            blanks.put_slice(blank.frame());
+        }
+        (blanks.len() as u64 == self.bytes).then_some(blanks)
     }
 
     fn is_continued_by(&self, record: &LogRecord) -> bool {
@@ -173,24 +186,42 @@ pub fn check(bundle: &Bytes) -> Result<(), Damage> {
     })
 }
 
-/// The bundle with the commits of some runs blanked, and those as they were. Everything keeps its place.
+/// The bundle with its deleted runs blanked, and the commits that could be read in those. Every run keeps its place.
 ///
-/// It fails if any checksum does. The damage may be only that of one read, and must not be written back.
+/// Damage may be only that of one read, so no byte that fails a checksum is in the result. A damaged label
+/// is taken from the index, and a damaged run is blanked too if it is needless. Any other damage is an error.
 pub fn erase(
     bundle: &Bytes,
     is_deleted: impl Fn(&Run) -> bool,
+    is_needless: impl Fn(&Run) -> bool,
 ) -> Result<(Bytes, Vec<LogRecord>), Damage> {
-    check(bundle)?;
-    let (mut blanked, mut erased) = (bundle.to_vec(), Vec::new());
-    for (run, place) in Index::decode(bundle)?.runs.into_iter().filter(|(run, _)| is_deleted(run)) {
-        let place = place.start as usize..place.end as usize;
-        let mut space = &mut blanked[place.clone()];
-        for record in run.records(bundle.slice(place))? {
-            space.put_slice(record.blanked().frame());
-            erased.push(record);
-        }
+    let Index { label, runs, .. } = Index::decode_despite_label(bundle)?;
+    let within = |offset: u64| offset.min(bundle.len() as u64) as usize;
+    let head_end = runs.first().map_or(bundle.len(), |(_, place)| within(place.start));
+    let (mut blanked, mut erased) = (bundle[..head_end].to_vec(), Vec::new());
+    if Label::of(bundle).is_err() {
+        let label = label.encode();
+        let place = blanked.get_mut(..=label.len()).ok_or(Damage::Malformed)?;
+        place.copy_from_slice(&[&[label.len() as u8][..], &label].concat());
     }
-    Ok((blanked.into(), erased))
+    for (run, place) in runs {
+        if place.end > MAX_ERASED_BYTES {
+            return Err(Damage::Malformed);
+        }
+        let stored = bundle.slice(within(place.start)..within(place.end));
+        match run.records(stored.clone()) {
+            Ok(records) if is_deleted(&run) => erased.extend(records),
+            Ok(_) => {
+                blanked.put_slice(&stored);
+                continue;
+            }
+            Err(_) if is_deleted(&run) || is_needless(&run) => {}
+            Err(damage) => return Err(damage),
+        }
+        blanked.extend(run.blanks().ok_or(Damage::Malformed)?);
+    }
+    let blanked = blanked.into();
+    check(&blanked).map(|()| (blanked, erased))
 }
 
 /// Where a bundle's index ends.
@@ -317,20 +348,35 @@ mod tests {
     }
 
     #[test]
-    fn erasing_leaves_other_runs_in_place_and_takes_no_copy_that_is_garbled_or_cut_short() {
-        let bundle = encode(Label::Seal, [record("a", 1), record("a", 2), record("b", 1)].iter());
-        let is_a = |run: &Run| run.name.as_str() == "a";
-        let (blanked, erased) = erase(&bundle, is_a).unwrap();
+    fn erasing_leaves_other_runs_in_place_and_takes_no_byte_that_is_garbled_or_cut_short() {
+        let most = TermId(u64::MAX);
+        let label = Label::Pack(PackId { term: most, writer: most, number: u64::MAX });
+        let bundle = encode(label, [record("a", 1), record("a", 2), record("b", 1)].iter());
+        let erase_a = |bundle: &Bytes| erase(bundle, |run| run.name.as_str() == "a", |_| false);
+        let (blanked, erased) = erase_a(&bundle).unwrap();
         let runs = read(&blanked).unwrap();
         assert_eq!((blanked.len(), erased.len()), (bundle.len(), 2));
         assert!(runs[0].as_ref().unwrap().iter().all(LogRecord::is_blank));
         assert_eq!(runs[1], Ok(vec![record("b", 1)]));
+        let label_end = 1 + label.encode().len();
+        let of_a = Index::decode(&bundle).unwrap().runs[0].1.clone();
         for byte in 0..bundle.len() {
             let mut garbled = bundle.to_vec();
             garbled[byte] ^= 0x10;
-            assert!(erase(&garbled.into(), is_a).is_err());
-            assert!(erase(&bundle.slice(..byte), is_a).is_err());
+            let is_replaced = byte < label_end || of_a.contains(&(byte as u64));
+            let result = erase_a(&garbled.into()).ok().map(|(bytes, _)| bytes);
+            assert_eq!(result, is_replaced.then(|| blanked.clone()), "byte {byte}");
+            assert!(erase_a(&bundle.slice(..byte)).is_err());
         }
+    }
+
+    #[test]
+    fn a_needless_run_is_blanked_only_if_it_is_damaged() {
+        let bundle = encode(Label::Seal, [record("a", 1), record("b", 1)].iter());
+        let (blanked, _) = erase(&bundle.slice(..bundle.len() - 1), |_| false, |_| true).unwrap();
+        let runs = read(&blanked).unwrap();
+        assert_eq!(runs[0], Ok(vec![record("a", 1)]));
+        assert!(runs[1].as_ref().unwrap()[0].is_blank());
     }
 
     #[test]

@@ -138,10 +138,15 @@ impl LogRecord {
         postcard::from_bytes(&plain).ok().filter(Commit::is_within_bounds).ok_or(Damage::Malformed)
     }
 
-    /// The same number and size, with nothing but zeros in it.
-    pub(crate) fn blanked(&self) -> Self {
-        let body = vec![0; self.frame.len() - HEADER_BYTES];
-        Self::framed(self.name.clone(), self.epoch, self.txid, &body)
+    /// A record that takes `stored_bytes`, with nothing but zeros in it. `None` if there is no room for any.
+    pub(crate) fn blank(
+        name: &DatabaseName,
+        epoch: Epoch,
+        txid: TxId,
+        stored_bytes: usize,
+    ) -> Option<Self> {
+        let body = vec![0; stored_bytes.checked_sub(HEADER_BYTES)?];
+        Some(Self::framed(name.clone(), epoch, txid, &body))
     }
 
     /// Whether it was [erased](crate::bundle::erase), after its database had been deleted or replaced.

@@ -7,15 +7,17 @@
 //! The evidence is the database's own record, which shows a replacement after the commit. No record from
 //! then on needs it, and no swap from an earlier record can win. Every write here is conditional on the
 //! version that was read, so none can bring back an object or undo a repair.
+//!
+//! What fails a checksum may be only a bad copy in a cache, and is never written back. So an object that is
+//! itself damaged is erased from only if nobody needs the damaged part, by the evidence on which a sweep
+//! would drop it. That leaves the object whole, and the next sweep may finish.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use roost_format::bundle::{self, Index, Label, Run};
-use roost_format::{
-    DatabaseName, DatabaseRecord, Epoch, LogRecord, TermId, TermRecord, TxId, keys,
-};
+use roost_format::{Damage, DatabaseName, DatabaseRecord, LogRecord, TermId, TermRecord, keys};
+use roost_protocol::custody::{Custody, Logged};
 
 use super::sweep::DATABASES_AT_ONCE;
 use crate::cluster::Cluster;
@@ -36,40 +38,51 @@ pub(super) async fn erase_deleted(cluster: &Cluster, dead: TermId, sealed: Optio
     if sealed.is_some() || is_unsealable {
         cells = store.list(WHY, &keys::log(dead), None).await;
     }
-    if let Some(sealed) = sealed {
-        let lost = BTreeSet::from_iter(sealed.losses.iter().map(|loss| sealed.key_of(loss.slot)));
-        cells.retain(|key| !lost.contains(key));
-    }
     let segments = indexes(store, cells).await;
-    let runs = packs.iter().chain(&segments).flat_map(|(_, runs)| runs);
-    let replaced = Replacements::read(store, runs.map(|run| run.name.clone()).collect()).await;
-    let has_deleted = |(_, runs): &&(String, Vec<Run>)| runs.iter().any(|run| replaced.follow(run));
+    let runs = packs.iter().chain(&segments).flat_map(|(_, runs)| runs.iter().flatten());
+    let records = Records::read(store, dead, runs.map(|run| run.name.clone()).collect()).await;
+    let has_deleted = |runs: &Runs| runs.iter().flatten().any(|run| records.is_deleted(run));
 
-    for (key, _) in packs.iter().filter(has_deleted) {
-        let Some(found) = read_in_place(store, dead, key).await else { continue };
-        if let Ok((blanked, erased)) = bundle::erase(&found.bytes, |run| replaced.follow(run)) {
-            overwrite(store, dead, key, found, blanked, &erased).await;
+    for (key, _) in packs.iter().filter(|(_, runs)| has_deleted(runs)) {
+        if let Some(found) = read_in_place(store, dead, key).await {
+            blank(store, &records, key, &found).await;
         }
     }
-    let doomed = Vec::from_iter(segments.iter().filter(has_deleted));
     // A fence sets the segments aside among the packs, where the next attempt finds them.
-    if is_unsealable && !doomed.is_empty() {
+    if is_unsealable && segments.iter().any(|(_, runs)| has_deleted(runs)) {
         _ = fence_without_record(cluster, WHY, dead).await;
     }
-    let Some(sealed) = sealed.filter(|_| !doomed.is_empty()) else { return };
-    // Every commit that a sealed log still needs is in its packs, unless one of those is damaged.
+    let Some(sealed) = sealed else { return };
+    let is_unreadable = |runs: &Runs| runs.as_ref().is_err_and(|damage| !damage.is_of_version());
+    let seals = BTreeSet::from_iter(sealed.seals.iter().map(|&slot| sealed.key_of(slot)));
+    let mut damaged = Vec::new();
+    for (key, _) in segments.iter().filter(|(_, runs)| has_deleted(runs) || is_unreadable(runs)) {
+        let Some(found) = store.get(WHY, key, None).await else { continue };
+        let lost = sealed.losses.iter().map(|it| it.slot).find(|&it| sealed.key_of(it) == *key);
+        // Anything else in a lost slot must keep its version, by which mending knows that the slot was free.
+        let is_in_place = matches!(Label::of_whole(&found.bytes), Ok(Label::Segment(term, slot))
+            if term == dead && lost.is_none_or(|lost| lost == slot));
+        let is_blanked = is_in_place && blank(store, &records, key, &found).await;
+        if !is_blanked && lost.is_none() && !seals.contains(key) {
+            damaged.push((key, found.version));
+        }
+    }
+    // Every commit that a sealed log still needs is in a lost slot or in its packs, if those are whole.
+    if !damaged.is_empty() && has_whole_packs(store, sealed).await {
+        for (key, version) in damaged {
+            store.write(WHY, key, bundle::seal(), Condition::Matches(version)).await;
+        }
+    }
+}
+
+async fn has_whole_packs(store: &Store, sealed: &TermRecord) -> bool {
     for pack in &sealed.packs {
-        let found = read_in_place(store, dead, &keys::pack(pack.id)).await;
+        let found = read_in_place(store, sealed.member.term, &keys::pack(pack.id)).await;
         if found.is_none_or(|it| bundle::check(&it.bytes).is_err()) {
-            return;
+            return false;
         }
     }
-    for (key, _) in doomed {
-        let Some(found) = read_in_place(store, dead, key).await else { continue };
-        if let Ok((_, erased)) = bundle::erase(&found.bytes, |run| replaced.follow(run)) {
-            overwrite(store, dead, key, found, bundle::seal(), &erased).await;
-        }
-    }
+    true
 }
 
 /// Not if it is of another format, or is denied only to readers.
@@ -84,63 +97,77 @@ async fn has_lost_its_record(store: &Store, term: TermId) -> bool {
 /// `None` for a bundle that belongs elsewhere. It stands in for no pack, and the numbers in its pointers
 /// may be those of this term's other commits.
 async fn read_in_place(store: &Store, dead: TermId, key: &str) -> Option<Object> {
-    store.get(WHY, key, None).await.filter(|found| match Label::of(&found.bytes) {
+    store.get(WHY, key, None).await.filter(|found| match Label::of_whole(&found.bytes) {
         Ok(Label::Pack(id)) => keys::pack(id) == key,
-        Ok(Label::Segment(term, _)) => {
-            term == dead && (key.starts_with(keys::LOGS) || keys::is_set_aside(key))
-        }
+        Ok(Label::Segment(term, _)) => term == dead && keys::is_set_aside(key),
         _ => false,
     })
 }
 
-/// The overflow objects that `erased` commits point to go with them.
-async fn overwrite(
-    store: &Store,
-    dead: TermId,
-    key: &str,
-    old: Object,
-    new: Bytes,
-    erased: &[LogRecord],
-) {
+/// False if damage is in the way. The overflow objects that the erased commits point to go with them.
+async fn blank(store: &Store, records: &Records, key: &str, old: &Object) -> bool {
+    let erased =
+        bundle::erase(&old.bytes, |run| records.is_deleted(run), |run| records.is_needless(run));
+    let Ok((new, erased)) = erased else { return false };
+    let when = Condition::Matches(old.version.clone());
     if new != old.bytes
-        && let Written::Won(_) = store.write(WHY, key, new, Condition::Matches(old.version)).await
+        && let Written::Won(_) = store.write(WHY, key, new, when).await
     {
         tracing::info!(key, "deleted data has been erased from a damaged log");
         let numbers = erased.iter().filter_map(LogRecord::overflow).flat_map(|it| it.objects());
-        store.delete(WHY, &Vec::from_iter(numbers.map(|it| keys::overflow_object(dead, it)))).await;
+        let objects = numbers.map(|it| keys::overflow_object(records.dead, it));
+        store.delete(WHY, &Vec::from_iter(objects)).await;
     }
+    true
 }
 
-/// The runs in each of these bundles whose index can be read.
-async fn indexes(store: &Store, keys: Vec<String>) -> Vec<(String, Vec<Run>)> {
+/// Of one bundle, or why its index cannot be read.
+type Runs = Result<Vec<Run>, Damage>;
+
+async fn indexes(store: &Store, keys: Vec<String>) -> Vec<(String, Runs)> {
     let read = |key: String| async move {
         let start = store.get(WHY, &key, Some(0..Label::BYTES)).await?;
-        let head = store.get(WHY, &key, Some(0..bundle::head_bytes(&start.bytes).ok()?)).await?;
-        let runs = Index::decode(&head.bytes).ok()?.runs.into_iter().map(|(run, _)| run);
-        Some((key, runs.collect()))
+        let head = match Label::of(&start.bytes) {
+            Ok(Label::Seal) => return None,
+            Ok(_) => bundle::head_bytes(&start.bytes).ok().map(|end| 0..end),
+            Err(_) => None,
+        };
+        let index = Index::decode_despite_label(&store.get(WHY, &key, head).await?.bytes);
+        Some((key, index.map(|index| index.runs.into_iter().map(|(run, _)| run).collect())))
     };
     let reads: Vec<_> = keys.into_iter().map(read).collect();
     let found: Vec<_> = stream::iter(reads).buffered(DATABASES_AT_ONCE).collect().await;
     found.into_iter().flatten().collect()
 }
 
-/// For each database whose record can be read: its epoch, and its last replacement.
-struct Replacements(BTreeMap<DatabaseName, (Epoch, TxId)>);
+/// Those records of the databases in a dead term's log that can be read, without their contents.
+struct Records {
+    dead: TermId,
+    by_name: BTreeMap<DatabaseName, DatabaseRecord>,
+}
 
-impl Replacements {
-    async fn read(store: &Store, names: BTreeSet<DatabaseName>) -> Self {
+impl Records {
+    async fn read(store: &Store, dead: TermId, names: BTreeSet<DatabaseName>) -> Self {
         let read = |name: DatabaseName| async move {
-            let (record, _) =
+            let (mut record, _) =
                 store.read::<DatabaseRecord>(WHY, &keys::database(&name)).await.ok()??;
-            (record.name == name).then_some((name, (record.epoch, record.replaced)))
+            (record.pages, record.idempotency_records) = Default::default();
+            (record.name == name).then_some((name, record))
         };
         let reads: Vec<_> = names.into_iter().map(read).collect();
         let found: Vec<_> = stream::iter(reads).buffered(DATABASES_AT_ONCE).collect().await;
-        Self(found.into_iter().flatten().collect())
+        Self { dead, by_name: found.into_iter().flatten().collect() }
     }
 
-    /// Whether one came after all of a run.
-    fn follow(&self, run: &Run) -> bool {
-        self.0.get(&run.name).is_some_and(|&(epoch, at)| epoch >= run.epoch && at > run.last)
+    /// Whether a replacement came after all of a run.
+    fn is_deleted(&self, run: &Run) -> bool {
+        self.by_name
+            .get(&run.name)
+            .is_some_and(|it| it.epoch >= run.epoch && it.replaced > run.last)
+    }
+
+    fn is_needless(&self, run: &Run) -> bool {
+        let logged = Logged { epoch: run.epoch, txid: run.last };
+        Custody::of(logged, self.dead, self.by_name.get(&run.name)) == Ok(Custody::Record)
     }
 }

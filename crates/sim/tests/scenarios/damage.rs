@@ -32,7 +32,7 @@ fn flip(mut bytes: Vec<u8>, place: usize) -> Option<Vec<u8>> {
 }
 
 /// Harms the database's last commit in a segment or a pack, if it has one there.
-fn flip_commit_of(database: &DatabaseName, bytes: Vec<u8>) -> Option<Vec<u8>> {
+pub fn flip_commit_of(database: &DatabaseName, bytes: Vec<u8>) -> Option<Vec<u8>> {
     match Index::decode(&bytes).unwrap().runs.iter().find(|(run, _)| run.name == *database) {
         Some((_, place)) => flip(bytes, place.end as usize - 1),
         None => Some(bytes),

@@ -12,7 +12,7 @@ use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Machine, Refuser, Requests};
 use serde_json::json;
 
-use crate::damage::FLIP_FIRST;
+use crate::damage::{FLIP_FIRST, FLIP_LABEL_AND_INDEX, REMOVE, flip_commit_of};
 use crate::stage::{Stage, config, name, pipeline, play, play_seeds, seconds};
 
 const GONE_WITHIN: Duration = Duration::from_secs(15 * 60);
@@ -78,11 +78,15 @@ fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
     }
 }
 
+fn has_the_secret(stage: &Stage, key: &str) -> bool {
+    let tells = |bytes: &Bytes| bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
+    contents(stage, key).iter().any(tells)
+}
+
 /// The kinds of object in which the secret can be found.
 fn hiding_places(stage: &Stage) -> Vec<String> {
-    let tells = |bytes: &Bytes| bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
     let mut keys = stage.bucket.keys("");
-    keys.retain(|key| contents(stage, key).iter().any(tells));
+    keys.retain(|key| has_the_secret(stage, key));
     let mut kinds: Vec<_> = keys.iter().map(|key| key.split('/').next().unwrap().into()).collect();
     kinds.dedup();
     kinds
@@ -321,27 +325,135 @@ fn deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged() {
     });
 }
 
-/// A known issue: what fails a checksum may be only a bad read, and is never written back.
+/// Ends the node that has deleted the database. Returns the first object under `prefix` that has the secret.
+async fn delete_and_crash(stage: &Stage, prefix: &str) -> String {
+    spread_the_secret(stage).await;
+    delete(stage).await;
+    stage.crash(stage.running()[0]);
+    stage.sim.sleep(seconds(1)).await;
+    stage.bucket.keys(prefix).into_iter().find(|key| has_the_secret(stage, key)).unwrap()
+}
+
 #[test]
-#[should_panic(expected = "the deleted rows stay in a damaged pack")]
-fn deleted_data_leaves_a_pack_that_is_damaged() {
+fn deleted_data_leaves_a_pack_whose_label_is_damaged() {
     play_seeds(1, 1, wakeful(), async |stage| {
-        let has_the_secret = |key: &String| {
-            contents(&stage, key).iter().any(|it| String::from_utf8_lossy(it).contains(SECRET))
-        };
-        let pack = || stage.bucket.keys("packs/").into_iter().find(has_the_secret).unwrap();
-        spread_the_secret(&stage).await;
-        delete(&stage).await;
-        stage.crash(stage.running()[0]);
-        stage.sim.sleep(seconds(1)).await;
-        let key = pack();
+        let key = delete_and_crash(&stage, "packs/").await;
         stage.bucket.tamper(&key, FLIP_FIRST);
         let damaged = stage.bucket.bytes(&key);
         stage.grow(1).await;
         stage.sim.sleep(GONE_WITHIN).await;
         let stays = !stage.bucket.keys(&key).is_empty() && stage.bucket.bytes(&key) == damaged;
         assert!(!stays, "the deleted rows stay in a damaged pack");
+        assert_eq!(hiding_places(&stage), [""; 0]);
+        stage.read_back(DATABASES).await;
     });
+}
+
+/// A known issue: what fails a checksum may be only a bad read, and others may need it.
+#[test]
+#[should_panic(expected = "the deleted rows stay in a damaged pack")]
+fn deleted_data_leaves_a_pack_that_is_damaged() {
+    play_seeds(1, 1, wakeful(), async |stage| {
+        let key = delete_and_crash(&stage, "packs/").await;
+        stage.bucket.tamper(&key, FLIP_LABEL_AND_INDEX);
+        let damaged = stage.bucket.bytes(&key);
+        stage.grow(1).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        let stays = !stage.bucket.keys(&key).is_empty() && stage.bucket.bytes(&key) == damaged;
+        assert!(!stays, "the deleted rows stay in a damaged pack");
+    });
+}
+
+#[test]
+fn deleted_data_leaves_the_segments_beside_a_pack_that_is_lost() {
+    for harm in [FLIP_LABEL_AND_INDEX, REMOVE] {
+        play_seeds(1, 1, wakeful(), move |stage| async move {
+            let key = delete_and_crash(&stage, "packs/").await;
+            let intact = stage.bucket.bytes(&key);
+            stage.bucket.tamper(&key, harm);
+            stage.grow(1).await;
+            stage.sim.sleep(GONE_WITHIN).await;
+            stage.bucket.restore(&key, intact);
+            assert_eq!(hiding_places(&stage), ["packs"]);
+            stage.read_back(DATABASES).await;
+        });
+    }
+}
+
+#[test]
+fn a_damaged_segment_that_nobody_needs_goes_from_a_log_that_is_kept() {
+    play_seeds(1, 1, wakeful(), async |stage| {
+        let (segment, record) = (delete_and_crash(&stage, "log/").await, keys::database(&name(0)));
+        let intact = stage.bucket.bytes(&record);
+        stage.bucket.tamper(&segment, FLIP_LABEL_AND_INDEX);
+        stage.bucket.tamper(&record, FLIP_FIRST);
+        stage.grow(1).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        assert!(stage.bucket.bytes(&segment) == roost_format::bundle::seal(), "the segment stays");
+        stage.bucket.restore(&record, intact);
+        stage.read_back(DATABASES).await;
+    });
+}
+
+/// Ends the node with a commit of the secret, and of each other database, in no pack. Returns the
+/// segments as they were before the commit of `victim` was damaged in each.
+async fn lose_a_commit_of(stage: &Stage, victim: usize) -> Vec<(String, Vec<u8>)> {
+    let _no_pack = stage.bucket.inject(None, BucketFault::StallUnder("packs/"));
+    futures::future::join(stage.write_all(DATABASES, Manner::DOGGED), tell(stage, 1)).await;
+    stage.crash(stage.running()[0]);
+    stage.sim.sleep(seconds(1)).await;
+    let harm = |key: String| {
+        let intact = stage.bucket.bytes(&key);
+        stage.bucket.tamper(&key, |bytes| flip_commit_of(&name(victim), bytes));
+        (stage.bucket.bytes(&key) != intact).then_some((key, intact))
+    };
+    stage.bucket.keys("log/").into_iter().filter_map(harm).collect()
+}
+
+#[test]
+fn a_lost_segment_goes_once_the_database_that_it_stopped_is_deleted() {
+    play(1, wakeful(), async |stage| {
+        let lost = lose_a_commit_of(&stage, DOOMED).await;
+        stage.grow(1).await;
+        delete(&stage).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        assert!(lost.iter().all(|(key, _)| stage.bucket.keys(key).is_empty()), "a segment stays");
+        assert_eq!(hiding_places(&stage), [""; 0]);
+        stage.read_back(DATABASES).await;
+    });
+}
+
+#[test]
+fn a_lost_segment_stays_as_it_is_while_its_database_waits_for_a_repair() {
+    play(1, wakeful(), async |stage| {
+        let lost = lose_a_commit_of(&stage, 0).await;
+        let stored = || Vec::from_iter(lost.iter().map(|(key, _)| stage.bucket.bytes(key)));
+        let damaged = stored();
+        stage.grow(1).await;
+        delete(&stage).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        assert!(stored() == damaged);
+        lost.into_iter().for_each(|(key, intact)| stage.bucket.restore(&key, intact));
+        expect_it_to_go(&stage).await;
+    });
+}
+
+#[test]
+fn an_eraser_behind_a_bad_cache_destroys_no_other_databases_commits() {
+    for (prefix, fault) in ["packs/", "log/"].into_iter().flat_map(|it| {
+        [BucketFault::CachesBadCopies(it), BucketFault::Garbles(it)].map(|fault| (it, fault))
+    }) {
+        play_seeds(1, 1, wakeful(), move |stage| async move {
+            delete_and_crash(&stage, prefix).await;
+            // The audit has no rule for an erasure.
+            stage.bucket.tamper(keys::FLEET, Some);
+            let bad_cache = stage.bucket.inject(None, fault);
+            stage.grow(1).await;
+            stage.sim.sleep(GONE_WITHIN).await;
+            drop(bad_cache);
+            expect_it_to_go(&stage).await;
+        });
+    }
 }
 
 #[test]
