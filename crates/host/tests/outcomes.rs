@@ -213,6 +213,27 @@ async fn a_store_that_refuses_such_a_url_is_read_as_before() {
     }
 }
 
+/// The plain URL would give the bad copy once more, and so confirm it.
+#[tokio::test]
+async fn a_read_with_such_a_url_that_merely_fails_is_not_left_to_the_cache() {
+    for cloud in CLOUDS {
+        let store = |request: &str| match request {
+            _ if request.contains("sound?") => reply(200, "", "object"),
+            _ if request.contains("key?") => reply(500, "", &error("InternalError")),
+            _ => reply(200, "", "a copy"),
+        };
+        let (bucket, _) = serving(cloud, store).await;
+        let is_read = async |key| bucket.get(Runtime::Log, key, None).await.is_ok();
+        bucket.bypass_caches();
+        for _ in 0..3 {
+            assert!(!is_read("key").await, "the cache is asked");
+        }
+        assert!(is_read("key").await, "a store may refuse every such URL in this way");
+        assert!(is_read("sound").await);
+        assert!(!is_read("key").await, "this one does not");
+    }
+}
+
 #[tokio::test]
 async fn a_listing_that_was_cut_short_fails() {
     let listing = |key: &str, end: &str| {

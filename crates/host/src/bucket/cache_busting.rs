@@ -2,6 +2,7 @@
 //!
 //! A store need not accept a parameter that it does not know. So this is done only for a while after
 //! a read has failed its checksum, and a read that is refused is sent again as it was.
+//! One that merely fails is not, since the cache would then confirm its own bad copy.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,18 +16,44 @@ use super::signing::Signer;
 const DURATION: Duration = Duration::from_secs(30);
 /// S3 ignores the parameters that begin with `x-`.
 const PARAMETER: &str = "x-roost-nonce";
+/// After so many failures, and no success, they are taken for the store's way of refusing.
+const FAILURES_DOUBTED: u32 = 3;
 
-/// When it last began.
 #[derive(Clone, Debug, Default)]
-pub(super) struct CacheBusting(Arc<Mutex<Option<Instant>>>);
+pub(super) struct CacheBusting(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    began: Option<Instant>,
+    has_worked: bool,
+    failures: u32,
+}
 
 impl CacheBusting {
     pub fn begin(&self) {
-        *self.0.lock() = Some(Instant::now());
+        self.0.lock().began = Some(Instant::now());
     }
 
     pub fn is_on(&self) -> bool {
-        self.0.lock().is_some_and(|began| began.elapsed() < DURATION)
+        self.0.lock().began.is_some_and(|began| began.elapsed() < DURATION)
+    }
+
+    /// Whether a read with a new URL, which got this status or no reply, must be sent again as it was.
+    pub fn is_refusal(&self, status: Option<u16>) -> bool {
+        let state = &mut *self.0.lock();
+        match status {
+            Some(200 | 206) => {
+                state.has_worked = true;
+                false
+            }
+            Some(429 | 503) => false,
+            None | Some(500 | 502 | 504) => {
+                state.failures = state.failures.saturating_add(1);
+                !state.has_worked && state.failures > FAILURES_DOUBTED
+            }
+            // Any other reply, even "no such key", may be from a store that does not take such a URL.
+            Some(_) => true,
+        }
     }
 }
 

@@ -78,11 +78,11 @@ impl HttpService for VettingClient {
         if kind == Request::Read
             && cache_busting.is_on()
             && let Some(unseen) = with_a_new_url(&request, signer).await
-            && let Ok(response) = self.send(unseen).await
-            // Any other reply, even "no such key", may be from a store that does not take such a URL.
-            && matches!(response.status().as_u16(), 200 | 206 | 429 | 503)
         {
-            return Ok(response);
+            let sent = self.send(unseen).await;
+            if !cache_busting.is_refusal(sent.as_ref().ok().map(|it| it.status().as_u16())) {
+                return sent;
+            }
         }
         // The reply to a copy is not vetted, since its sender reads what was made.
         if is_copy(&request) {
