@@ -35,6 +35,8 @@ use crate::world::{Condition, Instant, Runtime};
 const DELAY: Duration = Duration::from_secs(30);
 /// A sweep that stopped at damage, or was cut short, is begun again after this.
 const AGAIN: Duration = Duration::from_secs(120);
+/// For writing an entry among the members again. The next listing shows whether it has landed.
+const MARK_TIME: Duration = Duration::from_secs(2);
 pub(super) const DATABASES_AT_ONCE: usize = 16;
 
 /// The terms that are still listed, and are sealed or have lost their records.
@@ -220,8 +222,15 @@ pub(crate) async fn follow_members(service: Arc<Service>) {
     let mut sweeps = Sweeps::default();
     let mut last_read = TermId(service.tasks.random());
     loop {
+        let held_before = service.term().map(|term| term.id);
         let listed = membership::next_listing(&service.cluster, &mut last_read).await;
         if let Some(term) = service.term() {
+            // Without its entry, a node that starts later would never ask it whether it holds a
+            // database whose record is lost, nor sweep it.
+            if held_before == Some(term.id) && !listed.contains(&term.id) && !term.tasks.has_ended()
+            {
+                service.tasks.within(MARK_TIME, mark_member(&service.cluster, term.id)).await;
+            }
             sweeps.begin_those_due(&term, &listed);
         }
     }

@@ -10,7 +10,7 @@ use roost_node::{
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::BucketFault;
+use roost_sim::world::{BucketFault, Machine};
 use serde_json::json;
 
 use crate::damage::{FLIP_FIRST, FLIP_LABEL_AND_INDEX, REMOVE, expect_damage, replace_the_node};
@@ -193,6 +193,31 @@ fn a_database_whose_record_is_damaged_is_not_deleted_behind_its_owners_back() {
         };
         let ((committed, _), (deleted, took)) = join(transaction, delete).await;
         assert!(committed.is_none() || deleted.is_err() || took > seconds(6), "{took:?}");
+    });
+}
+
+/// A node that starts later knows of the owner only by that entry.
+#[test]
+fn nor_behind_that_of_an_owner_whose_entry_among_the_members_was_removed() {
+    play(1, config(), async |stage| {
+        stage.run(0, &["CREATE TABLE t (x)"]).await;
+        let owner = stage.owner(0);
+        stage.bucket.tamper(&stage.bucket.keys(keys::MEMBERS)[0], REMOVE);
+        stage.sim.sleep(seconds(10)).await;
+        stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+        let newcomer = Machine(1);
+        stage.start(newcomer);
+        stage.sim.sleep(seconds(3)).await;
+        let delete = async |node: Node| node.delete(&own(), Caller::ANY_WRITER, None).await;
+        // An owner learns of the damage from the swap that it loses, and cannot tell that it did not land.
+        if stage.call(newcomer, delete).await.is_err() {
+            stage.call(newcomer, delete).await.unwrap();
+        }
+        let insert =
+            r#"{"requests":[{"type":"execute","stmt":{"sql":"INSERT INTO t VALUES (1)"}}]}"#;
+        let reply = stage.request(owner, pipeline(0, insert)).await.unwrap();
+        let is_gone = String::from_utf8_lossy(&reply).contains("no such table");
+        assert!(is_gone, "a write to the deleted database is acknowledged");
     });
 }
 
