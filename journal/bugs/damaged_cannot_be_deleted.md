@@ -25,3 +25,7 @@ would have lost commits that a repair could have brought back.
 **Attacked.** An owner that was frozen when its term's record was lost broke it: see [unfenced_owner](unfenced_owner.md). A lost segment under a
 deletion, a fork onto a damaged target and two imports at once all held, and are now tests. By reading: a newer format is never written off, and a read is
 confirmed before it counts as damage, within the known gap of a bad cache. For a clock that is wrong, see [epoch_goes_back](epoch_goes_back.md).
+
+A later attack played about 1,000 random cases in the simulator, on one node or three. Up to three kinds of object were removed, emptied, cut, grown, flipped, zeroed, exchanged or set back, beside an owner that lived, had shut down or had crashed.
+Then the database was deleted or restored, and read across another crash. It found [unlisted_owner](unlisted_owner.md). A restored database was stopped again if it woke under a living term whose pack or record was damaged, and that node then crashed.
+A replacement that reaches a living owner whose database's record is damaged ends with an unknown outcome, and works with a new key. Two cases ended early, where the simulator's own ledger could not take a fence's copy of a damaged segment.

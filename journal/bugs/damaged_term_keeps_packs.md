@@ -1,6 +1,6 @@
 # damaged_term_keeps_packs: deleted rows stayed in the log of a dead term that could not be swept
 
-**Status:** fixed; open for the damaged object itself, and the segments beside a damaged pack. **Kind:** deleted data that stays.
+**Status:** fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs. **Kind:** deleted data that stays.
 
 **How it showed.** In the simulator a database was deleted, its node crashed, and the term's record was damaged. The deleted rows were still in a pack after the time by which they should have gone.
 A lost segment did the same, and so did a damaged record of any other database in that log.
@@ -8,17 +8,30 @@ A lost segment did the same, and so did a damaged record of any other database i
 **Cause.** A dead term's log is kept while any damage stops its sweep, since a repair needs it. Nothing took the deleted database out of it.
 
 **Fix.** From the time of the last sweep on, the sweeper reads the records of the databases in such a log. Commits that came before their database's last replacement are [blanked where they lie](../../docs/design.md#garbage) in the packs,
-and their overflow objects are deleted. If the term is sealed and its packs are whole, a segment that holds any gives way to a seal. A term whose record is lost cannot be sealed, so if a segment holds any it is [fenced](owner_taken_for_gone.md). That sets its segments aside, where they are blanked as packs are. A pack whose index is damaged no longer keeps the sweep from searching for layers.
+and in the segments if the term is sealed. Their overflow objects are deleted. A term whose record is lost cannot be sealed, so if a segment holds any it is [fenced](owner_taken_for_gone.md). That sets its segments aside, where they are blanked as packs are. A pack whose index is damaged no longer keeps the sweep from searching for layers.
+
+An object that is itself damaged is erased from if nobody needs the damaged part. A label is taken from the index. Damaged commits are blanked if their database's record has moved past them, which is the evidence on which a sweep drops them.
+So what is written back depends on no byte that failed a checksum. The object is then whole, a loss in it is mended, and the next sweep finishes. A segment that cannot be erased from gives way to a seal, if its slot is not lost and the packs are whole.
 
 **Test.** In the simulator's `deletion.rs`: `deleted_data_leaves_the_packs_of_a_term_whose_record_is_damaged`, `deleted_data_leaves_a_log_that_is_kept_for_another_databases_damaged_record` and
 `a_term_whose_record_is_put_back_gives_all_but_what_was_erased`. `deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged` is for the fence. The last three repair the damage afterwards, and read every other database back.
+For damaged objects: `deleted_data_leaves_a_pack_whose_label_is_damaged`, `deleted_data_leaves_the_segments_beside_a_pack_that_is_lost`, `a_lost_segment_goes_once_the_database_that_it_stopped_is_deleted` and
+`a_damaged_segment_that_nobody_needs_goes_from_a_log_that_is_kept`, which all failed before. `a_lost_segment_stays_as_it_is_while_its_database_waits_for_a_repair` and `an_eraser_behind_a_bad_cache_destroys_no_other_databases_commits` pin what it must not do.
 
 **Cost.** Only while a log is damaged: two reads of each of its objects and one of each database's record, every two minutes, and once the writes of a fence. An older build's `verify` takes a blanked commit for damage.
 
-**What is left.** A pack or a segment that fails a checksum stays as it is, and a damaged pack keeps the segments too: `deleted_data_leaves_a_pack_that_is_damaged` is expected to fail.
+**What is left.** A pack or a lost segment stays as it is while a database needs a damaged commit in it, until that database is repaired, deleted or restored. If its index is damaged it stays until it is put back or removed,
+and so do the overflow objects to which only it points. `deleted_data_leaves_a_pack_that_is_damaged` is expected to fail.
 
-**What failed.** The first version also erased from a pack that was damaged elsewhere. But a bad copy in a cache can pass for damage, and writing that back would have destroyed other databases' only commits.
+**Why no fix is possible while a database needs it.** [A bad copy in a cache](bad_copy_called_damage.md) can give every reply that real damage gives. Then the store holds that database's only commits, sound, in one object with the deleted rows.
+No node can read those commits, and the store copies only whole objects. So whatever removes the rows destroys acknowledged commits.
+
+**What failed.** The first version wrote damaged bytes back, and so would have done just that.
 Removing an unsealed term's segments would stop all its databases for good, since its sealer must take each empty cell for a loss.
+
+Without an index nothing says whose commits an object has. It is needless once no record names its term, so a build listed and read every database's record, and removed the packs if none did. With all twelve databases deleted, the pack went.
+But that takes a listing for proof of absence. Behind a bad cache and with short listings, it destroyed a sound pack that twelve databases needed, in 12 of 20 seeds. It also reads three million records for each attempt. It was taken out.
+The term's serial numbers cannot replace the listing: they do not name their databases, and leave out all that happened since its last renewal. No fix is left to try.
 
 **Attacked.** The eraser never looked at a bundle's label. With another term's pack in a pack's place, it followed that one's pointers, and deleted the overflow object of a live commit, so putting the right pack back repaired nothing.
 It also took such a pack for whole. Now it passes over a bundle that belongs elsewhere (`nothing_is_erased_on_the_word_of_another_terms_pack`).
@@ -32,3 +45,5 @@ So an older build gives no wrong answer and deletes nothing for one. It reports 
 
 The fence was [attacked](owner_taken_for_gone.md) with real nodes and in the simulator: the eraser of an earlier build destroyed the segments that it had set aside. They now lie among the packs, and are blanked with them even if their slot is lost.
 By reading only: the eraser fences nothing for a record that is denied but listed. A bad cache that hides a term's record from a node for six minutes can make it fence a living term, which costs a failover and no commit.
+
+The erasure from damaged objects is newer than these attacks.

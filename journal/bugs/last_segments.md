@@ -34,7 +34,11 @@ At the real four segments a second it would be about 100 writes for each node, o
 A peer's word was tried too. Each answer to a ping says how far the log has landed, so a sealer that found that slot free recorded a loss. In the simulator that caught the removal of all but the last quarter of a second, if a watcher survived.
 But then one wrong answer makes a loss on a sound bucket, and no segment exists that would mend it. `garbled_messages_harm_no_node_and_the_fleet_serves_again_once_they_stop` failed by that, so it was taken out. It could not have closed the gap: a peer's last news is older than the last acknowledgement, and after a restart of the whole fleet nobody has any.
 
-`a_logs_last_segments_are_missed_before_it_has_gone_round` shows what is left, and is expected to fail.
+Last, the first round was hurried without holding anything up: from its thirtieth second, when a restart is over, a young log sent empty segments at its full pace. In the simulator an idle node went round in 66 s where it had taken 407,
+and the 330 scenarios that were run with it passed. But the gap only gets shorter, and not at all on a busy node, whose log has that pace anyway. The test below still fails, and every start would cost up to 512 writes.
+Hurrying from the first second failed four of 45 scenarios, two of them of cost, and cannot close the gap either. It was taken out.
+
+`a_logs_last_segments_are_missed_before_it_has_gone_round` shows what is left, and is expected to fail. No fix is left to try: any that closes the gap makes those writes before the first acknowledgement, which is when a restart has none to spare.
 
 **Attacked.** By reading, no route to a false loss on a sound bucket was found. A failed first write leaves its cell listed, and a false "no such key" can only add to that list or lose a
 conditional write. A sealer that outlives the sweep writes such seals, but loses its swap, and a reader drops a tail whose term is fenced. The new cost did have two holes: see

@@ -16,10 +16,20 @@ In `garbage.rs`: `the_scrubber_finds_a_late_layer_that_nothing_leads_to`, `whate
 **Cost.** Each node makes eight more requests a minute, nearly all listings if the bucket is small. A deletion costs nine listings as before. All of a node's deletions in 10 s, or one death, cost nine writes, reads and deletes of a note.
 There is a new kind of object, which older builds pass over, so the format's version stays.
 
-**What no fix can do.** A copy that lands 14 minutes after a deletion is in the bucket at the fifteenth unless the search goes on without a pause, and one that lands after that cannot be gone before it comes.
-It goes within as long again, or after a day with the scrubber's next round. `a_layer_that_lands_just_after_a_search_still_goes_in_time` is expected to fail.
+**What is left.** A copy that lands after a search stays until the next: at most as long again, or after a day until the scrubber's next round. `a_layer_that_lands_just_after_a_search_still_goes_in_time` is expected to fail.
 
-**What failed.** All were rejected without being built. An empty object in a layer's place would stay for good, and cannot stop the only copy of a write whose sender has died.
+**Why no complete fix is possible.** A copy that lands at the end of the 15 minutes, or later, cannot be gone in time, so only making it lose would do. But a condition tests nothing but the object's own key.
+Some series of writes took that key from absent to holding the rows. Once the key is absent again, a network that delivers copies of that series does so again, on a store whose versions follow from the bytes, as S3's do.
+So the key of every layer, pack and overflow object would have to stay occupied for good, against the promise that what no record names leaves the bucket.
+Encrypting each under a key in its database's record would make the copy harmless, but no earlier build could read such a bucket.
+
+**What failed.** A write in two steps was built for layers. Eight random bytes reserve the key, again and again until one such write has needed no second copy, and the layer then replaces those on condition of their version.
+With half of all writes of layers landing late, rows came back in 12 layers in ten seeds without it, and in none with it. The 330 scenarios that were run with it passed. So it does stop the copies that a node itself sent.
+
+It was taken out all the same. It costs every part of every layer a second write and a round trip, in failovers too, and some stores refuse to write one key twice within a second. Overflow objects would put that on the path of a commit.
+For a young log's segments the same two steps [do not fit a restart](last_segments.md). And it cannot stop a proxy that repeats both writes. So the ordinary path would pay for narrowing a delay of minutes, which needs a write over six minutes late.
+
+These were rejected without being built. An empty object in a layer's place would stay for good, and cannot stop the only copy of a write whose sender has died.
 The scrubber alone cannot keep the 15 minutes: for three million databases it would need 3,300 reads a second. Notes alone would be needed for every layer that was ever hedged.
 
 **Attacked.** Only the scrubber passed over a record that had been put back. Beside a late layer a deferred search swapped it for one of the next epoch, and the search after that deleted the layers of a later import, which a repair needs.

@@ -18,7 +18,7 @@ commit was in the bucket, and neither a node nor `export --bucket` would read on
 **Why no fix is possible.** Take any protocol, with any format. Let S be the keys that an owner writes between taking a commit and acknowledging it. In one history the owner crashes just before those writes, and every key of S is then removed.
 In another the writes land, the commit is acknowledged, the owner crashes, and every key of S is removed. The two buckets are the same byte for byte, so a successor does the same in both. If it serves the database, it loses an acknowledged commit unnoticed in the second.
 So it must stop, and in the first it then stops a database that lacks nothing. Here S is the next cell of the ring, and the first history is this bug. More writes for each acknowledgement make S larger, and change nothing else.
-Putting the old segment back shows no more, since a backup from a moment before holds it in both. Nor do the [announced versions](owner_taken_for_gone.md), which are written earlier, or a peer, whose last news is older than the writes. Of the two failures the error is the lesser, and an export gives every row.
+Putting the old segment back shows no more, since a backup from a moment before holds it in both. Nor do the [announced versions](owner_taken_for_gone.md), which are written earlier, or a peer, whose last news is older than the writes. Of the two failures the error is the lesser, and an export gives every row. No fix is left to try.
 
 **Attacked.** By reading only. The list is made after the log has been renounced, and a cell is marked as landed before any commit in it is acknowledged. So no listed cell holds an acknowledged commit. Every rescuer reads the same list. An export past a loss still stops at a database's first missing commit. Nothing was found.
 A second reader checked the argument that a crash allows no fix, and found it sound. A list that is kept across a lost swap stays true, since the log was renounced before it was made.
