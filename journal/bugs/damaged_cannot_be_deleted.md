@@ -28,4 +28,4 @@ confirmed before it counts as damage, within the known gap of a bad cache. For a
 
 A later attack played about 1,000 random cases in the simulator, on one node or three. Up to three kinds of object were removed, emptied, cut, grown, flipped, zeroed, exchanged or set back, beside an owner that lived, had shut down or had crashed.
 Then the database was deleted or restored, and read across another crash. It found [unlisted_owner](unlisted_owner.md). A restored database was stopped again if it woke under a living term whose pack or record was damaged, and that node then crashed.
-A replacement that reaches a living owner whose database's record is damaged ends with an unknown outcome, and works with a new key. Two cases ended early, where the simulator's own ledger could not take a fence's copy of a damaged segment.
+A replacement that reaches a living owner whose database's record is damaged ends with an unknown outcome, and works with a new key. Three cases ended early, where the simulator's own ledger could not take a fence's copy of a damaged segment.

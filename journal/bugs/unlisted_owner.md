@@ -1,6 +1,6 @@
 # unlisted_owner: an owner whose entry in `members/` was removed acknowledged writes to a deleted database
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed; open until the owner has missed its entry. **Kind:** lost data.
 
 **How it showed.** In the simulator a living term's entry was removed, and its database's record was damaged. A node that started later deleted the database. The owner went on serving the old tables, and acknowledged a write to them.
 Without the damaged record, the two nodes merely did not know of each other.
@@ -13,4 +13,7 @@ Without the damaged record, the two nodes merely did not know of each other.
 
 **Cost.** One write after a listing that lacks the entry.
 
-**What failed.** Nothing. It still takes an owner up to 5 s to notice, and a frozen one longer. To meet the bug, a new node must start and delete the database within that time, with both objects lost.
+**What is left.** That takes up to 5 s, or as long as the owner is frozen. To meet the bug, a new node must start and replace the database within that time, with both objects lost. A store that leaves the entry out of all that node's listings does the same.
+`nor_before_that_owner_has_missed_its_entry` is expected to fail.
+
+**What failed.** Only weighed: finding owners by `terms/` instead. That has a record for every term there ever was, and one that never joined looks open for good, so each such deletion would read them all and seal some.

@@ -1,5 +1,7 @@
 //! A database that is too damaged to wake can be deleted, or replaced by its backup.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::join;
 use futures::{TryStreamExt, stream};
@@ -196,28 +198,40 @@ fn a_database_whose_record_is_damaged_is_not_deleted_behind_its_owners_back() {
     });
 }
 
-/// A node that starts later knows of the owner only by that entry.
+/// A node that starts `later` knows of the owner only by its entry among the members.
+async fn delete_behind_an_unlisted_owner(stage: &Stage, later: Duration) {
+    stage.run(0, &["CREATE TABLE t (x)"]).await;
+    let owner = stage.owner(0);
+    stage.bucket.tamper(&stage.bucket.keys(keys::MEMBERS)[0], REMOVE);
+    stage.sim.sleep(later).await;
+    stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+    let newcomer = Machine(1);
+    stage.start(newcomer);
+    stage.sim.sleep(seconds(3)).await;
+    let delete = async |node: Node| node.delete(&own(), Caller::ANY_WRITER, None).await;
+    // An owner learns of the damage from the swap that it loses, and cannot tell that it did not land.
+    if stage.call(newcomer, delete).await.is_err() {
+        stage.call(newcomer, delete).await.unwrap();
+    }
+    let insert = r#"{"requests":[{"type":"execute","stmt":{"sql":"INSERT INTO t VALUES (1)"}}]}"#;
+    let reply = stage.request(owner, pipeline(0, insert)).await.unwrap();
+    let is_gone = String::from_utf8_lossy(&reply).contains("no such table");
+    assert!(is_gone, "a write to the deleted database is acknowledged");
+}
+
 #[test]
 fn nor_behind_that_of_an_owner_whose_entry_among_the_members_was_removed() {
+    play(1, config(), async |stage| delete_behind_an_unlisted_owner(&stage, seconds(10)).await);
+}
+
+/// A known issue: until the owner has written its entry again, nothing leads to it.
+#[test]
+#[should_panic(expected = "a write to the deleted database is acknowledged")]
+fn nor_before_that_owner_has_missed_its_entry() {
     play(1, config(), async |stage| {
-        stage.run(0, &["CREATE TABLE t (x)"]).await;
-        let owner = stage.owner(0);
-        stage.bucket.tamper(&stage.bucket.keys(keys::MEMBERS)[0], REMOVE);
-        stage.sim.sleep(seconds(10)).await;
-        stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
-        let newcomer = Machine(1);
-        stage.start(newcomer);
-        stage.sim.sleep(seconds(3)).await;
-        let delete = async |node: Node| node.delete(&own(), Caller::ANY_WRITER, None).await;
-        // An owner learns of the damage from the swap that it loses, and cannot tell that it did not land.
-        if stage.call(newcomer, delete).await.is_err() {
-            stage.call(newcomer, delete).await.unwrap();
-        }
-        let insert =
-            r#"{"requests":[{"type":"execute","stmt":{"sql":"INSERT INTO t VALUES (1)"}}]}"#;
-        let reply = stage.request(owner, pipeline(0, insert)).await.unwrap();
-        let is_gone = String::from_utf8_lossy(&reply).contains("no such table");
-        assert!(is_gone, "a write to the deleted database is acknowledged");
+        let owner = Some(stage.running()[0]);
+        let _not_yet = stage.bucket.inject(owner, BucketFault::StallUnder(keys::MEMBERS));
+        delete_behind_an_unlisted_owner(&stage, Duration::ZERO).await;
     });
 }
 
