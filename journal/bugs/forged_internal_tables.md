@@ -15,4 +15,4 @@
 **What failed.** Nothing else was tried.
 
 **Attacked.** The texts were compared with what SQLite 3.40 writes, also in UTF-16 and after `.dump`, `.clone`, `VACUUM INTO` and renames, and with older sources that make `sqlite_stat2` and `sqlite_stat3`. No file of an old version was imported.
-One old source, apparently of a draft, gives `sqlite_stat3` five columns. Such a file is refused until that table is dropped.
+One old source, apparently of a draft, gives `sqlite_stat3` five columns. Stock SQLite accepts such a file, and the fix refused it. That text now passes too (`the_statistics_of_an_old_sqlite_are_imported`, which failed before).

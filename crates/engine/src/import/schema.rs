@@ -27,6 +27,7 @@ const IS_JUDGED: &str = "sql IS NOT NULL AND NOT (name GLOB 'sqlite_s*' AND \
     'create table sqlite_sequence(name,seq)', \
     'create table sqlite_stat1(tbl,idx,stat)', \
     'create table sqlite_stat2(tbl,idx,sampleno,sample)', \
+    'create table sqlite_stat3(tbl,idx,neq,nlt,sample)', \
     'create table sqlite_stat3(tbl,idx,neq,nlt,ndlt,sample)', \
     'create table sqlite_stat4(tbl,idx,neq,nlt,ndlt,sample)'))";
 

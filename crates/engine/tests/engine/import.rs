@@ -215,6 +215,16 @@ async fn sqlites_own_tables_must_be_as_sqlite_makes_them() {
 }
 
 #[tokio::test]
+async fn the_statistics_of_an_old_sqlite_are_imported() {
+    for columns in ["tbl,idx,neq,nlt,sample", "tbl,idx,neq,nlt,ndlt,sample"] {
+        let old = format!("PRAGMA writable_schema = ON; CREATE TABLE sqlite_stat3({columns})");
+        let imported = import(file(&format!("{old}; CREATE TABLE t (x UNIQUE)"))).await.unwrap();
+        let mut client = TestDatabase::new().neighbour_from("old", &imported).client();
+        client.all_ok(&["INSERT INTO t VALUES (1)", "ANALYZE", "VACUUM", "DROP TABLE t"]).await;
+    }
+}
+
+#[tokio::test]
 async fn an_imported_view_or_trigger_finds_no_function_that_reaches_outside() {
     let schema = "CREATE TABLE t (a); INSERT INTO t VALUES (1); \
         CREATE VIEW loads AS SELECT load_extension('evil'); \
