@@ -45,6 +45,7 @@ const PATCHES: &[&str] = &[
     "patches/namesakes.patch",
     "patches/fts3-automerge.patch",
     "patches/half-parsed-schema.patch",
+    "patches/named-optimizers.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

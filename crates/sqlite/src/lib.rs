@@ -19,6 +19,10 @@ pub const SQLITE_PROGRESS_ABANDON: c_int = 2;
 /// What an abandoned call returns. Its connection may never be used again, nor closed.
 pub const SQLITE_ABANDONED: c_int = -1;
 
+/// What the authorizer is told, while a statement is parsed, if its own text names `optimize()` or
+/// `pragma_optimize`. Its answer is ignored.
+pub const SQLITE_NAMES_OPTIMIZER: c_int = 100;
+
 /// Where a guarded call was entered.
 #[repr(C)]
 pub struct Guard {

@@ -23,25 +23,16 @@ pub enum Intent {
 pub fn intent(connection: &Connection, sql: &str) -> Intent {
     let compiled = try_denied(connection, sql);
     let kind = connection.context().sandbox.latest_kind();
+    let optimizes = connection.context().sandbox.latest_optimizes();
     match (compiled, kind) {
         (Err(error), _) if is_syntax_error(&error) => Intent::Harmless,
         (Err(error), _) if may_leave_a_trace(&error) => Intent::Write,
         (_, Kind::Commit | Kind::Savepoint { opens: false }) => Intent::Commit,
         (_, Kind::Rollback) => Intent::Rollback,
         (Ok(None), _) | (_, Kind::Begin { .. } | Kind::Savepoint { .. }) => Intent::Harmless,
-        _ if is_query(connection, sql) && !may_optimize(sql) => Intent::Harmless,
+        _ if !optimizes && is_query(connection, sql) => Intent::Harmless,
         _ => Intent::Write,
     }
-}
-
-/// FTS4's `optimize()` and `pragma_optimize` are the only ways for a query to write, and SQLite cannot
-/// tell them in one that does not compile. So they are allowed only where this holds. It needs to be
-/// no more than a guess: the authorizer sees them, and a query that it has missed is refused.
-pub(super) fn may_optimize(sql: &str) -> bool {
-    let sql = sql.to_ascii_lowercase();
-    let is_filler = |c: char| c.is_whitespace() || "\"`]".contains(c);
-    sql.contains("pragma_optimize")
-        || sql.split("optimize").skip(1).any(|it| it.trim_start_matches(is_filler).starts_with('('))
 }
 
 /// The grammar allows a view to be any query, and nothing else. The authorizer could not tell: a

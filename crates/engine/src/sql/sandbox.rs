@@ -49,7 +49,7 @@ const HABIT_PRAGMAS: &[&str] = &[
     "wal_autocheckpoint",
 ];
 
-pub(super) const HIDDEN_OPTIMIZE: &str = "a query that optimizes must itself name optimize(...) or pragma_optimize, and use no view or WITH";
+pub(super) const HIDDEN_OPTIMIZE: &str = "a query that optimizes must itself name optimize() or pragma_optimize, or be sent after the request that began its transaction";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Action<'a> {
@@ -103,6 +103,8 @@ pub(super) struct Asked {
     pub drop_cascades: bool,
     /// It may commit new statistics, or a merged search index, although SQLite calls it a read.
     pub optimizes: bool,
+    /// Its own text shows that, so it counts as a write whatever the schema is.
+    names_optimizer: bool,
     /// SQLite calls it a write. This is known even of one from the cache.
     writes: bool,
     /// It goes through a view or a trigger.
@@ -132,6 +134,8 @@ pub struct Sandbox {
     dropped_table: Option<String>,
     /// Only BEGIN, COMMIT and ROLLBACK may be compiled, so that nothing else takes effect by being compiled.
     pub only_controls: bool,
+    /// The request has a connection that its stream kept, which no other copy of it can get.
+    pub is_only_copy: bool,
     /// Why the latest action was denied.
     pub(super) denial: Option<String>,
     /// A pragma may have changed the stream's settings.
@@ -172,10 +176,19 @@ impl Sandbox {
         (self.asked, self.dropped_table) = (Asked::default(), None);
     }
 
+    pub fn note_named_optimizer(&mut self) {
+        (self.asked.optimizes, self.asked.names_optimizer) = (true, true);
+    }
+
+    /// If not, this may be a late copy of a query that was a read, and bound no key, under another schema.
+    pub(super) fn query_may_optimize(&self) -> bool {
+        self.asked.names_optimizer || self.is_only_copy
+    }
+
     /// A search table reads its content only as it runs, when its query already counts as a read.
     pub fn judge_optimize(&mut self) -> Verdict {
         if !self.compiling && !self.trusted {
-            if !self.asked.optimizes && !self.asked.writes {
+            if !self.asked.optimizes && !self.asked.writes && !self.query_may_optimize() {
                 return self.deny(HIDDEN_OPTIMIZE);
             }
             // The table may keep what it has compiled.

@@ -5,12 +5,10 @@ use std::ffi::c_int;
 use roost_hrana::{Effect, Error, NamedArg, RowError, Rows, TooLarge, Value, ValueRef};
 
 use super::errors::may_leave_a_trace;
-use super::intent::may_optimize;
 use super::kind::begins_read_only;
 use super::sandbox::{HIDDEN_OPTIMIZE, StandIn};
 use super::{Kind, PARSE_ERROR, settings};
 use crate::BadRequest;
-use crate::blame::Reach;
 use crate::vfs::{self, Connection, SqliteError, Statement, codes};
 
 pub const NO_STATEMENT: &str = "SQL_NO_STATEMENT";
@@ -112,8 +110,7 @@ pub fn compile_first<'c, 's>(
         kind => kind,
     };
     let is_query = statement.is_readonly() && !statement.is_explain() && kind != Kind::Pragma;
-    if asked.optimizes && is_query && (asked.reach() == Reach::ViewOrTrigger || !may_optimize(text))
-    {
+    if asked.optimizes && is_query && !connection.context().sandbox.query_may_optimize() {
         return Err(invalid("SQLITE_AUTH", HIDDEN_OPTIMIZE));
     }
     if let (Kind::Pragma, Some(stand_in)) = (kind, asked.stand_in) {

@@ -148,6 +148,7 @@ pub fn run(
             None => sql::connect(&ticket.shared, &request.baton.settings, may_share)?,
         };
         connection.context().sandbox.may_have_added_to_schema &= !connection.is_autocommit();
+        connection.context().sandbox.is_only_copy = !is_fresh;
         connection.context().trail.begin_request(&suspect, may_share);
         holds.iter().try_for_each(|holds| connection.context().trail.check(&suspect, holds))?;
         connection.context().view.caller_is_read_only = request.caller.read_only;

@@ -436,14 +436,14 @@ impl<'a> Runner<'a> {
         }
         let controls = kind.controls_transaction();
         connection.context().trail.handle_compiled(controls);
-        let (mut writes, mut may_roll_back) = (kind.may_write(), false);
+        let optimizes = connection.context().sandbox.latest_optimizes();
+        let (mut writes, mut may_roll_back) = (kind.may_write() || optimizes, false);
         let has_compiled = compiled.is_ok();
         let outcome = compiled.and_then(|mut statement| {
             let is_readonly = statement.is_readonly();
             if !is_readonly {
                 connection.context().sandbox.note_write();
             }
-            let optimizes = connection.context().sandbox.latest_optimizes();
             // SQLite asks nothing about a DROP TRIGGER IF EXISTS that finds none, and calls it a read.
             let is_query = is_readonly && kind != Kind::Unknown && !optimizes;
             writes = !controls && !is_query && !statement.is_explain();

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::{iter, ptr, slice};
 
-use roost_sqlite::SQLITE_PROGRESS_ABANDON;
+use roost_sqlite::{SQLITE_NAMES_OPTIMIZER, SQLITE_PROGRESS_ABANDON};
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
 use crate::sql::{Action, Context, Kind, Leaves, Pace, Verdict};
@@ -98,6 +98,11 @@ unsafe extern "C" fn authorize(
 ) -> c_int {
     if super::is_cancelled() {
         return ffi::SQLITE_DENY;
+    }
+    if code == SQLITE_NAMES_OPTIMIZER {
+        // SAFETY: SQLite passes back the data that it was given.
+        unsafe { with_context(data, |context| context.sandbox.note_named_optimizer()) };
+        return ffi::SQLITE_OK;
     }
     if !view_or_trigger.is_null() {
         // SAFETY: SQLite passes back the data that it was given.

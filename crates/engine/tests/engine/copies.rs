@@ -121,11 +121,14 @@ async fn a_request_that_optimizes_binds_its_key() {
         "SELECT * FROM t CROSS JOIN pragma_optimize",
         "SELECT optimize(f) FROM f",
         "SELECT \"OPTIMIZE\" (f) FROM f",
+        "SELECT [optimize]/**/(f) FROM f",
+        "WITH w AS (SELECT optimize(f) FROM f) SELECT * FROM w",
+        "WITH w AS (SELECT 1) SELECT * FROM w WHERE 1 NOT IN main.'pragma_optimize'",
     ] {
         let db = TestDatabase::new();
         db.client().all_ok(&["CREATE TABLE t(x UNIQUE)"]).await;
         // With a second table to look at, the pragma is a write to SQLite too.
-        let searches = sql.starts_with("SELECT") && !sql.contains("pragma");
+        let searches = sql.ends_with("FROM f") || sql.ends_with("FROM w");
         let search = if searches { "VIRTUAL TABLE f USING fts4" } else { "TABLE f(x)" };
         db.client().all_ok(&[&format!("CREATE {search}")]).await;
         for _uncached_and_cached in 0..2 {
@@ -148,7 +151,10 @@ async fn no_copy_of_a_failed_query_that_optimizes_commits() {
     for (query, runs) in [
         ("SELECT optimize(f) FROM f", true),
         ("SELECT * FROM f CROSS JOIN pragma_optimize", true),
-        ("SELECT optimize/**/(f) FROM f", false),
+        ("SELECT optimize/**/(f) FROM f", true),
+        ("WITH w AS (SELECT optimize(f) FROM f) SELECT * FROM w", true),
+        ("SELECT optimize(f) FROM f, plain", true),
+        ("SELECT *, 'optimize(' FROM tidy", false),
         ("SELECT * FROM tidy", false),
         ("SELECT * FROM analysed", false),
         ("SELECT * FROM over_tidy", false),
@@ -161,6 +167,7 @@ async fn no_copy_of_a_failed_query_that_optimizes_commits() {
             .all_ok(&[
                 "CREATE VIRTUAL TABLE f USING fts4",
                 "CREATE VIEW tidy AS SELECT docid AS rowid, optimize(f) AS a FROM f",
+                "CREATE VIEW plain AS SELECT 1",
                 "CREATE VIEW analysed AS SELECT * FROM pragma_optimize",
                 "CREATE VIRTUAL TABLE over_tidy USING fts4(a, content=tidy)",
                 "INSERT INTO f VALUES ('a')",
@@ -186,6 +193,19 @@ async fn no_copy_of_a_read_optimizes_through_a_view_that_has_changed_since() {
         db.client().all_ok(&[tables[1], "DROP VIEW v", &format!("CREATE VIEW v AS {view}")]).await;
         assert_eq!(db.client().sql(query).await, "SQLITE_AUTH", "{view}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_of_a_transaction_optimizes_through_a_view_and_no_copy_of_it_does() {
+    let mut client = TestDatabase::new().client();
+    let (row, step) = ("INSERT INTO f VALUES ('a')", ["ROLLBACK", "SELECT * FROM v LIMIT 1"]);
+    let view = "CREATE VIEW v AS SELECT optimize(f) FROM f";
+    client.all_ok(&["CREATE VIRTUAL TABLE f USING fts4", view, row, row, "BEGIN"]).await;
+    let mut copy = client.clone();
+    assert_eq!(client.all(&step).await, ["", "Index optimized"]);
+    assert_eq!(client.sql("SELECT count(*) FROM f_segdir").await, "1");
+    copy.db = client.db.fail_over();
+    assert_eq!(copy.all(&step).await, ["", "SQLITE_AUTH"]);
 }
 
 /// Stock SQLite runs it.
