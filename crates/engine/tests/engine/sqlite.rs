@@ -643,6 +643,16 @@ async fn an_inner_table_of_an_index_is_no_parent_of_a_foreign_key() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_foreign_key_to_a_virtual_table_does_not_make_its_database_look_corrupt() {
+    let mut client = with_vectors(Limits::default().memory_bytes);
+    let parent = "CREATE VIRTUAL TABLE p USING vec0(id TEXT PRIMARY KEY, e float[1])";
+    client.all_ok(&[parent, "CREATE TABLE c (id REFERENCES p (id))", "CREATE TABLE t (x)"]).await;
+    client.all_ok(&["BEGIN", "SELECT * FROM p"]).await;
+    assert_eq!(client.sql("INSERT INTO c VALUES ('a')").await, "SQLITE_ERROR");
+    client.all_ok(&["INSERT INTO t VALUES (1)", "COMMIT"]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_children_of_an_inner_table_are_not_orphaned() {
     for (module, row, parent, shape) in [
         ("fts5(x)", "(rowid, x) VALUES (1, 'a')", "f_content ON DELETE CASCADE", ""),
