@@ -46,6 +46,7 @@ const PATCHES: &[&str] = &[
     "patches/fts3-automerge.patch",
     "patches/half-parsed-schema.patch",
     "patches/named-optimizers.patch",
+    "patches/view-columns.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

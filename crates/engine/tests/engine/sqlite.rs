@@ -996,3 +996,15 @@ async fn a_search_table_can_be_renamed_or_dropped_after_it_was_optimized_and_con
         client.all_ok(&["BEGIN", optimize, "ALTER TABLE t ADD y", last, "COMMIT"]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_temp_view_gives_the_columns_that_its_table_has_now() {
+    for change in ["DROP TABLE t; CREATE TABLE t (y, x)", "CREATE TEMP TABLE t (y, x)"] {
+        let mut client = TestDatabase::new().client();
+        let (view, query) = ("CREATE TEMP VIEW v AS SELECT * FROM t", "SELECT x FROM v");
+        client.all_ok(&["CREATE TABLE t (x, y)", view, query]).await;
+        client.all_ok(&Vec::from_iter(change.split(';'))).await;
+        client.all_ok(&["INSERT INTO t (x, y) VALUES ('x', 'y')"]).await;
+        assert_eq!(client.sql(query).await, "x", "{change}");
+    }
+}
