@@ -1,5 +1,6 @@
 //! The faults of SQLite's own that `roost-sqlite` patches, and the state that it keeps out of sight.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use roost_engine::Limits;
@@ -586,6 +587,31 @@ async fn a_lack_of_memory_takes_no_earlier_write_out_of_a_search_index() {
         assert_eq!(client.all(&[unindexed, "PRAGMA integrity_check"]).await, ["", "ok"]);
     }
     assert!(failures > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_has_no_memory_to_convert_a_text_leaves_none_of_it_in_a_search_index() {
+    let file = crate::import::file(
+        "PRAGMA encoding = 'UTF-16'; CREATE VIRTUAL TABLE f USING fts5(x); \
+         INSERT INTO f VALUES ('word' || printf('%.200000c', ' '))",
+    );
+    let mut outcomes = BTreeSet::new();
+    for memory_bytes in (1 << 20..3 << 20).step_by(100 << 10) {
+        let mut client = with_memory(memory_bytes).db.neighbour_from("wide", &file).client();
+        outcomes.insert(client.sql("DELETE FROM f").await);
+        let stale = "SELECT rowid FROM f('word') EXCEPT SELECT id FROM f_content";
+        assert_eq!(client.sql(stale).await, "", "{memory_bytes}");
+    }
+    assert_eq!(Vec::from_iter(outcomes), ["", "SQLITE_NOMEM"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_of_a_search_index_that_is_stopped_does_not_pass() {
+    let limits = Limits { statement_time: Duration::from_millis(10), ..Limits::default() };
+    let mut client = TestDatabase::with_limits(limits).client();
+    let slow = format!("CREATE VIEW v AS {ENDLESS} SELECT i AS rowid, 'a' AS x FROM n WHERE i < 0");
+    client.all_ok(&[&slow, "CREATE VIRTUAL TABLE f USING fts4(x, content=v)"]).await;
+    assert_eq!(client.sql("INSERT INTO f(f) VALUES ('integrity-check')").await, "SQLITE_INTERRUPT");
 }
 
 #[tokio::test(start_paused = true)]
