@@ -22,3 +22,9 @@ The second wrapped three private functions of LangGraph's, to raise the error in
 Nothing that LangGraph gives a saver names the run: its `RunControl` can be shared by many, and the root's checkpoint changes without a save under `durability="exit"`.
 
 **Attacked.** The attack on the second fix found that the error of a state that could not be serialized was dropped, and that a retry took a `Conflict`. Their tests hold for this one.
+
+The attack on this one found two harms to graphs of any saver, and both are mended, with tests that failed. A call with no config raised `KeyError` in place of LangGraph's explanation.
+And an `astream` that was left open logged a `RuntimeError` as its event loop ended, which closed our generator and LangGraph's at once.
+Also run: nodes that call another thread's graph with four kinds of config, under a root with this saver, another or none; 60 runs on one saver, of which six failed; streams that were dropped early;
+and some 2,400 of LangGraph's own tests on this saver. The only one that the fix made fail asks which line a deprecation warning names: it is now ours, so Python hides it by default.
+A node that passes its whole config on with another `thread_id` makes a subgraph of that graph, so its failure fails the run.

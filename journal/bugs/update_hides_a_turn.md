@@ -14,3 +14,6 @@ It was found by letting each of four operations overtake each of eleven, after e
 **Cost.** Two more public methods of every graph are wrapped. No request more.
 
 **What failed.** The ids that the saver hands out cannot carry this alone: an application passes the same ones back later, when it does mean to branch.
+
+**Attacked.** An update with `as_node="__input__"` that had found its thread empty still hid a turn that came before its save. An update now also remembers that it read nothing
+(`test_nor_does_an_input_to_a_thread_that_was_empty`, which failed). LangGraph's own tests of updates and time travel were run on this saver, as [for runs](subgraph_save_dropped.md), and found no new `Conflict`.

@@ -17,6 +17,7 @@ from langchain_core.messages import AIMessage, RemoveMessage
 from langgraph.channels import DeltaChannel
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.conformance import checkpointer_test, validate
+from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.errors import GraphInterrupt
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.pregel import Pregel
@@ -208,7 +209,7 @@ class Turns(TypedDict):
     log: Annotated[list[Any], operator.add]
 
 
-def turns(saver: RoostSaver, meanwhile: Callable[[], object] = lambda: None) -> Any:
+def turns(saver: Any, meanwhile: Callable[[], object] = lambda: None) -> Any:
     def model(state: Turns) -> Turns:
         meanwhile()
         return {"log": ["answer"]}
@@ -621,6 +622,21 @@ async def test_no_step_of_an_update_hides_a_turn_that_came_after_its_first_read(
     assert requests > 2
 
 
+def test_nor_does_an_input_to_a_thread_that_was_empty(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    def interfere() -> None:
+        if len(proxy.seen) == 1:
+            fast.invoke({"log": ["rival"]}, thread(name))
+
+    fast, slow = (turns(RoostSaver(it)) for it in (client, proxied))
+    proxy.after_each = interfere
+    with pytest.raises(roost.Conflict):
+        slow.update_state(thread(name), {"log": ["edit"]}, as_node="__input__")
+    assert fast.get_state(thread(name)).values["log"] == ["rival", "answer"]
+    slow.update_state(thread(f"{name}-alone"), {"log": ["edit"]}, as_node="__input__")
+
+
 def with_a_subgraph(client: roost.Client, retry: RetryPolicy | None = None, **options: Any) -> Any:
     def ask(state: Turns) -> Turns:
         return {"log": [] if options else [interrupt("first?"), interrupt("second?")]}
@@ -826,3 +842,19 @@ def test_a_run_that_nothing_watches_is_refused(
     monkeypatch.setattr(Pregel, "stream", inspect.unwrap(Pregel.stream))
     with pytest.raises(RuntimeError, match="does not support this version"):
         turns(RoostSaver(client)).invoke({"log": []}, thread(name))
+
+
+def test_a_graph_of_another_saver_still_says_that_it_needs_a_thread() -> None:
+    with pytest.raises(ValueError, match="Checkpointer requires"):
+        turns(InMemorySaver()).invoke({"log": []})
+
+
+def test_a_stream_that_is_left_open_ends_quietly_with_its_event_loop(
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    async def begin() -> None:
+        await anext(chunks)
+
+    chunks = turns(InMemorySaver()).astream({"log": []}, thread("left open"))
+    asyncio.run(begin())
+    assert caplog.text == ""

@@ -15,6 +15,7 @@ so the graphs of other savers behave as before.
 
 import contextlib
 import functools
+import sys
 from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
@@ -25,6 +26,7 @@ from langgraph.utils.config import ensure_config  # type: ignore[attr-defined]
 
 # Subgraphs inherit it. LangGraph leaves keys with this prefix out of what it stores and shows.
 _KEY = "__pregel_roost_run"
+_END = object()
 
 
 class _Run:
@@ -80,21 +82,40 @@ def watch_runs() -> None:
         with _watching(self, config) as (run, config):
             chunks: Any = astream(self, input, config, **options)
             async with contextlib.aclosing(chunks):
-                async for chunk in chunks:
+                with _hidden_from_the_loop():
+                    step = anext(chunks, _END)
+                while (chunk := await step) is not _END:
                     run.check()
                     yield chunk
+                    step = anext(chunks, _END)
 
     Pregel.stream = watched  # type: ignore[method-assign]
     Pregel.astream = awatched  # type: ignore[method-assign]
 
 
 @contextlib.contextmanager
+def _hidden_from_the_loop() -> Iterator[None]:
+    """An event loop closes abandoned generators, and would close ours and LangGraph's at once."""
+    hooks = sys.get_asyncgen_hooks()
+    sys.set_asyncgen_hooks(firstiter=None, finalizer=lambda _: None)
+    try:
+        yield
+    finally:
+        sys.set_asyncgen_hooks(*hooks)
+
+
+@contextlib.contextmanager
 def _watching(graph: Any, config: Any) -> Iterator[tuple[_Run, Any]]:
     # A graph that a node calls with a thread of its own inherits nothing, and so begins a run.
-    inherited = ensure_config(graph.config, config)["configurable"].get(_KEY)
-    run, config = inherited or _Run(), config or {}
+    given = ensure_config(graph.config, config)["configurable"]
+    inherited = given.get(_KEY)
+    run = inherited or _Run()
+    # With none, there is no thread to save to, and LangGraph says so if it has a saver.
+    if given:
+        config = config or {}
+        config = {**config, "configurable": {**(config.get("configurable") or {}), _KEY: run}}
     try:
-        yield run, {**config, "configurable": {**(config.get("configurable") or {}), _KEY: run}}
+        yield run, config
     except (GraphBubbleUp, GeneratorExit):
         if run.failure is None:
             raise

@@ -46,7 +46,7 @@ class _ReadId(str):
     """
 
     run: str
-    latest: str
+    latest: str | None
     written: list[str]
     """The channel of each pending write."""
     results: Counter[str]
@@ -89,10 +89,10 @@ class Thread:
                 expectations.append((sql.PUT_CHILDS_RUN, [ns, parent, parent.run]))
         if expectations and rebuilt:
             expectations.append(_expect_known_writes(config, rebuilt))
-        latest = known_latest().get((self._database.name, ns))
-        if latest and not expectations:
-            # It is an update's copy of a checkpoint, and does not build on its parent.
-            expectations.append(_expect_latest(ns, checkpoint["id"], latest, None))
+        place = self._database.name, ns
+        if place in known_latest() and not expectations:
+            # It is an update's, and builds on no parent: a copy, or the first of its namespace.
+            expectations.append(_expect_latest(ns, checkpoint["id"], known_latest()[place], None))
         if ns and metadata.get("source") in ("input", "loop"):
             expectations += _expect_no_rival_at_root(config)
         held = {name: version for name, version in versions.items() if name in values}
@@ -122,7 +122,7 @@ class Thread:
 
         yield from self._save(statements)
         self._hints.note_saved(checkpoint["id"])
-        known_latest()[self._database.name, ns] = checkpoint["id"]
+        known_latest()[place] = checkpoint["id"]
         return self._config(ns, checkpoint["id"])
 
     def put_writes(
@@ -181,6 +181,8 @@ class Thread:
         if not results:
             self._hints.forget(self._database.name)
         if not results or not results[0]:
+            if not get_checkpoint_id(config):
+                known_latest().setdefault((self._database.name, ns), None)
             return None
         [found], channels, pieces, writes = results
         found_id, parent, metadata_type, metadata, checkpoint_type, packed, latest = found

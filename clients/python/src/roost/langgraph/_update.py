@@ -13,8 +13,8 @@ from typing import Any, TypeAlias
 
 from langgraph.pregel import Pregel
 
-Latest: TypeAlias = dict[tuple[str, str], str]
-"""By database and namespace, the latest checkpoint that an update has first read or last saved."""
+Latest: TypeAlias = dict[tuple[str, str], str | None]
+"""By database and namespace, what an update first read as the latest checkpoint, or last saved."""
 
 _latest: ContextVar[Latest | None] = ContextVar("latest", default=None)
 
