@@ -11,3 +11,6 @@
 **Test.** In `tests/console`: "SQL applies once, though the browser sends it again when a connection breaks" and "an answer that may follow a commit says so, and a stamp that is asked for is used". Both fail without the fix.
 
 **Cost.** A write from the console stores an idempotency record. The console sends no `Roost-Not-After`, so that a browser with a wrong clock can still use it.
+
+**Attacked.** Eighteen kinds of SQL were sent in the console's form, once with no key, and twice with one key through two nodes: scripts, open transactions, `VACUUM`, pragmas and replies of 9 MB. The answers and the rows were the same.
+The page's code was only read. If a token is refused or its tenant suspended between the browser's two copies, the page shows that refusal with no word of doubt.
