@@ -1,6 +1,6 @@
 # refill_from_another_task: a wrapper that works in tasks of its own let the SDK clear a session and refill it
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed; open for a cache that writes behind, and for a compaction in another process. **Kind:** lost data.
 
 **How it showed.** A wrapper between the compaction and the session called it through `asyncio.create_task`, another thread or a queue. The compaction deleted the database, with a turn that another worker had just added.
 So did a subclass whose `clear_session` left its caller's context. Where the clear was refused, the SDK's attempt to undo it could put back a conversation that another worker had cleared.
@@ -9,22 +9,35 @@ So did a subclass whose `clear_session` left its caller's context. Where the cle
 
 **Fix.** Importing `roost.agents` wraps the SDK's function that refills, so that each refill in the process is noted while it lasts (`_refills.py`). A clear or a pop no longer has to be recognised: it must be shown *not* to be a refill's.
 
-- It is refused at once if a refill is known to reach its session: by its context, by its id, or because a read through the wrapper arrived there.
+- If a read through the wrapper arrives at a `RoostSession`, the refill is refused before it begins.
+- A call is refused at once if a refill is known to reach its session, by its context or by its id.
 - If nothing is known of where a refill leads, the call waits for that to succeed. A refill that is waiting for this very call cannot, and the call is refused after 2 s.
 - Additions to that database are then treated alike, until the refill ends.
-- A refill stays noted until its wrapper has answered one more read, which makes a wrapper that only queues its changes pass them on.
+- However it ends, a refill stays noted until its wrapper has answered one more read, which makes a wrapper that only queues its changes pass them on.
 
-The import also checks each private function that the session relies on, and the names in it, and raises `ImportError` if one has gone. Before, a missing one turned its check off in silence. The extra now allows only the SDK's 0.30, the one version there is.
+The import also checks each private function that the session relies on, and the names in it, and raises `ImportError` if one has gone. Before, a missing one turned its check off in silence. The extra now allows only the SDK's 0.30, which is its newest.
 
 **Test.** In `test_compaction.py`: `test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_either` and those that follow it, down to `test_an_sdk_whose_compaction_has_changed_is_refused_at_import`.
-Each fails without its fix, but for `test_a_clear_waits_for_the_refill_of_another_store_and_both_succeed`, which guards bystanders.
+Each fails without its fix, but for `test_a_clear_waits_for_the_refill_of_another_store_and_both_succeed`, which guards bystanders, and the cases with a cache.
 
-**Cost.** One private method of the SDK is wrapped. The refill of a session whose class is neither the SDK's nor ours costs two reads of one item. Meanwhile a clear or a pop of any `RoostSession` in the process waits,
+**Cost.** One private method of the SDK is wrapped. The refill of a session whose class is neither the SDK's nor ours costs two reads of one item, and a cancellation waits for the second. Meanwhile a clear or a pop of any `RoostSession` in the process waits,
 and is refused if that refill fails or takes over 2 s. A subclass that passes none of a summary on is refused, and so is the application's own clear or pop
-of a session while a subclass or a wrapper is replacing it.
+of a session while a subclass or a wrapper is replacing it. A store that only reads from a `RoostSession`, and keeps its own items elsewhere, cannot be refilled either.
 
 **What failed.** The first fix searched the event loop's tasks for a wrapper of the same id, and the second went by the context or the id. A wrapper that changed both got past them.
 Making every clear a compare-and-swap would not do: a death before the refill would still lose all, and an application's own clear must not depend on what it last read.
 
-**Limits.** What the SDK clears must be this session, through whatever wrappers. A store of the application's that answers reads without it, and copies its own changes to a `RoostSession` later or in another process,
-sends the same calls as an application that clears on purpose.
+**What is left.** A store of the application's that answers reads by itself, and copies its changes to a `RoostSession` after the refill has ended, can still erase a turn. So can a compaction in another process.
+`test_nor_can_a_wrapper_that_writes_behind` is expected to fail with a cache.
+
+**Why no fix is possible.** While such a store is refilled, no call reaches a `RoostSession`, just as with a store that has nothing to do with Roost. Later the session gets the same calls as from an application that clears on purpose.
+To refuse either would take away what must work.
+
+**Attacked.** Four faults were found by running them, and mended. Each has a test that failed.
+
+- A wrapper whose reads reached one session, and which cleared a mirror from another context, left the mirror empty: a read was taken to show *all* that a refill reaches.
+- One that read from the session but wrote later erased a turn. Both are now refused before the refill begins.
+- A refill that was cancelled ended before its wrapper's queue was empty, and the clear then passed.
+- A cancellation during the last read left the SDK remembering the old history, so a session that had nothing to do with Roost was never compacted again.
+
+The cap on the SDK's version excludes no version that exists, and no document promised a later one. A wrapper that passes `_atomic_replace_items` on, and the wait's freedom from deadlock, were only read.

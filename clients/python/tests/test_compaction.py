@@ -387,17 +387,19 @@ async def test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_
     other = RoostSession(name, client)
     await other.add_items(HISTORY)
     wrapper = cast(Any, InTasks(RoostSession(name, client)))
-    clear = wrapper.clear_session
+    read = wrapper.get_items
 
     async def bystanders() -> None:
         await other_worker(client, name, "news")
         await RoostSession(f"{name}-unrelated", client).clear_session()
 
-    async def clear_after_news() -> None:
-        await asyncio.create_task(bystanders(), context=contextvars.Context())
-        await clear()
+    async def news_as_the_refill_begins(limit: int | None = None) -> Any:
+        items = await read(limit)
+        if limit == 1:
+            await asyncio.create_task(bystanders(), context=contextvars.Context())
+        return items
 
-    wrapper.clear_session = lambda: asyncio.create_task(clear_after_news())
+    wrapper.get_items = news_as_the_refill_begins
     with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
         await compacting(wrapper).run_compaction({"force": True})
     assert await other.get_items() == [*HISTORY, *said("news")]
@@ -526,7 +528,7 @@ async def test_nor_can_a_wrapper_that_only_queues_its_changes(
 
         async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
             await flush()
-            return await stored.get_items(limit)
+            return await asyncio.create_task(stored.get_items(limit), context=contextvars.Context())
 
         async def add_items(self, items: list[TResponseInputItem]) -> None:
             queued.append(lambda: stored.add_items(items))
@@ -538,6 +540,120 @@ async def test_nor_can_a_wrapper_that_only_queues_its_changes(
     await compacting(cast(Any, Queueing())).run_compaction({"force": True})
     await flush()
     assert await stored.get_items() == [*HISTORY, *said("news")]
+
+
+@pytest.mark.parametrize("has_a_cache", [False, True])
+async def test_nor_can_a_wrapper_that_also_clears_a_mirror(
+    client: roost.Client, name: str, has_a_cache: bool
+) -> None:
+    stored, mirror = RoostSession(name, client), RoostSession(f"{name}-mirror", client)
+    wrapper = cast(Any, InTasks(stored))
+
+    async def clear_both() -> None:
+        await asyncio.create_task(
+            mirror.clear_session(), context=None if has_a_cache else contextvars.Context()
+        )
+        await stored.clear_session()
+
+    wrapper.clear_session = clear_both
+    if has_a_cache:
+        wrapper.get_items = lambda limit=None: asyncio.sleep(0, HISTORY)
+    await stored.add_items(HISTORY)
+    await mirror.add_items(HISTORY)
+    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
+        await compacting(wrapper).run_compaction({"force": True})
+    assert await stored.get_items() == await mirror.get_items() == HISTORY
+
+
+UNSEEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing shows where it leads"
+)
+
+
+@pytest.mark.parametrize("has_a_cache", [False, pytest.param(True, marks=UNSEEN)])
+async def test_nor_can_a_wrapper_that_writes_behind(
+    client: roost.Client, name: str, has_a_cache: bool
+) -> None:
+    stored, queued = RoostSession(name, client), list[Any]()
+
+    class WritingBehind:
+        session_id = name
+
+        async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
+            return HISTORY if has_a_cache else await stored.get_items(limit)
+
+        async def add_items(self, items: list[TResponseInputItem]) -> None:
+            queued.append(lambda: stored.add_items(items))
+
+        async def clear_session(self) -> None:
+            queued.append(stored.clear_session)
+
+    await stored.add_items(HISTORY)
+    with contextlib.suppress(roost.Rejected):
+        await compacting(cast(Any, WritingBehind())).run_compaction({"force": True})
+    await other_worker(client, name, "news")
+    for change in queued:
+        await change()
+    assert await stored.get_items() == [*HISTORY, *said("news")], "an acknowledged turn is gone"
+
+
+@pytest.mark.parametrize("moment", ["add_items", "get_items"])
+async def test_a_refill_that_is_cancelled_is_watched_until_its_queue_is_empty(
+    client: roost.Client, name: str, moment: str
+) -> None:
+    stored, queued, moments = RoostSession(name, client), list[Any](), [moment]
+
+    async def cancel_at(method: str) -> None:
+        if queued and method in moments:
+            moments.clear()
+            compaction.cancel()
+            await asyncio.sleep(0)
+
+    class Queueing:
+        session_id = name
+
+        async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
+            await cancel_at("get_items")
+            queued.append(stored.get_items)
+            while queued:
+                with contextlib.suppress(roost.Rejected):
+                    items = await asyncio.create_task(
+                        queued.pop(0)(), context=contextvars.Context()
+                    )
+            return list(items)
+
+        async def add_items(self, items: list[TResponseInputItem]) -> None:
+            await cancel_at("add_items")
+            queued.append(lambda: stored.add_items(items))
+
+        async def clear_session(self) -> None:
+            queued.append(stored.clear_session)
+
+    await stored.add_items(HISTORY)
+    session = compacting(cast(Any, Queueing()))
+    compaction = asyncio.create_task(session.run_compaction({"force": True}))
+    with pytest.raises(asyncio.CancelledError):
+        await compaction
+    await other_worker(client, name, "news")
+    assert await session.get_items() == [*HISTORY, *said("news")]
+
+
+async def test_another_store_is_compacted_again_after_a_refill_was_cancelled_at_its_end() -> None:
+    class Foreign(SQLiteSession):
+        async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
+            items = await super().get_items(limit)
+            if items == SUMMARY and first.cancel():
+                await asyncio.sleep(0)
+            return items
+
+    session = compacting(Foreign("s"))
+    await session.add_items(HISTORY)
+    first = asyncio.create_task(session.run_compaction({"force": True}))
+    with pytest.raises(asyncio.CancelledError):
+        await first
+    await session.add_items(HISTORY)
+    await session.run_compaction({"force": True})
+    assert await session.get_items() == SUMMARY
 
 
 async def test_a_refused_refill_does_not_put_back_what_another_worker_has_cleared(

@@ -4,7 +4,9 @@ That is how it compacts a session that it sees only through a wrapper. The clear
 that came after its read, and a death before the refill would lose the whole conversation. If the
 clear fails, the SDK pops and adds until the session looks as it did, which is no safer.
 
-A wrapper can pass these calls on from any task or thread, where they look like the application's.
+A refill is refused before it begins if a read through the wrapper is seen to reach a session.
+
+But a wrapper can pass its calls on from any task or thread, where they look like the application's.
 So each refill in the process is noted while it lasts. A clear or a pop is refused if a refill is
 known to reach its session. If nothing is known of where a refill leads, the call waits for it to
 succeed, which it cannot do if the call is its own.
@@ -20,7 +22,7 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
 
-from agents.memory import OpenAIResponsesCompactionSession, Session
+from agents.memory import OpenAIResponsesCompactionSession, Session, await_session_mutation
 
 from ._errors import Rejected
 
@@ -61,14 +63,29 @@ def watch(databases_of: Callable[[Session], set[str] | None]) -> None:
         with _noting(session, set()) as refill:
             # This shows where a wrapper leads, if it keeps its caller's context.
             await session.get_items(limit=1)
-            result = await replace(compaction, *args, **kwargs)
-            with contextlib.suppress(Exception):
-                # One that only queues its changes must pass them on before it can answer this.
-                await session.get_items(limit=1)
-                refill.has_succeeded = True
+            if refill.databases and not hasattr(type(session), "_atomic_replace_items"):
+                raise unsafe_compaction()
+            try:
+                result = await replace(compaction, *args, **kwargs)
+            finally:
+                is_flushed = await _flush(compaction)
+            refill.has_succeeded = is_flushed
             return result
 
     setattr(OpenAIResponsesCompactionSession, REFILLER, watched)
+
+
+async def _flush(compaction: Any) -> bool:
+    """A wrapper that only queues its changes must pass them on before it can answer a read."""
+    try:
+        await await_session_mutation(compaction.underlying_session.get_items(limit=1))
+    except asyncio.CancelledError:
+        # Or the SDK would wait for the old history to come back, and never compact again.
+        compaction._compaction_window = None
+        raise
+    except Exception:
+        return False
+    return True
 
 
 @contextlib.contextmanager

@@ -367,6 +367,7 @@ def _check_the_sdk() -> None:
         (compaction, _COMPACTORS[1], set()),
         (compaction, _READS_FOR_A_SUMMARY[0], set()),
         (compaction, refills.REFILLER, {"_atomic_replace_items", "clear_session"}),
+        (compaction, refills.REFILLER, {"_compaction_window"}),
         (session_persistence, _READS_FOR_A_RUN[0], {"wrapper"}),
         (session_persistence, _READS_FOR_A_MODEL[0], {*_READS_FOR_A_RUN}),
     ]
