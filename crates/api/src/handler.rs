@@ -21,6 +21,7 @@ use roost_protocol::scheduler::memory::{Holder, Use};
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use serde::Serialize;
 use serde_json::json;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::access::{Access, Denied, Guard};
@@ -34,6 +35,9 @@ use crate::token::UnixTime;
 use crate::{body, socket};
 
 pub const MAX_KEY_BYTES: usize = 128;
+/// A request with no memory for its head is paid for by its connection, which may be a proxy's. So only
+/// this many may wait for their 429s over HTTP/2. HTTP/1 has one request at a time.
+const MAX_REFUSED_HEADS: usize = 512;
 
 pub static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 static ROOST_NOT_AFTER: HeaderName = HeaderName::from_static("roost-not-after");
@@ -55,12 +59,15 @@ pub struct Handler {
     pub guard: Guard,
     pub errors: Errors,
     shedder: Arc<Shedder>,
+    refused_heads: Semaphore,
 }
 
 /// A request between its two steps.
 pub struct Received {
     /// Or its refusal.
     job: Result<Job, Box<Reply>>,
+    /// That refusal is for want of memory.
+    is_over_share: bool,
     body: Body,
     /// Its client sends no body until it is told to.
     asked_first: bool,
@@ -109,7 +116,8 @@ impl Handler {
             let verifier = verifier.clone();
             node.follow_keys(move |signer| verifier.was_removed(signer));
         }
-        Self { node, guard, errors: Errors::default(), shedder: Shedder::new(threads) }
+        let (shedder, refused_heads) = (Shedder::new(threads), Semaphore::new(MAX_REFUSED_HEADS));
+        Self { node, guard, errors: Errors::default(), shedder, refused_heads }
     }
 
     pub fn receive(
@@ -127,13 +135,17 @@ impl Handler {
             Ok(job) if !job.takes_a_body() => Either::Right(Full::default()),
             _ => Either::Left(body::Tallied(body, connection.clone())),
         };
+        let is_over_share = job.as_ref().is_err_and(Problem::is_over_share);
         // A problem may quote the whole head, and its reply does not.
         let job = job.map_err(|problem| Box::new(problem.into_reply()));
-        Box::new(Received { job, body, asked_first, open })
+        Box::new(Received { job, is_over_share, body, asked_first, open })
     }
 
     /// An error is for HTTP/2 to [refuse](crate::refusals) the request with.
     pub async fn answer(&self, mut received: Box<Received>) -> Result<Reply, h2::Error> {
+        let _place = (received.is_over_share && received.open.connection().is_multiplexed())
+            .then(|| self.refused_heads.try_acquire().map_err(|_| self.refuse_stream()))
+            .transpose()?;
         if let Ok(Job::Sql(pass, head)) = &received.job
             && head.attempt.is_surplus()
             && let Err(problem) =
@@ -141,8 +153,7 @@ impl Handler {
         {
             if let Problem::Surplus = problem {
                 if head.is_http2 {
-                    self.errors.count(StatusCode::TOO_MANY_REQUESTS);
-                    return Err(h2::Reason::REFUSED_STREAM.into());
+                    return Err(self.refuse_stream());
                 }
                 // No longer, since a client that gave up would have to connect again.
                 sleep(REFUSAL_DELAY).await;
@@ -153,17 +164,33 @@ impl Handler {
         Ok(Box::pin(self.work_on(*received)).await)
     }
 
-    async fn work_on(&self, Received { job, mut body, asked_first, open }: Received) -> Reply {
+    fn refuse_stream(&self) -> h2::Error {
+        self.errors.count(StatusCode::TOO_MANY_REQUESTS);
+        h2::Reason::REFUSED_STREAM.into()
+    }
+
+    async fn work_on(&self, received: Received) -> Reply {
+        let Received { job, mut is_over_share, mut body, asked_first, open } = received;
+        let arrived = Instant::now();
         let (refusal, is_body_late) = match job {
             Ok(job) => match self.run(job, &mut body, open.connection()).await {
                 Ok(reply) => return open.until_sent(reply),
                 Err(late @ Problem::BodyTooSlow) => (late.into_reply(), true),
-                Err(problem) => (problem.into_reply(), false),
+                Err(problem) => {
+                    is_over_share = problem.is_over_share();
+                    (problem.into_reply(), false)
+                }
             },
             Err(refusal) => (*refusal, false),
         };
         if !(body.is_end_stream() || asked_first || is_body_late) {
             body::discard(&mut body, refusal.status()).await;
+        }
+        if is_over_share {
+            // HTTP/2 would take in more of it meanwhile.
+            drop(body);
+            // The least that the node waits with one of its own, which is thus not delayed again.
+            sleep_until(arrived + REFUSAL_DELAY * 4 / 5).await;
         }
         self.errors.count(refusal.status());
         open.until_sent(refusal)

@@ -110,6 +110,10 @@ impl Problem {
         }
     }
 
+    pub fn is_over_share(&self) -> bool {
+        matches!(self, Self::Node(Failure::Overloaded(_)))
+    }
+
     fn message(&self) -> String {
         roost_hrana::abridged(self.to_string())
     }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use reqwest::{Body, Client, Method};
+use reqwest::{Body, Client, Method, RequestBuilder};
 use roost_api::{Guard, Server};
 use roost_host::{Handles, Port, ScratchFile, TcpNetwork};
 use roost_node::world::World;
@@ -119,9 +119,7 @@ async fn a_body_that_is_refused_as_it_comes_is_told_no_sooner_than_any_other() {
     assert!(began.elapsed() > A_WHILE, "a client that retries at once would never rest");
 }
 
-/// journal/bugs/heads_refused_at_once.md
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it is refused at once")]
 async fn a_head_that_is_refused_is_told_no_sooner_than_any_other() {
     let (node, client) = (OwnNode::start().await, http2());
     let _hoard = node.hoard(14);
@@ -129,6 +127,51 @@ async fn a_head_that_is_refused_is_told_no_sooner_than_any_other() {
         let (began, post) = (Instant::now(), client.post(node.url("hoarder/v3/pipeline")));
         assert_eq!(post.body("{}").send().await.unwrap().status(), 429);
         assert!(began.elapsed() > A_WHILE, "it is refused at once");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_is_one_over_http1_or_a_transfer_that_is_refused_later() {
+    let node = OwnNode::start().await;
+    let http1 = Client::builder().tls_certs_only([]).no_proxy().build().unwrap();
+    let refused = async |request: RequestBuilder| {
+        let began = Instant::now();
+        assert_eq!(request.body(vec![b' '; 2 << 20]).send().await.unwrap().status(), 429);
+        assert!(began.elapsed() > A_WHILE, "it is refused at once");
+    };
+    // There is room for a head, and none for a stream's window.
+    let holder = node.node.memory().holder(&Account::own(&"full".parse().unwrap()));
+    let _held = Vec::from_iter(std::iter::from_fn(|| {
+        holder.check(Use::Requests, 1 << 20).ok().map(|()| holder.charge(Use::Requests, 1 << 16))
+    }));
+    refused(http2().put(node.url("full/file"))).await;
+
+    let _hoard = node.hoard(14);
+    let post = || http1.post(node.url("hoarder/v3/pipeline"));
+    tokio::join!(refused(post()), refused(http1.put(node.url("hoarder/file"))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crowd_of_refused_heads_takes_little_of_a_connection_that_others_share() {
+    let (node, client) = (OwnNode::start().await, http2());
+    let post = |name: &str| {
+        client.post(node.url(&format!("{name}/v3/pipeline"))).body(r#"{"requests":[]}"#).send()
+    };
+    post("calm").await.unwrap();
+    let _hoard = node.hoard(14);
+    let crowd = futures::future::join_all((0..3000).map(|_| post("hoarder")));
+    let calm = async {
+        for _ in 0..10 {
+            sleep(A_WHILE / 10).await;
+            assert_eq!(post("calm").await.unwrap().status(), 200);
+            let holdings = node.node.memory().holdings().into_iter();
+            let mut connections = holdings.filter(|(it, _)| it.database.as_str() == "read-buffers");
+            assert!(connections.all(|(_, bytes)| bytes < 10 << 20), "they all wait");
+        }
+    };
+    tokio::select! {
+        _ = crowd => unreachable!("they are refused at once"),
+        () = calm => {}
     }
 }
 
