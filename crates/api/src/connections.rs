@@ -27,7 +27,9 @@ use parking_lot::Mutex;
 use roost_format::{DatabaseName, Tenant};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
-use roost_protocol::scheduler::tuning::memory::{REQUEST_BYTES, connections_bytes};
+use roost_protocol::scheduler::tuning::memory::{
+    REQUEST_BYTES, UNPAID_REQUEST_BYTES, connections_bytes,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::handler::Reply;
@@ -42,8 +44,6 @@ const FREED_AT_ONCE: usize = 64;
 const SIZE_STEP_BYTES: usize = 256 << 10;
 /// Of a connection's tenants so many are remembered, and no client can choose which.
 const USERS_KEPT: usize = 32;
-/// What a request holds that has no tenant, besides its reply.
-const UNPAID_REQUEST_BYTES: usize = 4 << 10;
 
 pub struct Connections {
     /// Those that have not been cut, oldest first.

@@ -21,7 +21,7 @@ use roost_protocol::scheduler::memory::{Holder, Use};
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use serde::Serialize;
 use serde_json::json;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::access::{Access, Denied, Guard};
@@ -58,6 +58,8 @@ pub struct Handler {
     pub node: Node,
     pub guard: Guard,
     pub errors: Errors,
+    /// It changes now and then while a tenant waits for memory.
+    pub deficit: watch::Sender<()>,
     shedder: Arc<Shedder>,
     refused_heads: Semaphore,
 }
@@ -117,7 +119,8 @@ impl Handler {
             node.follow_keys(move |signer| verifier.was_removed(signer));
         }
         let (shedder, refused_heads) = (Shedder::new(threads), Semaphore::new(MAX_REFUSED_HEADS));
-        Self { node, guard, errors: Errors::default(), shedder, refused_heads }
+        let (errors, deficit) = Default::default();
+        Self { node, guard, errors, deficit, shedder, refused_heads }
     }
 
     pub fn receive(

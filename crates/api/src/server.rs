@@ -13,6 +13,7 @@ use hyper_util::rt::TokioIo;
 use roost_host::Listener;
 use roost_node::{Account, Node};
 use roost_protocol::pauses::LOOK_EVERY;
+use roost_protocol::scheduler::tuning::memory::LOOK_AT_SOCKETS_EVERY;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -61,6 +62,7 @@ impl Server {
         let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
         tokio::spawn(look_for_pauses(node.clone()));
         let handler = Arc::new(Handler::new(node, guard, threads()));
+        tokio::spawn(closing.clone().run_until_cancelled_owned(look_for_deficits(handler.clone())));
         let accept = accept(listener, tls, handler, closing.clone(), tasks.clone());
         tasks.spawn(closing.clone().run_until_cancelled_owned(accept));
         Self { closing, tasks }
@@ -83,6 +85,14 @@ async fn look_for_pauses(node: Node) {
     loop {
         node.pauses();
         sleep(LOOK_EVERY).await;
+    }
+}
+
+/// On behalf of idle sockets, which then need no timers for it.
+async fn look_for_deficits(handler: Arc<Handler>) {
+    loop {
+        sleep(LOOK_AT_SOCKETS_EVERY).await;
+        handler.deficit.send_if_modified(|()| handler.node.memory().is_in_deficit());
     }
 }
 

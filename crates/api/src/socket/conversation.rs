@@ -99,6 +99,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             || CloseCode::GoingAway.because("this node is stopping, or was paused; use another");
         let (mut drain_began, mut grace) = (pin!(draining.cancelled()), pin!(sleep(DRAIN_GRACE)));
         let (mut is_draining, mut rule_changes) = (false, self.work.rule_changes());
+        let mut deficits = self.work.deficits();
         loop {
             if self.frames >= FRAMES_IN_A_TURN {
                 self.frames = 0;
@@ -124,6 +125,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
                 moved = self.wire.transfer() => moved.or(Err(Ending::Broken))?,
                 () = self.work.end_call() => {}
                 _ = looks.tick(), if holds_much => self.check_hoarding()?,
+                Ok(()) = deficits.changed() => self.give_way()?,
                 _ = pings.tick() => self.tick()?,
                 Ok(()) = rule_changes.changed(), if self.work.token.is_some() => self.check_token()?,
                 () = &mut drain_began, if !is_draining => {
@@ -213,8 +215,12 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             self.wire.send_message(&answer);
         }
         // It is too late to refuse these, but they now hold back others.
-        let bytes = self.memory_bytes();
-        self.charge.iter_mut().for_each(|charge| charge.resize(SOCKET_BYTES + bytes));
+        self.update_charge();
+    }
+
+    fn update_charge(&mut self) {
+        let bytes = usize::from(self.counted.is_some()) * SOCKET_BYTES + self.memory_bytes();
+        self.charge.iter_mut().for_each(|charge| charge.resize(bytes));
     }
 
     fn memory_bytes(&self) -> usize {
@@ -253,6 +259,16 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             return Err(CloseCode::TryLater.because("the node is short of memory"));
         }
         Ok(())
+    }
+
+    /// While it closes it is like any idle connection, which is charged to nobody. So its memory is free at
+    /// once, and no more sockets are closed than need be, however slowly their clients part.
+    fn give_way(&mut self) -> Result<(), Farewell> {
+        if self.counted.take_if(|socket| socket.must_give_way()).is_none() {
+            return Ok(());
+        }
+        self.update_charge();
+        Err(CloseCode::TryLater.because("the node is short of memory"))
     }
 
     fn tick(&mut self) -> Result<(), Farewell> {

@@ -78,6 +78,10 @@ impl<'a> Work<'a> {
         self.handler.node.rule_changes()
     }
 
+    pub fn deficits(&self) -> watch::Receiver<()> {
+        self.handler.deficit.subscribe()
+    }
+
     pub fn begin_calls(&mut self) {
         while let Some(Call { stream, endpoint, body, is_release }) = self.session.poll_call() {
             let holder = is_release.then(|| self.holders.remove(&stream)).flatten();

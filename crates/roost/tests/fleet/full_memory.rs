@@ -12,6 +12,7 @@ use roost_host::{Handles, Port, ScratchFile, TcpNetwork};
 use roost_node::world::World;
 use roost_node::{Account, Config, Node};
 use roost_protocol::scheduler::memory::{Charge, Use};
+use roost_protocol::scheduler::tuning::memory::LEFT_BY_LARGE_REQUESTS;
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -100,6 +101,34 @@ async fn a_socket_waits_for_its_share_and_is_not_closed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_sockets_give_back_what_another_tenant_is_owed_and_no_more() {
+    let node = OwnNode::start().await;
+    let ledger = node.node.memory();
+    let holder = |name: &str| ledger.holder(&Account::own(&name.parse().unwrap()));
+    // Among so many, an equal share is about 1 MiB.
+    let _others = Vec::from_iter((0..400).map(|n| holder(&format!("other{n}"))));
+    let mut modest = Socket::open(node.address, "modest").await;
+    let mut sockets = Vec::new();
+    for _ in 0..90 {
+        sockets.push(Socket::open(node.address, "idle").await);
+    }
+    let (_, free_bytes) = ledger.holdings_for(Use::Requests);
+    let left_bytes = ledger.capacity_bytes() / LEFT_BY_LARGE_REQUESTS;
+    let hoard = holder("hoarder").charge(Use::Requests, free_bytes - left_bytes);
+    let owed = holder("owed").charge_or_wait(1_000_000, sleep).await.map(drop);
+    assert!(owed.is_ok(), "refused for idle sockets");
+    drop(hoard);
+
+    let mut open = 0;
+    for socket in &mut sockets {
+        open +=
+            usize::from(socket.ask(json!({"type": "open_stream", "stream_id": 2})).await.is_ok());
+    }
+    assert!(open > 35, "only {open} are left");
+    modest.run(0, "SELECT 1").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_unfinished_message_does_not_add_to_a_backlog_that_would_get_it_refused() {
     let node = OwnNode::start().await;
     let mut socket = Socket::open(node.address, "calm").await;
@@ -152,26 +181,22 @@ async fn nor_is_one_over_http1_or_a_transfer_that_is_refused_later() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_crowd_of_refused_heads_takes_little_of_a_connection_that_others_share() {
-    let (node, client) = (OwnNode::start().await, http2());
-    let post = |name: &str| {
-        client.post(node.url(&format!("{name}/v3/pipeline"))).body(r#"{"requests":[]}"#).send()
+async fn only_so_many_refused_heads_wait_on_a_connection_that_others_share() {
+    let node = OwnNode::start().await;
+    let client = Client::builder().tls_certs_only([]).no_proxy().retry(reqwest::retry::never());
+    let client = client.http2_prior_knowledge().build().unwrap();
+    let post = async |name: &str| {
+        let post = client.post(node.url(&format!("{name}/v3/pipeline"))).body(r#"{"requests":[]}"#);
+        post.send().await.map(|reply| reply.status()).map_err(|error| format!("{error:?}"))
     };
     post("calm").await.unwrap();
     let _hoard = node.hoard(14);
     let crowd = futures::future::join_all((0..3000).map(|_| post("hoarder")));
-    let calm = async {
-        for _ in 0..10 {
-            sleep(A_WHILE / 10).await;
-            assert_eq!(post("calm").await.unwrap().status(), 200);
-            let holdings = node.node.memory().holdings().into_iter();
-            let mut connections = holdings.filter(|(it, _)| it.database.as_str() == "read-buffers");
-            assert!(connections.all(|(_, bytes)| bytes < 10 << 20), "they all wait");
-        }
-    };
-    tokio::select! {
-        _ = crowd => unreachable!("they are refused at once"),
-        () = calm => {}
+    let (crowd, calm) = tokio::join!(crowd, post("calm"));
+    assert_eq!(calm.unwrap(), 200);
+    assert!(crowd.iter().any(Result::is_err), "they all wait");
+    for end in crowd {
+        end.map_or_else(|it| assert!(it.contains("REFUSED_STREAM")), |it| assert_eq!(it, 429));
     }
 }
 

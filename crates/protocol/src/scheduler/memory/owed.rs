@@ -99,6 +99,11 @@ impl Ledger {
         shared_bytes(self.capacity_bytes) / self.tenants.len().max(1)
     }
 
+    /// Whether some tenant must wait until others give memory back.
+    pub fn is_in_deficit(&self) -> bool {
+        self.deficit_bytes() > 0
+    }
+
     /// What must come back before the whole queue can be served.
     pub(super) fn deficit_bytes(&self) -> usize {
         let wanted @ 1.. = self.queue.wanted_bytes() else { return 0 };

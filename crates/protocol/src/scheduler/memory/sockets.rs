@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::{Cause, Holder, OverShare, Use, is_within_threshold};
 use crate::scheduler::tuning::memory::{
-    LEFT_BY_LARGE_REQUESTS, LEFT_BY_SOCKETS, SMALL_TENANT, SOCKET_BYTES,
+    LEFT_BY_LARGE_REQUESTS, LEFT_BY_SOCKETS, SMALL_TENANT, SOCKET_BYTES, UNPAID_REQUEST_BYTES,
+    shared_bytes,
 };
 
 /// Counts one until it is dropped. Its owner must be charged [`SOCKET_BYTES`] for it.
@@ -35,6 +36,22 @@ impl Holder {
 
     fn socket_counts(&self) -> [&AtomicUsize; 2] {
         [&self.0.parent.tenant.sockets, &self.0.sockets]
+    }
+}
+
+impl OpenSocket {
+    /// For when the ledger [is in deficit](super::Ledger::is_in_deficit). Sockets give way until a whole share is
+    /// free, since a request asks for its memory piece by piece. They are held to an equal part of what
+    /// requests can have, which is less than a share: that includes the reserve for writes.
+    pub fn must_give_way(&self) -> bool {
+        let (ledger, [sockets, _]) = (self.0.ledger(), self.0.socket_counts());
+        let tenant_bytes = sockets.load(Relaxed) * (SOCKET_BYTES + UNPAID_REQUEST_BYTES);
+        let capacity = ledger.capacity_bytes;
+        let owed = ledger.equal_share_bytes().min(capacity / SMALL_TENANT);
+        let free = ledger.free_for(Use::Requests, &ledger.node.read());
+        let of_requests = shared_bytes(capacity) - ledger.reserve(Use::Writes);
+        free < owed + capacity / LEFT_BY_LARGE_REQUESTS
+            && tenant_bytes > of_requests / ledger.tenants.len().max(1)
     }
 }
 

@@ -179,6 +179,28 @@ fn the_sockets_that_a_tenant_is_granted_leave_room_for_their_requests() {
 }
 
 #[test]
+fn sockets_that_fill_the_node_give_way_although_no_tenant_is_over_its_share() {
+    use crate::scheduler::tuning::memory::{SOCKET_BYTES, UNPAID_REQUEST_BYTES};
+
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..20).map(|n| holder(&ledger, format!("t{n}"), 0)));
+    let connections = holder(&ledger, "connections", 0);
+    let open = |it: &Holder| {
+        let socket = it.try_open_socket().ok()?;
+        let charge = it.try_charge(Use::Requests, SOCKET_BYTES).ok()?;
+        Some((socket, charge, connections.charge(Use::Requests, UNPAID_REQUEST_BYTES)))
+    };
+    let mut sockets = Vec::from_iter(holders.iter().cycle().map_while(open));
+    let (calm, before) = (holder(&ledger, "calm", 0), sockets.len());
+    let owed = ask_and_wait(&calm, 4_000_000, || {
+        assert!(holders.iter().all(|it| it.may_keep_requests().is_ok()));
+        sockets.retain(|(socket, ..)| !socket.must_give_way());
+    });
+    assert!(owed.is_ok() && sockets.len() > before * 4 / 5, "{} of {before}", sockets.len());
+    assert_eq!(calm.check(Use::Requests, 40 * MIB), Ok(()), "each piece would wait");
+}
+
+#[test]
 fn a_slow_client_within_its_share_is_cut_short_only_when_the_process_is_near_its_limit() {
     let ledger = Ledger::new(1 << 30);
     let [calm, greedy] =

@@ -104,6 +104,8 @@ pub const LOOK_AT_CLIENTS_EVERY: Duration = Duration::from_millis(250);
 
 /// What a request holds while it waits, besides its body.
 pub const REQUEST_BYTES: usize = 6 << 10;
+/// What one that has no tenant holds, besides its reply. Its connection pays, as it does for a WebSocket's handshake.
+pub const UNPAID_REQUEST_BYTES: usize = 4 << 10;
 /// SQL that runs is charged in pieces of this size. Its first pays for its stack too, and most
 /// need no second.
 pub const SQL_PIECE_BYTES: usize = 128 << 10;
@@ -113,6 +115,8 @@ pub const CONNECTION_BYTES: usize = 2 << 10;
 pub const DATABASE_BYTES: usize = 6 << 10;
 /// What a WebSocket holds when nothing is happening on it.
 pub const SOCKET_BYTES: usize = 32 << 10;
+/// How often idle ones are woken while a tenant waits for memory. There may be tens of thousands.
+pub const LOOK_AT_SOCKETS_EVERY: Duration = Duration::from_secs(1);
 /// New ones are held to a threshold that is lower by one part in this many.
 pub const LEFT_BY_SOCKETS: usize = 4;
 
