@@ -1,5 +1,7 @@
 //! Every message between nodes, and every answer, garbled after the frames' checksums.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use rand::{RngExt, SeedableRng};
 use roost_fuzz::rig::{Objects, Rig, rows};
@@ -30,6 +32,25 @@ fn garbled_messages_harm_no_node_and_the_fleet_serves_again_once_they_stop() {
             rig.network.heal();
             rig.sleep_s(20).await;
             assert!(use_all("CREATE TABLE healed (body)").await.iter().all(Option::is_some));
+        });
+    });
+}
+
+#[test]
+fn garbled_reports_harm_no_node_that_an_operator_asks() {
+    fuzz(2000, |dice| {
+        let garbler = Dice::from_rng(dice);
+        Rig::run(dice.random(), Objects::new(), async move |rig| {
+            let mut nodes = Vec::new();
+            for name in ["n0", "n1", "n2"] {
+                nodes.push(rig.start(name).await.unwrap());
+            }
+            for name in 0..9 {
+                rows(&nodes[0], &format!("e{name}"), "CREATE TABLE t (body)").await;
+            }
+            rig.sleep_s(5).await;
+            rig.network.go_wrong(garbler, "n0", "n1");
+            join_all((0..200).map(|_| nodes[2].survey(Duration::from_secs(600)))).await;
         });
     });
 }

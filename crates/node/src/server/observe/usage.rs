@@ -75,7 +75,7 @@ impl Used {
 
 impl AddAssign for Used {
     fn add_assign(&mut self, other: Self) {
-        self.active_databases += other.active_databases;
+        self.active_databases = self.active_databases.saturating_add(other.active_databases);
         self.requests_per_s += other.requests_per_s;
         self.refusals_per_s += other.refusals_per_s;
         self.cpu_cores += other.cpu_cores;
