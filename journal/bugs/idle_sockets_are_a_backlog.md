@@ -14,3 +14,8 @@ And once a tenant's sockets take a sixteenth of the ledger, a new one is held to
 **Cost.** That node took 3,753 sockets before, and answered none. One database can have up to a quarter fewer than it could.
 
 **What failed.** Nothing. Merely refusing sockets at the old limit would have halved their number.
+
+**Attacked,** on real nodes of 512 MiB, with up to 7,500 sockets from 1, 4 and 20 tenants, on 1 to 500 databases each. Beside one tenant or four, a calm tenant's writes of up to 1 MB were answered at once, and no node passed 135 MiB.
+Beside twenty it was refused, since their sockets [took all the memory for requests](idle_sockets_fill_the_node.md). That is mended.
+When a tenant went on asking for thousands of sockets, and left the refused ones open, some of its connections ended with no farewell. By reading, each refused one is charged 52 KiB for 10 s, and the largest holder's are cut.
+Also by reading: a second hello moves the count with the charge, and a socket gives both back however it ends.

@@ -34,5 +34,8 @@ A ledger whose record, or whose dead owner's, is damaged stops no deletion (`a_d
 **What is left.** The epoch cannot end under another transfer's pin without failing that transfer, nor while an attempt that timed out may be repeated. Lowering the charge within the epoch would let such an attempt exceed the quota.
 The tenant gets 503 for that room meanwhile: `so_can_that_of_one_whose_database_is_being_exported` is expected to fail.
 
+**What failed.** Ending the epoch in spite of other transfers' pins. That test then passed. But an export of 60 MB that was read slowly, while its database was rewritten, broke off after 64 of its 230 pieces, where it had been whole.
+A backup that fails is worse than a 503 for some room, and an import that timed out gained nothing. So it was undone.
+
 **The further fix, attacked.** By reading, it only ends the epoch sooner. The charge is still lowered by a recount after that, and a replacement for an epoch that is over is refused, so no tenant can pass its quota by it.
 In 30 seeds, three other databases kept asking for the room of an import that failed. The tenant ended within its quota, and was never charged less than it stored.

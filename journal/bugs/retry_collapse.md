@@ -48,6 +48,12 @@ Overloads of a few hundred databases had their windows already, and gain nothing
 On a busy owner, a request of many slices now has its account throttled sooner. Among equals the oldest request is served last, so in an overload that lasts it is the one that gets 429 after 15 s.
 
 **A bug that it brought.** A peer's garbled feedback could overflow a sum of durations, and end the node. The fuzzer of peers' messages found it. Nothing adds them now, and the charge is bounded: `garbled_feedback_overflows_nothing`.
+That test fails with either half of the fix undone: the sum panics in any build, and the charge where overflows are checked.
+
+That fix was attacked with 1,000 new cases of the same fuzzer, which all passed, and by reading what is done with each number in a peer's message, and with the durations and ages in the bucket. Every sum of those durations saturates or is bounded.
+The fuzzer had never asked for a survey. In 7 of 1,000 cases that did, a garbled count of active databases overflowed, which in a release build gives only a wrong figure. It now saturates: `garbled_reports_harm_no_node_that_an_operator_asks`.
+Two things were only read, and both need a garbling that passes the frames' checksums. A slot within 32 of the largest, in a pong, wraps in a release build, so that one look finds nothing.
+And a reading of a peer's clock that is far ahead stands for as long as that peer's term, so the deadlines of calls to it would not expire.
 
 **What failed.** A smallest window of 1 in place of 4 gained no more than the noise. Reporting only a request's longest wait, and not their sum, left the dearer crowd unfinished on all three seeds, and the other on one: it is many short waits that add up.
 

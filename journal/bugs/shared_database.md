@@ -22,6 +22,9 @@ Nothing stored says whose a reply is, so after a sleep, a move or a failover the
 **What is left.** Beside 256 MB of a guest's replies from before a wake, another tenant is refused once it has added 8 MiB of its own, until they expire: `nor_against_one_that_then_adds_many_of_its_own` is expected to fail.
 The waker also pays for their memory. Naming their tenant in the database's record would mend both. It was not built, since that record is also inside messages between nodes, where an older build would misread an added field.
 
+**What failed.** Letting any tenant add half of the room that the wake found, in place of 8 MiB. That test then passed. But the guest is such a tenant too: in five wakes it added 119 MB, in replies of which it can now add none.
+That is most of the room which is kept for the others, so it was undone. While nothing names the guest, whatever is allowed to another tenant is allowed to it at each wake.
+
 **Why no fix is possible** for the rest. A database is serial, so while a guest's transaction has the writer's turn, another writer must wait, or the guest must be refused a transaction within its documented limits.
 And a guest that may write can change the other's answers by dropping its tables. Only a fork keeps the two apart.
 

@@ -1,6 +1,6 @@
 # waiting_bodies_fill_the_window: eight bodies that waited held up all others on their connection
 
-**Status:** fixed; open for frames that nobody takes, on a connection that tenants share. **Kind:** broken promise (P6).
+**Status:** fixed; open for floods of tiny frames, on a connection that tenants share. **Kind:** broken promise (P6).
 
 **How it showed.** Twelve large bodies waited for memory on one HTTP/2 connection. Another tenant's small request on it could not send its body until they had been refused, 8 s later.
 
@@ -15,8 +15,6 @@ and `the_frames_of_a_body_that_waits_are_charged_for_good_and_those_that_are_tak
 **Cost.** One connection can hold as much as several could before, so a proxy's is likelier to be the largest when a node is near its limit. A ninth body of unknown length counts as 2 MiB against its tenant's share.
 It now takes 1,024 full streams to fill the window, which a tenant's waiting imports could be on a node of several GiB.
 
-**What failed.** Nothing.
-
 **Attacked,** on real nodes of 512 MiB. Four connections with 3,000 streams each, from a stranger or a tenant and on five routes, took none past 243 MiB. Three things were found, and mended.
 
 - At first only short frames were counted, and only as a suspicion. A frame of one byte with padding is long and takes nothing from a window. Sent to an import that waited, 400,000 of them grew the library's queue, which never shrinks,
@@ -28,6 +26,18 @@ It now takes 1,024 full streams to fill the window, which a tenant's waiting imp
 
 **What is left.** If a proxy passes such frames on, one tenant can get a connection cut that others share. The meter does not know which stream a frame is of.
 `nor_are_those_of_a_stream_that_was_reset_while_another_body_waits` shows the false charge, and is expected to fail. It has not been played through a real proxy.
+
+**What failed.** Keeping the set of streams whose bodies are open, and counting no other stream's frames. It was built, and run on a real node of 512 MiB. Frames of one byte were sent on a connection where an import waited for its turn.
+
+| sent to | as it is | with the set |
+|---|---|---|
+| a stream that had been answered and reset | cut after 538,000 | served after a million |
+| the import that waited | cut after 549,000 | cut after 708,000 |
+| an export that waited, whose body is dropped | cut after 549,000 | cut after 550,000 |
+| the stream that had been reset, but 1,000 empty ones | ended | ended |
+
+So it mends only the first, which a proxy stops as soon as it hears of the reset, and it adds work to every request. It was undone. In the second the memory is really held. Only a reset of that stream would spare the others,
+and the library does not say which stream a body is of. In the last the library itself ends the connection, after 100.
 
 **Attacked again,** with a calm client on one HTTP/2 connection to a node of 512 MiB. It sent 60,000 requests in frames of 16 bytes, 50 at a time, and three imports of 100 MB, two of them in frames of 1 KiB and beside those requests.
 All got 200. The charge went from 189 to 263 KiB, and was all given back when the connection closed. Streams that are reset during a transfer were not tried.

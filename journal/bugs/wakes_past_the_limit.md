@@ -12,6 +12,8 @@ a bucket that takes *w* a second can answer at most 20*w* of them in a request's
 The refusal changes nothing, and one that is sent again is served in its turn.
 
 A read could be answered from a released record with no claim. That is a second way to serve a database, with streams and batons that have no owner, and has not been built.
+No attempt was made, because no part of it is small. Every request runs in an open database, which has an epoch, an output gate and a read lease. Without a claim it needs a read of the record for each request, a new answer to a layer that is merged away
+under a running statement, and a way to start again as a claim once SQLite finds that the request writes or keeps its stream. A mistake in any of those is a stale read, where this is a 429 that can be sent again. Writes would be refused as before.
 
 **Test.** `no_tenant_is_refused_its_only_wake_however_many_others_want_one`, in the simulator's `bucket_shares.rs`, is expected to fail.
 `first_commits_past_the_buckets_limit_are_refused_and_then_served` shows that no tenant starves.
