@@ -14,4 +14,4 @@
 
 **Attacked.** By reading: every condition is an addition. The three scenes that need no ending never read one, so they would still pass if their attack did nothing.
 
-**Left.** The scene `files`, which `scripts/test` does not play by itself, now fails because none of its greedy requests is served. We have not found out whether the scene or the node is at fault.
+The scene `files`, which `scripts/test` does not play by itself, then failed on a crowded machine, since none of its imports ended in time. [The machine was too slow](../fault-tests-after-the-fixes.md#at-19f6f64), and the scene held in four later runs.

@@ -33,6 +33,9 @@ Making every clear a compare-and-swap would not do: a death before the refill wo
 **Why no fix is possible.** While such a store is refilled, no call reaches a `RoostSession`, just as with a store that has nothing to do with Roost. Later the session gets the same calls as from an application that clears on purpose.
 To refuse either would take away what must work.
 
+A second reader found that sound for another process, and for a store that gives no sign of its session. It does not cover every cache: the one in the expected failure bears the id of a `RoostSession` that is alive,
+and holds a reference to it. A refill could be refused on either sign. That would be a guess, which would also refuse some stores that only share an id, and it has not been tried.
+
 **Attacked.** Four faults were found by running them, and mended. Each has a test that failed.
 
 - A wrapper whose reads reached one session, and which cleared a mirror from another context, left the mirror empty: a read was taken to show *all* that a refill reaches.
