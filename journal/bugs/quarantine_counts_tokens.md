@@ -25,6 +25,8 @@ A higher count only moves the choice to a later token: with any count, that many
 
 A second reader found that this stands, as long as a request can be tried only inside a node, and if the bound of two nodes is to hold across senders. A bound for each sender alone would allow a fix, but is the weaker promise that failed.
 
+[Never sharing a connection](quarantine_trap.md) changes nothing here, since these crashes each have one suspect already. No other attempt was made: what the proof leaves is to run SQLite outside the node.
+
 A kill for memory still blames nobody. A note in a mapped file would say what was running, but the kernel kills whoever touches the next page, and the next process cannot tell that kill from an operator's.
 It would hold bystanders, which `nobody_is_held_when_owners_are_killed_in_the_midst_of_a_request` forbids. It was not built.
 

@@ -41,11 +41,16 @@ and SQLite runs inside the node, which is P6's stated limit. So whatever a node 
 The two other cases are the same choice, where one of the crashes was in a shared close. That has no suspect, so "this request caused both" and "another stream caused the close" leave the same evidence, for as long as streams share connections.
 
 A second reader found that the proof stands for traps in two databases, as long as a statement can be tried only inside a node. For the two other cases it shows only that no rule about the evidence will do.
-A design that shares no connection would mend them, and that is left to try.
+A design that shares no connection would mend them, and was tried, as below.
 
 **What failed.** Isolating a sender at its first crash through a database, so that none of its later closes is shared. It was built, and mended one order: a crash in the statement, and then in a close.
 In the other order a third node still ended, since nothing comes before the first crash. And any one trap would have cost its victim a new connection for each stream on every database, and the memory of all its old ones, which are never closed. So it was undone.
-Never sharing a connection would mend both orders, at the price of parsing the schema for every request. That was not built.
+
+Never sharing a connection was then built, by treating every sender as isolated. Each close then has one suspect, which is the evidence that the passing tests of closes use. It was not played with crashes on real nodes.
+Every request parses the schema. In the engine's `commit_cost`, in a test build on busy cores, a small commit took 79 µs in place of 23 with two tables, and 274 in place of 20 with 32. A whole request takes a node about 400.
+Of 234 of the engine's tests three failed: two that are about shared connections, and one because a new connection has seen a later state.
+It was undone, and not for its price alone. It leaves both promises broken, by traps in two databases and by two crashes whose histories differ. What it mends takes a crash in SQLite that nobody knows,
+while a fleet that suddenly needs two thirds more CPU [may never catch up](retry_collapse.md), with no fault at all.
 
 **Attacked.** One statement through a view or a `WITH` table ended three nodes, where two are promised. Its text is now held on all after a second database, like any other:
 `a_statement_through_a_view_ends_two_nodes_however_many_databases_it_is_sent_to`.
