@@ -28,3 +28,15 @@ It now reads them at once, and they wait 3 s: `a_term_that_was_fenced_without_it
 **Attacked** again, with the second round. A fence's seal in an empty cell passed for a full slot. So one needless segment that had been removed became a loss for good, 400 slots past the log's end, for the sealer and the inspector alike.
 The survey now counts such a cell as empty, and the inspector goes by what a slot holds: `a_fence_makes_no_loss_of_a_needless_segment_that_was_removed`, which failed before. `a_window_of_removed_segments_is_noticed_behind_a_fence` is its control.
 On a sound bucket 500 new seeds found no loss and no late failover. Failovers were not timed on real nodes.
+
+**Attacked** a third time, with a random story: a ring of 64 to 512 cells, a hole of any length with segments after it, up to two fences, a bad cache during those or the seal, and then the segments put back.
+In 8 of 600 runs acknowledged rows were lost without an error. Each had a hole through the ring's last cell and a bad cache during the seal. The survey passed over the second round's labels, which it could not read,
+and the losses before the hole were taken back once the cache was gone.
+
+Such a cell now counts as full unless it has the announced version of the old segment, if there is a sign of trouble: a removed cell, or an old segment that cannot be read either.
+`a_window_of_removed_segments_is_noticed_though_the_sealer_can_read_none_after_it` failed before, and in 2,000 more runs nothing was lost without an error.
+With no such sign, a label that cannot be read is still passed over, or one needless segment that was written over would stop a sound term. That is then a hole with no segment after it.
+The cost is up to 480 small reads for a young log with an unreadable label there, and a loss if one needless segment was removed and another written over.
+
+A long hole is mended from its end, so after its segments were put back it took up to six more requests, 6 s apart. In one of the 2,000 runs one segment stayed lost, with an error that named it.
+By reading, it held a deleted database's commit, and the eraser sealed it before mending had listed it. If so it must be put back again.

@@ -61,3 +61,5 @@ If the record was put back, the sealer followed that seal to itself, blamed a ne
   With a real node behind a proxy that garbled the log and later sent every copy again, the store refused them all and no row was lost. With `001e154` it made them, and the other database did not answer.
 - *Cost.* One more request for each cell that fails its checksums. Nothing that is stored has changed.
 - *What was rejected.* Copying by way of a second key needs no condition, but a proxy that repeats both copies in order defeats it.
+
+**Attacked** a third time, in 2,000 runs of [a random story](hole_passes_for_the_end.md), about two thirds of which had one or two fences, with every copy sent again. Each deletion succeeded, and no fence lost a commit or made a loss of a whole log.

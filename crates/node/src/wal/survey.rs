@@ -22,6 +22,9 @@ use crate::world::Object;
 const LISTING_TIME: Duration = Duration::from_secs(1);
 const CELLS_AT_ONCE: usize = 64;
 
+/// The first bytes of a slot's cell.
+type Head = (Slot, Option<Object>);
+
 pub(crate) struct Survey<'a> {
     pub store: &'a Store,
     pub why: Purpose<'a>,
@@ -55,7 +58,8 @@ impl Survey<'_> {
     }
 
     /// Full slots of the second round, which no listing tells from old segments. A log that has come
-    /// so far has landed in that round's first window, so the rest is read only if that has lost a cell.
+    /// so far has landed in that round's first window, so the rest is read only if a cell of that
+    /// is lost or cannot be read.
     pub async fn second_round(&self) -> Vec<Slot> {
         let record = self.record;
         let (start, end) = (record.ring.cells(), fillable(record.ring).end(record.watermark).0);
@@ -63,18 +67,31 @@ impl Survey<'_> {
             return Vec::new();
         }
         let mut heads = self.heads(start..end.min(start + WINDOW)).await;
-        if heads.iter().any(|(slot, head)| head.is_none() && record.has_written_cell_of(*slot)) {
+        let is_removed = |(slot, head): &Head| head.is_none() && record.has_written_cell_of(*slot);
+        let is_unreadable =
+            |(_, head): &Head| head.as_ref().is_some_and(|it| Label::of(&it.bytes).is_err());
+        if heads.iter().any(|it| is_removed(it) || is_unreadable(it)) {
             heads.extend(self.heads(start + WINDOW..end).await);
         }
-        let if_full = |(slot, head): (Slot, Option<Object>)| {
-            let label = Label::of(&head?.bytes).ok()?;
-            [Label::Segment(record.member.term, slot), Label::Seal].contains(&label).then_some(slot)
+        let is_old = |(slot, head): &Head| {
+            head.as_ref().is_some_and(|it| record.announced(*slot) == Some(&it.version.0))
         };
-        heads.into_iter().filter_map(if_full).collect()
+        // A cell that cannot be read, and has a new version, may be a needless segment that was written
+        // over, which must not become a loss. But beside a hole, or behind a bad cache, it may be full.
+        let is_in_doubt = heads.iter().any(|it| is_removed(it) || is_unreadable(it) && is_old(it));
+        let is_full = |it @ (slot, head): &Head| match head.as_ref().map(|it| Label::of(&it.bytes))
+        {
+            None => false,
+            Some(Ok(label)) => {
+                [Label::Segment(record.member.term, *slot), Label::Seal].contains(&label)
+            }
+            Some(Err(_)) => is_in_doubt && !is_old(it),
+        };
+        heads.into_iter().filter(is_full).map(|(slot, _)| slot).collect()
     }
 
     /// A cell that a fence found empty counts as empty.
-    async fn heads(&self, slots: std::ops::Range<u64>) -> Vec<(Slot, Option<Object>)> {
+    async fn heads(&self, slots: std::ops::Range<u64>) -> Vec<Head> {
         let head = async |slot| {
             let key = self.record.key_of(slot);
             let head = self.store.get(self.why, &key, Some(0..Label::BYTES)).await;

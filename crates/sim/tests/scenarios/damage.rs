@@ -310,6 +310,22 @@ fn a_window_of_removed_segments_is_noticed_if_it_reaches_into_the_second_round()
     });
 }
 
+/// The losses of the segments before the hole are taken back once the cache is gone.
+#[test]
+fn a_window_of_removed_segments_is_noticed_though_the_sealer_can_read_none_after_it() {
+    for end in [512, 550] {
+        play(1, config(), move |stage| async move {
+            die_with_a_hole(&stage, 470..end).await;
+            let garbling = stage.bucket.inject(None, BucketFault::CachesBadCopies("log/"));
+            stage.grow(1).await;
+            stage.sim.sleep(seconds(30)).await;
+            drop(garbling);
+            stage.sim.sleep(seconds(10)).await;
+            expect_the_hole_to_be_noticed(&stage).await;
+        });
+    }
+}
+
 #[test]
 fn a_window_of_removed_segments_is_noticed_behind_a_fence() {
     play(1, config(), async |stage| {
