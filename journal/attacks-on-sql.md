@@ -41,3 +41,20 @@ A third set had TEMP triggers, and FTS3, FTS4, FTS5, R-tree and `vec0` tables th
 Through the engine, 13,000 scripts ran on three streams, beside a twin that was given only the statements that had succeeded. 5,000 of them had `vec0`, and none had faults. One lost its `COMMIT`: [automerge_after_rename](bugs/automerge_after_rename.md).
 On our SQLite alone, with AddressSanitizer and cached statements, some 20,000 ran, most with failed allocations and interrupts. They found [half_parsed_schema_kept](bugs/half_parsed_schema_kept.md), and no bad use of memory.
 No script left a statement half run while another ran.
+
+## Faults through the engine
+
+The earlier scripts had either the engine or faults. These had both: up to three streams, on pooled and kept connections, with failed allocations, stops, abandoned calls, full databases and transactions, replies that were too large,
+commits that were dropped unpublished, and failovers. A statement that met a fault was often sent again with the fault a little later. The twin was an unpatched SQLite of the same version, opened anew after each failure or rollback and given only what had survived.
+Answers, counts of changes, descriptions and whether a transaction was open were compared. Each script ended by comparing the files and importing the export.
+
+About 21,000 scripts ran, with 7 million statements and 700,000 faults. 8,000 of the scripts came after the last fix. They had twenty kinds of virtual table and `vec0`, TEMP objects, deferred keys, sequences, statistics, `auto_vacuum` and UTF-16.
+They found [module_overlooks_failure](bugs/module_overlooks_failure.md), [temp_view_keeps_columns](bugs/temp_view_keeps_columns.md) and [virtual_parent_called_corrupt](bugs/virtual_parent_called_corrupt.md), all of which stock SQLite has too.
+They found no schema that outlived a rollback, and nothing in `half-parsed-schema.patch` or `fts3-automerge.patch`.
+
+Each allocation was also failed in turn in some 150 statements on search tables and R-trees, and some 260 were stopped at each tick. That found nothing, nor did 23 odd databases that were made by hand to be refused on import.
+
+**Left as in stock SQLite.** A TEMP trigger whose table another stream has dropped stays in `sqlite_temp_schema`. If its own stream makes the table again, it neither fires nor can be dropped until the schema is next parsed.
+After memory has run out in FTS5's tokenizer, that table fails until its transaction is rolled back. `PRAGMA index_list` and `table_xinfo` show a virtual table's key differently once it has been connected.
+
+**Not tried.** WebSockets, two open transactions that have both read, and bound arguments.
