@@ -148,3 +148,36 @@ Those scenes were `quota-tricks`, `weak-tokens`, `largest-requests`, `guest-*`, 
 | `restart` of `74c3462`, three times | 32, of another machine | **One failed,** with [3 databases late](bugs/restart_claims_late.md). |
 
 This `peak-kill` never fell behind, so it does not show that the fleet would now [recover](bugs/retry_collapse.md) at that size.
+
+## At `001e154`
+
+Each run had 8 cores of a busy machine, and those marked * shared them with another. None showed a lost write, a wrong answer or the seal of a healthy node.
+
+| run | result |
+|---|---|
+| the saved check of the promises, seed 9701 | 76 held, and none was broken. 64,842 writes, 20 faults, and a longest wait of 11.0 s. |
+| the present one: seeds 1* and 9703*, 9702 with `--sieges`, and 9704* with `--more-faults` | 78 held in each, and none was broken. The longest waits were 9.0, 10.1, 16.9 and 10.4 s. On 9702, `--self-test` caught every lie. |
+| the full audit*, seed 9711, and `hostile.py --long`*, seed 9712 | Both passed. The longest failover took 9.0 s, and a bystander of the hostile tenant waited 1.2 s at most. |
+| `neighbours` | Passed, with every mark. The largest node held 2,312 MiB of its 3,072. |
+| `too-many` | Passed, with every mark. The longest wait was 1.2 s, and the largest node held 1,949 MiB. |
+| `overload-one`, `--capacity 354`, not measured again | No violation. Goodput was 1.04 of capacity, and the others' p99 went from 171 to 175 ms. It recovered in 78 s, and so **missed its mark** of 55. |
+| the slow scripts* | All held: commit_repeated_late, damaged_cannot_be_deleted, frozen_repeat, frozen_socket, given_up_database, late_layer, replies_escape_quota, slow_import_repeat and young_transaction_expires. |
+| `shares.py`, seed 9714, on crowded cores | `mixed-kills`, `runaways-kills` and `crowd-cuts` passed. |
+| the simulator, seeds from 9,700,000 | 100 plain, 100 with `--lasting` and 100 with `--sql`. None failed. |
+
+**`overload-one`** committed at its capacity until its backlog was gone. Clients try the spike's excess for 60 s after it ends. Requests that come meanwhile queue among those tries, and took 18 s more to drain, which the mark does not allow for.
+
+**The check of the promises has grown again,** by the bugs that were found after `19f6f64`. Each new part was run on that commit (seed 9751, 76 s, with `--sieges`, on crowded cores).
+
+| new | on `19f6f64` |
+|---|---|
+| a table, a column and a search index after a failed `ALTER TABLE` | A `DELETE` emptied another table, an `UPDATE` overwrote another column, and the index was corrupt. |
+| search tables beside their inner tables' namesakes, merged or renamed in a transaction | A client's table was dropped, and a `COMMIT` failed. |
+| exports of objects that `ALTER TABLE` has made long, and files with forged `sqlite_` tables | The first were refused, and the second imported. |
+| a revocation beside 64 changes of the rules by its token | It ended in 504, twice, and took 52 s. |
+| a siege by 8,000 strangers | 57 of the calm tenant's requests were cut. |
+| by 6,000 idle sockets | Their tenant got 1 answer, where 20 are due. `001e154` gave 36 on such cores, and 89 on its own. |
+| by 2,000 clients with large, slow bodies | They got 970 answers, where 1,500 are due. `001e154` gave 2,033 and 14,320. |
+| by a crowd of 100 small tenants | **Nothing.** It is too small for [the collapse](bugs/retry_collapse.md). |
+
+The sieges judge by speed, so they are not in CI. A fork that [outlasts another copy's refusal](bugs/slow_copy_outlasts_refusal.md) takes over ten minutes, and so has only its test in the simulator.
