@@ -28,6 +28,8 @@ use crate::server::STREAM_WINDOW_BYTES;
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_JSON_BYTES: usize = 64 << 10;
+/// Well within what a connection is charged for any request that has no tenant.
+pub const MAX_TINY_BYTES: u64 = 1 << 10;
 const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
 
 /// A connection's buffer grows to twice its largest read while a body comes.
@@ -91,12 +93,30 @@ pub async fn read_json<T: DeserializeOwned>(
     body: &mut impl Chunks,
 ) -> Result<Result<T, String>, Problem> {
     let (json, _charge) = read(holder, connection, body).await?;
+    Ok(parse_json(&json))
+}
+
+/// The same for one that is known to be [tiny](MAX_TINY_BYTES). It is never refused for want of memory.
+pub async fn read_tiny_json<T: DeserializeOwned>(
+    body: &mut impl Chunks,
+) -> Result<Result<T, String>, Problem> {
+    let read = async {
+        let mut json = Vec::new();
+        while let Some(frame) = body.frame().await.transpose().or(Err(Problem::BodyBroken))? {
+            json.extend(frame.data_ref().into_iter().flatten());
+        }
+        Ok(parse_json(&json))
+    };
+    timeout(BODY_TIMEOUT, read).await.or(Err(Problem::BodyTooSlow))?
+}
+
+fn parse_json<T: DeserializeOwned>(json: &[u8]) -> Result<T, String> {
     if json.len() > MAX_JSON_BYTES {
-        return Ok(Err(format!("it is over {MAX_JSON_BYTES} bytes")));
+        return Err(format!("it is over {MAX_JSON_BYTES} bytes"));
     }
     // No body is the same as an empty object.
-    let json = if json.is_empty() { b"{}".as_slice() } else { &json };
-    Ok(serde_json::from_slice(json).map_err(|why| why.to_string()))
+    let json = if json.is_empty() { b"{}" } else { json };
+    serde_json::from_slice(json).map_err(|why| why.to_string())
 }
 
 /// Charges a reply until its client has taken it, so clients that read slowly hold back later

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::future::join;
 use http::Method;
+use hyper::body::Body as _;
 use roost_format::{Rules, Tenant, TokenId};
 use roost_node::{Edit, QuotaChange};
 use serde::de::DeserializeOwned;
@@ -118,6 +119,10 @@ impl Handler {
         connection: &Connection,
         body: &mut Body,
     ) -> Result<T, Problem> {
+        // A revocation must get through however its thief has filled the node.
+        if body.size_hint().upper().is_some_and(|bytes| bytes <= body::MAX_TINY_BYTES) {
+            return body::read_tiny_json(body).await?.map_err(Problem::BadRule);
+        }
         let payer = self.node.memory().holder(&access.fleet_account());
         body::read_json(&payer, connection, body).await?.map_err(Problem::BadRule)
     }

@@ -263,6 +263,15 @@ async fn one_operators_unfinished_bodies_get_no_revocation_of_anothers_refused()
     let _more_of_them = payer.charge(Use::Requests, payer.ledger_bytes() / 40 * 22);
 
     let revoke = Call::new(Method::PUT, node.address, "/revocations/token-0000000000000001");
-    let reply = revoke.body("{}").sent_from([127, 0, 0, 2].into()).send().await;
+    let reply = revoke.body(format!("{:2000}", "{}")).sent_from([127, 0, 0, 2].into()).send().await;
+    assert_eq!(reply.status, 200, "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_is_taken_by_a_node_that_stays_full() {
+    let node = OwnNode::start().await;
+    let _hoard = node.hoard(40);
+    let revoke = Call::new(Method::PUT, node.address, "/revocations/token-0000000000000001");
+    let reply = revoke.body(r#"{"expires": null}"#).send().await;
     assert_eq!(reply.status, 200, "{reply:?}");
 }
