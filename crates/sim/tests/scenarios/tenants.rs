@@ -1312,6 +1312,31 @@ fn so_is_one_that_keeps_the_list_of_rules_full() {
     });
 }
 
+/// The stall stands for the queue that thousands of the thief's requests make.
+#[test]
+fn a_revocation_that_never_gets_as_far_as_a_swap_holds_its_thief_back() {
+    play(2, config(), async |stage| {
+        let (via, other) = (Machine(0), Machine(1));
+        stage.edit(via, quota(Some(LIMIT), None)).await;
+        let stall = stage.bucket.inject(Some(via), BucketFault::StallUnder(keys::OPERATOR_REPLIES));
+        let meanwhile = async {
+            stage.sim.sleep(seconds(3)).await;
+            let thief = stage.operator(1, other);
+            let try_all = async move |node: Node| {
+                Ok([
+                    node.edit_rules(&Edit::Resume(tenant()), thief, None, None).await,
+                    node.lift_quarantine(None, thief, None, None).await.map(drop),
+                    node.recount(&tenant(), None, thief, None).await.map(drop),
+                ])
+            };
+            let told = stage.call(other, try_all).await.unwrap();
+            assert!(told.iter().all(|it| matches!(it, Err(Failure::Retry(_)))), "{told:?}");
+            drop(stall);
+        };
+        join(stage.edit_as(2, via, revoke(1)), meanwhile).await.0.unwrap();
+    });
+}
+
 #[test]
 fn a_token_can_revoke_itself_though_the_list_of_rules_is_full() {
     play_seeds(1, 1, config(), async |stage| {

@@ -215,7 +215,8 @@ impl Policy {
     }
 
     /// For an operator's request, which must not miss what the one before it did through another node.
-    pub async fn catch_up(&self) -> Result<(), Failure> {
+    pub async fn catch_up(&self, by: Sender) -> Result<(), Failure> {
+        self.give_way(None, by)?;
         let Cluster { tasks, config, store, .. } = &*self.cluster;
         let read = tasks.within(config.patience, self.reconcile(store)).await;
         read.ok_or_else(|| Failure::retry("The bucket did not answer"))

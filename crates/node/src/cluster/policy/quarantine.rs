@@ -63,6 +63,7 @@ impl Policy {
         tenant: Option<&Tenant>,
         key: Option<&str>,
     ) -> Result<Vec<String>, Failure> {
+        self.give_way(None, by.sender)?;
         let request = Request::new(key, &("lift", which));
         let is_chosen = |crash: &Crash| {
             which.is_none_or(|which| {

@@ -13,7 +13,6 @@ use roost_protocol::rules::MAX_RULES;
 use serde::Serialize;
 
 use super::Policy;
-use super::revoking::BEING_REVOKED;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
@@ -99,9 +98,7 @@ impl Policy {
                 return Ok(first);
             }
             self.authorize(by, tenant)?;
-            if self.must_give_way(None, by.sender) {
-                return Err(Failure::retry(BEING_REVOKED));
-            }
+            self.give_way(None, by.sender)?;
             records.stored.intents.retain(|it| Some(it.request) != request.0);
             records.add(request, outcome.clone());
             if self.swap_records(records).await {

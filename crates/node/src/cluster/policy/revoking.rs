@@ -1,9 +1,9 @@
 //! Keeping a stolen token from outrunning its revocation.
 //!
 //! Every edit of the rules is a compare-and-swap, and an editor with hundreds under way would win
-//! nearly all of them. So a revocation that has lost one is announced to every peer, and the token's own
-//! edits, and its lifts of quarantines, are refused until it has landed.
-//! A revocation that loses none announces nothing.
+//! nearly all of them. With thousands, it would keep the others from getting as far as a swap. So a
+//! revocation that has lost one, or is slow, is announced to every peer, and the token's own edits, lifts
+//! of quarantines and recounts are refused until it has landed. Any other announces nothing.
 //!
 //! A node that is cut off from most of its peers may hear no announcement. There each token's edits
 //! leave gaps, which are long enough for another's to win.
@@ -22,11 +22,13 @@ use serde::{Deserialize, Serialize};
 use super::Policy;
 use crate::cluster::Cluster;
 use crate::cluster::messages::Message;
+use crate::request::Failure;
 use crate::world::Instant;
 
 pub(super) const BEING_REVOKED: &str = "An operator is revoking this token";
 /// Long enough for an operator to make room, if the thief has filled the list of rules.
 const HEEDED_FOR: Duration = Duration::from_secs(60);
+const SLOW: Duration = Duration::from_secs(2);
 /// An edit needs four in which no other writes, and itself writes for about eight.
 const ROUND_TRIPS_BETWEEN_EDITS: u32 = 16;
 
@@ -67,6 +69,18 @@ impl Policy {
             self.handle_announcement(revocation);
             self.tell_peers(Message::Revoking(revocation), tasks, &**network).await;
         }
+    }
+
+    /// For as long as an edit lasts. It never returns.
+    pub(super) async fn announce_if_slow(&self, edit: &Edit, by: Sender) {
+        self.cluster.tasks.sleep(SLOW).await;
+        self.announce(edit, by).await;
+        std::future::pending().await
+    }
+
+    /// Comes before a request that would compete with a revocation for the bucket.
+    pub(super) fn give_way(&self, edit: Option<&Edit>, by: Sender) -> Result<(), Failure> {
+        if self.must_give_way(edit, by) { Err(Failure::retry(BEING_REVOKED)) } else { Ok(()) }
     }
 
     pub fn handle_announcement(&self, revocation: Revocation) {

@@ -17,6 +17,7 @@ use crate::cluster::messages::Message;
 use crate::cluster::roster::Peer;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::unless;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Runtime};
 
@@ -75,9 +76,7 @@ impl Policy {
     ) -> Result<(), Failure> {
         let Cluster { tasks, config, .. } = &*self.cluster;
         let (deadline, request) = (tasks.now() + config.patience, Request::new(key, edit));
-        if self.must_give_way(Some(edit), by.sender) {
-            return Err(Failure::retry(BEING_REVOKED));
-        }
+        self.give_way(Some(edit), by.sender)?;
         let work = async {
             // `policy` may be an older one that someone has put back. An edit of that would be
             // undone by any peer or copy with a later revision.
@@ -87,7 +86,8 @@ impl Policy {
             _ = self.record(request, Ok(Vec::new()), by, tenant).await;
             Ok(())
         };
-        tasks.within(config.patience, work).await.ok_or_else(too_late)?
+        let work = unless(self.announce_if_slow(edit, by.sender), work);
+        tasks.within(config.patience, work).await.flatten().ok_or_else(too_late)?
     }
 
     /// For rules that have won their swap.
