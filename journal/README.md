@@ -65,6 +65,7 @@ When you add a file, add its line here.
 - [hostile-audit](hostile-audit.md): An independent check of containment, with a hostile tenant beside checked bystanders.
 - [security-audit](security-audit.md): What an attacker with one token could do, and the fixes.
 - [attack-on-keys-tokens-and-clients](attack-on-keys-tokens-and-clients.md): A later attack on late copies, revocation, our own clients and what a stranger can do.
+- [attack-on-the-sandbox-and-revocation](attack-on-the-sandbox-and-revocation.md): All that SQLite's build offers, forged inner tables, and more ways to outrun a revocation.
 - [attacks-on-sql](attacks-on-sql.md): Another attack on the sandbox, on streams, on imports and on what SQL may take.
 - [copied-bucket](copied-bucket.md): Nodes on a copy of the bucket have the secret, and must still be strangers.
 - [observing](observing.md): Showing the whole fleet through any one node.

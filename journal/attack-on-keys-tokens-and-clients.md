@@ -14,7 +14,7 @@ Someone who wrote none of the fixes in [bugs/](bugs/README.md) read those that c
 **Racing and late copies.** Two runs of 110 s on three real nodes, with six clients of one tenant under a quota that kept changing. They made 2,626 writes, commits, imports, forks and deletions,
 each as one to three copies at once through any node, of which many were hung up on. 451 were refused by the quota. 5,240 copies of earlier requests were sent late.
 Meanwhile there were 6 kills, 10 freezes and 8 suspensions. All copies of a request were told the same, apart from replies that a deletion had erased, and an export after each step matched a model.
-The ledger's 503 never reached a client, so that path is not shown to have run. One request took 20.1 s, with its retries, which was not traced.
+The ledger's 503 never reached a client, so that path is not shown to have run. One request took 20.1 s, with its retries, for [a likely reason](attack-on-the-sandbox-and-revocation.md#revocation-and-refusals).
 
 **Strangers' floods.** 8,000 connections sent refused bodies in chunks of one byte, or pipelined requests for `/health`. A tenant's requests took at most 0.1 s.
 7,680 refused bodies that stalled took a node of 512 MB to 101 MiB.

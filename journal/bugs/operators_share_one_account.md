@@ -7,12 +7,13 @@ Beside 1,500 larger ones, 11 of 20 had their connections cut and the rest got 42
 
 **Cause.** All operators' bodies were charged to one account, and their connections to one tenant. So the operator was refused as the largest holder.
 
-**Fix.** On the fleet's routes, each token has an account of its own, for both.
+**Fix.** On the fleet's routes, each token has an account of its own, for both. That left an admin token its thousands of databases, each a tenant with a share, and beside those 13 of 20 revocations still got 429.
+So a rule's body that states a length of up to 1 KiB needs no room in the ledger. What its connection is charged for the request covers it.
 
-**Test.** `one_operators_unfinished_bodies_get_no_revocation_of_anothers_refused`, which fails without the fix.
+**Test.** `one_operators_unfinished_bodies_get_no_revocation_of_anothers_refused` and `a_revocation_is_taken_by_a_node_that_stays_full`. Each fails without its fix. No test covers the connections.
 
 **Cost.** None that was measured.
 
-**Limits.** An operator who has only the stolen token shares its account with the thief, and must make another or remove the key.
+**Limits.** An operator who has only the stolen token shares its connections' account with the thief, so they may be cut.
 
-**What failed.** Nothing.
+**What failed.** The accounts alone, as above.

@@ -7,7 +7,7 @@ Beside 64 it ended in 504 in one run of three. A thief that had filled the list 
 
 **Cause.** Every change is a swap of `policy`, and each editor was as likely to win it as any other.
 
-**Fix.** A revocation that loses a swap, or finds the list full, is announced to every peer. Each then refuses that token's changes with 503, and its keyed lifts of quarantines, which swap `rules/replies` as a change does. That lasts until the token or its revoker has been revoked, or for a minute.
+**Fix.** A revocation that loses a swap, [is slow](revocation_never_announced.md), or finds the list full, is announced to every peer. Each then refuses that token's changes with 503, and its keyed lifts of quarantines, which swap `rules/replies` as a change does. That lasts until the token or its revoker has been revoked, or for a minute.
 The thief gains nothing by announcing revocations of its own, since it could as well make them, and does not know a new token's id. Two tokens that revoke each other still race.
 A node that hears from under half of its peers may have missed the news, so there a token begins one change in every 16 round trips to the bucket. `policy/revoking.rs` has both.
 
