@@ -386,12 +386,14 @@ async def test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_
 ) -> None:
     other = RoostSession(name, client)
     await other.add_items(HISTORY)
+    unrelated = RoostSession(f"{name}-unrelated", client)
+    await unrelated.add_items(HISTORY)
     wrapper = cast(Any, InTasks(RoostSession(name, client)))
     read = wrapper.get_items
 
     async def bystanders() -> None:
         await other_worker(client, name, "news")
-        await RoostSession(f"{name}-unrelated", client).clear_session()
+        await unrelated.clear_session()
 
     async def news_as_the_refill_begins(limit: int | None = None) -> Any:
         items = await read(limit)
@@ -403,6 +405,7 @@ async def test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_
     with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
         await compacting(wrapper).run_compaction({"force": True})
     assert await other.get_items() == [*HISTORY, *said("news")]
+    assert await unrelated.get_items() == []
 
 
 async def other_worker(client: roost.Client, name: str, text: str) -> None:
