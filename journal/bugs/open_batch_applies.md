@@ -1,6 +1,6 @@
 # open_batch_applies: a batch left its transaction open and was rolled back, and a late copy of it committed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed; open if the schema gains a way to roll back between two copies. **Kind:** wrong answer.
 
 **How it showed.** In the simulator: `BEGIN`, a query that fails, and a `ROLLBACK` and an `INSERT` that are skipped. The client rolled back. A late copy took the other branch, and its `INSERT` committed by itself.
 
@@ -13,5 +13,9 @@
 **Cost.** Such a step of a transaction waits for the writer's turn and the bucket, and its key cannot begin the transaction anew. Each write in a transaction has its program read through once.
 
 **What is left.** The schema is this copy's. A trigger with `RAISE(ROLLBACK)` that is created between two copies is not foreseen.
+So `BEGIN` and two `INSERT`s bind no key. If the client commits, and such a trigger then fails the first `INSERT` of a late copy, the second commits by itself, for a second time.
+`nor_does_one_that_a_newer_trigger_rolls_back_halfway`, in the engine's `copies.rs`, is expected to fail. A batch whose steps each depend on the one before, or a script, stops at that failure and is safe.
+
+No fix has been tried. Binding the key of every step with two writes would make each wait for the bucket.
 
 **Attacked.** With 80,000 random pipelines of batches, scripts, conditions and savepoints, each run on three states, in and out of a transaction, and after a failover. No way out of an open transaction was missed. They did find [idle_drop_applies](idle_drop_applies.md).

@@ -112,6 +112,23 @@ async fn no_copy_of_a_request_that_binds_no_key_commits() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late copy commits")]
+async fn nor_does_one_that_a_newer_trigger_rolls_back_halfway() {
+    let db = TestDatabase::with_table().await;
+    let request = ["BEGIN", "INSERT INTO t VALUES (2)", "INSERT INTO u VALUES (2)"];
+    db.client().all_ok(&["CREATE TABLE u(x)"]).await;
+    let (mut client, txid) = (db.client(), db.opened.txid());
+    client.all_ok(&request).await;
+    let is_bound = db.opened.txid() > txid;
+    client.all_ok(&["COMMIT"]).await;
+    let trigger = "CREATE TRIGGER g BEFORE INSERT ON t BEGIN SELECT RAISE(ROLLBACK, 'no'); END";
+    db.client().all_ok(&[trigger]).await;
+    db.client().all(&request).await;
+    let rows = db.client().sql("SELECT count(*) FROM u").await;
+    assert!(is_bound || rows == "1", "the late copy commits");
+}
+
 /// SQLite calls each of these a read, and none finds anything to do at first.
 #[tokio::test(start_paused = true)]
 async fn a_request_that_optimizes_binds_its_key() {
