@@ -11,6 +11,7 @@ Beside 1,500 larger ones, 11 of 20 had their connections cut and the rest got 42
 So a rule's body that states a length of up to 1 KiB needs no room in the ledger. What its connection is charged for the request covers it.
 
 **Test.** `one_operators_unfinished_bodies_get_no_revocation_of_anothers_refused` and `a_revocation_is_taken_by_a_node_that_stays_full`. Each fails without its fix. No test covers the connections.
+On real nodes, ten revocations of ten then succeeded beside 6,000 such bodies, for rules or for as many databases.
 
 **Cost.** None that was measured.
 

@@ -13,6 +13,6 @@ Nor did an announcement hold back keyless lifts and recounts, which read the rul
 
 **Cost.** While the bucket is slow, a revocation costs one message to each peer. So does a late copy of one, which then keeps a reinstated admin token from changing rules for a minute.
 
-**Limits.** What the thief has under way still runs for its 20 s, so the first attempt may end in 504.
+**Limits.** What the thief has under way still runs for its 20 s, so attempts may end in 504 until it has drained. Beside 16,000 changes the command still took 45 s, in one run whose thief paused for 10 s after each 503.
 
 **What failed.** Nothing.
