@@ -9,6 +9,7 @@ use roost_engine::continues_a_stream;
 use roost_format::{TermId, TermState};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::cpu::Feedback;
+use roost_protocol::scheduler::tuning::cpu::PATIENT_AFTER;
 
 use super::Frontend;
 use crate::cluster::envelope::ask;
@@ -59,6 +60,7 @@ struct Journey<'a> {
     frontend: &'a Arc<Frontend>,
     account: Account,
     work: Work,
+    patient_at: Instant,
     void_at: Instant,
     next: Hop,
     /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
@@ -90,6 +92,7 @@ pub(crate) fn route(
         frontend,
         account,
         work,
+        patient_at: arrived + PATIENT_AFTER,
         void_at: now + patience.saturating_sub(VOID_EARLY),
         next: Hop::Home { not: None },
         in_doubt: Vec::new(),
@@ -241,8 +244,9 @@ impl Journey<'_> {
         else {
             return Ok(None);
         };
-        let place = peer.throttle.place(tasks, class, &self.account);
-        tasks.within(self.time_to_wait(), place).await.map(Some).ok_or_else(too_busy)
+        let (patient_in, longest) = (self.patient_at - tasks.now(), self.time_to_wait());
+        let place = peer.throttle.place(tasks, class, &self.account, patient_in, longest);
+        place.await.map(Some).ok_or_else(too_busy)
     }
 
     async fn attempt(&mut self, peer: &Peer, place: Option<Place>) -> Outcome {

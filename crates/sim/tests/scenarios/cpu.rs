@@ -11,7 +11,7 @@ use roost_node::{Account, Caller, Config, Failure, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
-use roost_sim::world::{Dropped, Machine};
+use roost_sim::world::{BucketFault, Dropped, Machine};
 use roost_sim::{CpuCost, Process, Unanswered};
 use serde_json::json;
 
@@ -173,9 +173,19 @@ fn an_overload_of_many_databases_ends_when_its_work_is_done_and_spares_their_nei
 /// Sends queries of so many `rows` at twice the rate that the owner can answer, and each is another
 /// tenant's. Taking a call costs the owner a good part of running it. It is given twice the time that they need.
 async fn crowd(stage: &Stage, rows: u64) {
+    crowd_for(stage, rows, seconds(10), |_| async {}).await;
+}
+
+/// What is done `meanwhile` is given one of the owner's databases.
+async fn crowd_for<F: Future>(
+    stage: &Stage,
+    rows: u64,
+    time: Duration,
+    meanwhile: impl FnOnce(usize) -> F,
+) {
     let (per_poll, per_stopwatch_reading) =
         (Duration::from_micros(1_500), Duration::from_micros(100));
-    let (cost, time) = (CpuCost { per_poll, per_stopwatch_reading }, seconds(10));
+    let cost = CpuCost { per_poll, per_stopwatch_reading };
     let (databases, others) = (prepare(stage, 4).await, stage.all_but(OWNER));
     stage.host(OWNER).unwrap().set_cpu_cost(cost);
     let ask = |number: usize| {
@@ -195,10 +205,13 @@ async fn crowd(stage: &Stage, rows: u64) {
     let each = stage.timed(join_all((0..8).map(&measure))).await.1 / 200;
 
     let (began, mut clients) = (stage.sim.now(), Vec::new());
-    while stage.sim.now() < began + time {
-        clients.push(ask(200 + clients.len()));
-        stage.sim.sleep(each / 2).await;
-    }
+    let load = async {
+        while stage.sim.now() < began + time {
+            clients.push(ask(200 + clients.len()));
+            stage.sim.sleep(each / 2).await;
+        }
+    };
+    join(load, meanwhile(databases[0])).await;
     let answered = stage.sim.within(3 * time, join_all(clients)).await;
     assert_eq!(stage.times(Moment::SealBegun), 0);
     assert!(answered.is_some(), "the crowd is not worked off");
@@ -213,6 +226,25 @@ fn a_crowd_of_small_tenants_keeps_its_owner_at_useful_work() {
 #[test]
 fn a_crowd_of_tenants_whose_requests_outlast_a_burst_keeps_its_owner_at_useful_work() {
     play(4, fixed(), async |stage| crowd(&stage, 500).await);
+}
+
+#[test]
+fn a_client_that_keeps_waiting_is_served_though_a_crowds_newcomers_never_stop_coming() {
+    play(4, fixed(), async |stage| {
+        let (stage, others) = (&stage, &stage.all_but(OWNER));
+        let write = move |database, number: usize| async move {
+            stage.sim.sleep(seconds(5 + number as u64)).await;
+            let once = Manner::once_via(others[number % others.len()]);
+            stage.clients.write(&name(database), ROW, once).await.expect("a calm write is refused");
+        };
+        let stall = async {
+            stage.sim.sleep(seconds(6)).await;
+            let _stall = stage.bucket.inject(None, BucketFault::Stall);
+            stage.sim.sleep(seconds(4)).await;
+        };
+        let calm = |database| join(stall, join_all((0..12).map(move |n| write(database, n))));
+        crowd_for(stage, 100, seconds(30), calm).await;
+    });
 }
 
 async fn pings_during(stage: &Stage, work: impl Future) -> u64 {

@@ -2,7 +2,9 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::select;
 use parking_lot::{Mutex, MutexGuard};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::cpu::{Class, Feedback, Windows};
@@ -31,14 +33,34 @@ impl Throttle {
         self.0.lock().is_owner_busy(now)
     }
 
-    pub async fn place(self: &Arc<Self>, tasks: &Tasks, class: Class, account: &Account) -> Place {
-        let (handoff, queued) = Handoff::new();
-        {
+    /// `None` if there is none within the `longest` wait. The call counts as patient after `patient_in`.
+    pub async fn place(
+        self: &Arc<Self>,
+        tasks: &Tasks,
+        class: Class,
+        account: &Account,
+        patient_in: Duration,
+        longest: Duration,
+    ) -> Option<Place> {
+        let queue = |is_patient| {
+            let (handoff, queued) = Handoff::new();
             let mut windows = self.0.lock();
-            windows.push(class, account, handoff, tasks.now());
+            match is_patient {
+                true => windows.push_patient(class, account, handoff),
+                false => windows.push(class, account, handoff, tasks.now()),
+            }
             self.give_places(tasks, windows);
-        }
-        queued.await.expect("a waiter is dropped only once it is gone")
+            queued
+        };
+        let (mut queued, at_first) = (queue(false), patient_in.min(longest));
+        let place = match tasks.within(at_first, &mut queued).await {
+            Some(place) => place,
+            None => {
+                let either = tasks.within(longest - at_first, select(queued, queue(true)));
+                either.await?.factor_first().0
+            }
+        };
+        Some(place.expect("a waiter is dropped only once it is gone"))
     }
 
     pub fn note(

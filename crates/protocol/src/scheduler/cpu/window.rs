@@ -16,6 +16,9 @@
 //!
 //! A crowd may be the databases of a few tenants. The owner's queue spares the other tenants, so they go
 //! around this window too, unless most of their own calls wait long as well.
+//!
+//! An old backlog is served newest first, and a crowd's newcomers may never stop coming. So a call that
+//! has outlasted the attempts of hasty clients is *patient*: it also joins a second queue, which gets a few of the places.
 
 use std::time::Duration;
 
@@ -27,7 +30,8 @@ use crate::Instant;
 use crate::scheduler::Account;
 use crate::scheduler::backlog::{Backlog, End, Waiter};
 use crate::scheduler::tuning::cpu::{
-    CROWD_MEMORY, CROWDED_AFTER, LONGEST_WAIT, SLICE, SMALLEST_SLICE, SMALLEST_WINDOW, TARGET_WAIT,
+    CROWD_MEMORY, CROWDED_AFTER, LONGEST_WAIT, PATIENT_PLACE_EVERY, SLICE, SMALLEST_SLICE,
+    SMALLEST_WINDOW, TARGET_WAIT,
 };
 
 /// What a call met at the owner.
@@ -80,6 +84,9 @@ struct Spell {
 
 struct Window<W> {
     backlog: Backlog<Held<W>>,
+    /// Each of these calls is in the backlog too.
+    patient: Backlog<W>,
+    places_given: u64,
     size: f64,
     in_flight: usize,
 }
@@ -112,7 +119,8 @@ impl<W> Default for Windows<W> {
 
 impl<W> Default for Window<W> {
     fn default() -> Self {
-        Self { backlog: Backlog::default(), size: SMALLEST_WINDOW, in_flight: 0 }
+        let (backlog, patient) = Default::default();
+        Self { backlog, patient, places_given: 0, size: SMALLEST_WINDOW, in_flight: 0 }
     }
 }
 
@@ -154,6 +162,11 @@ impl<W: Waiter> Windows<W> {
 
     pub fn push(&mut self, class: Class, account: &Account, waiter: W, now: Instant) {
         self.window(class).backlog.push(account, End::Back, Held { waiter, since: now });
+    }
+
+    /// For a call that has been pushed, and still waits. It takes whichever place it is given first.
+    pub fn push_patient(&mut self, class: Class, account: &Account, waiter: W) {
+        self.window(class).patient.push(account, End::Back, waiter);
     }
 
     /// Who has a place now. Call it after any change, until it is `None`.
@@ -245,17 +258,27 @@ impl<W: Waiter> Window<W> {
             true => End::Back,
             false => End::Front,
         };
-        let (account, held) = self.backlog.pop_among_equals(end)?;
-        self.backlog.charge(&account, SMALLEST_SLICE);
+        let is_for_the_patient = self.places_given.is_multiple_of(PATIENT_PLACE_EVERY);
+        let mut patient = || self.patient.pop(|_| End::Back);
+        let (account, waiter) = (is_for_the_patient.then(&mut patient).flatten())
+            .or_else(|| self.backlog.pop_among_equals(end).map(|(it, held)| (it, held.waiter)))
+            .or_else(patient)?;
+        self.charge(&account, SMALLEST_SLICE);
         self.in_flight += 1;
-        Some(held.waiter)
+        self.places_given += 1;
+        Some(waiter)
+    }
+
+    fn charge(&mut self, account: &Account, time: Duration) {
+        self.backlog.charge(account, time);
+        self.patient.charge(account, time);
     }
 
     fn handle_feedback(&mut self, account: &Account, Feedback { waited, used }: Feedback) {
         // No call lasts so long, and a garbled figure must not overflow the account's charge.
         let used = used.min(Duration::from_secs(60));
         // A call that was sent back has had a place all the same.
-        self.backlog.charge(account, if waited < LONGEST_WAIT { used } else { used.max(SLICE) });
+        self.charge(account, if waited < LONGEST_WAIT { used } else { used.max(SLICE) });
         // In one round trip the window at most doubles, or halves.
         let step = (1.0 - waited.div_duration_f64(TARGET_WAIT)).max(-0.5);
         if step < 0.0 || !self.backlog.is_empty() {
@@ -408,6 +431,19 @@ mod tests {
             }
         }
         assert_eq!(served, 200);
+    }
+
+    #[test]
+    fn the_patient_get_few_places_and_share_them_fairly() {
+        let (mut window, mut served) = (Windows::default(), String::new());
+        (0..1_000).for_each(|n| window.push(Throttled, &account("hasty", n), 'h', at(0)));
+        (0..1_000).for_each(|n| window.push_patient(Throttled, &account("greedy", n), 'g'));
+        window.push_patient(Throttled, &account("calm", 0), 'c');
+        while served.len() < 24 {
+            served.push(window.next_place(at(0)).unwrap().0);
+            window.handle_place_freed(Throttled);
+        }
+        assert_eq!(served, "ghhhhhhhchhhhhhhghhhhhhh");
     }
 
     #[test]

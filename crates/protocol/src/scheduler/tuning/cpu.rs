@@ -53,6 +53,10 @@ pub const TARGET_WAIT: Duration = Duration::from_millis(100);
 /// Clients give an attempt a few seconds. So a call that has not begun by now is sent back, and a
 /// backlog that is older is served newest first, or each request would get its turn as its client left.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// A client that still waits after this long is patient: it is not one that gives an attempt a few seconds.
+pub const PATIENT_AFTER: Duration = Duration::from_secs(6);
+/// Their calls get one in so many of a window's places. No more are wasted if they all leave as their turns come.
+pub const PATIENT_PLACE_EVERY: u64 = 8;
 /// Enough to learn soon that the owner has caught up, and little even from hundreds of nodes.
 pub const SMALLEST_WINDOW: f64 = 4.0;
 /// An owner is crowded once most calls of accounts that are not throttled have waited too long for
