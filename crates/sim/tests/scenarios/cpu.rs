@@ -173,7 +173,7 @@ fn an_overload_of_many_databases_ends_when_its_work_is_done_and_spares_their_nei
 /// Sends queries of so many `rows` at twice the rate that the owner can answer, and each is another
 /// tenant's. Taking a call costs the owner a good part of running it. It is given twice the time that they need.
 async fn crowd(stage: &Stage, rows: u64) {
-    crowd_for(stage, rows, seconds(10), |_| async {}).await;
+    crowd_for(stage, rows, seconds(10), ATTEMPT_TIMEOUT, |_| async {}).await;
 }
 
 /// What is done `meanwhile` is given one of the owner's databases.
@@ -181,6 +181,7 @@ async fn crowd_for<F: Future>(
     stage: &Stage,
     rows: u64,
     time: Duration,
+    timeout: Duration,
     meanwhile: impl FnOnce(usize) -> F,
 ) {
     let (per_poll, per_stopwatch_reading) =
@@ -193,7 +194,7 @@ async fn crowd_for<F: Future>(
         let (own, others) = (stage.clone(), others.clone());
         let client = async move {
             let attempt = || own.request(own.sim.dice().pick(&others), request.clone());
-            while !matches!(own.sim.within(ATTEMPT_TIMEOUT, attempt()).await, Some(Ok(_))) {}
+            while !matches!(own.sim.within(timeout, attempt()).await, Some(Ok(_))) {}
         };
         stage.sim.call(Process::WORLD, None, client.boxed())
     };
@@ -213,7 +214,7 @@ async fn crowd_for<F: Future>(
     };
     join(load, meanwhile(databases[0])).await;
     let answered = stage.sim.within(3 * time, join_all(clients)).await;
-    assert_eq!(stage.times(Moment::SealBegun), 0);
+    assert_eq!(stage.times(Moment::SealBegun), 0, "the crowd has got its owner sealed");
     assert!(answered.is_some(), "the crowd is not worked off");
 }
 
@@ -228,6 +229,29 @@ fn a_crowd_of_tenants_whose_requests_outlast_a_burst_keeps_its_owner_at_useful_w
     play(4, fixed(), async |stage| crowd(&stage, 500).await);
 }
 
+/// They leave before the owner can say that their calls have waited, so no window holds them back.
+#[test]
+#[should_panic(expected = "the crowd ")]
+fn a_crowd_whose_clients_give_up_within_a_second_keeps_its_owner_at_useful_work() {
+    play(4, fixed(), async |stage| {
+        crowd_for(&stage, 100, seconds(15), Duration::from_millis(600), |_| async {}).await;
+    });
+}
+
+async fn stall_soon(stage: &Stage, time: Duration) {
+    stage.sim.sleep(seconds(6)).await;
+    let _stall = stage.bucket.inject(None, BucketFault::Stall);
+    stage.sim.sleep(time).await;
+}
+
+#[test]
+fn a_crowd_is_not_let_loose_on_its_owner_by_a_stall_of_the_bucket() {
+    play(4, fixed(), async |stage| {
+        crowd_for(&stage, 100, seconds(25), ATTEMPT_TIMEOUT, |_| stall_soon(&stage, seconds(8)))
+            .await;
+    });
+}
+
 #[test]
 fn a_client_that_keeps_waiting_is_served_though_a_crowds_newcomers_never_stop_coming() {
     play(4, fixed(), async |stage| {
@@ -237,13 +261,9 @@ fn a_client_that_keeps_waiting_is_served_though_a_crowds_newcomers_never_stop_co
             let once = Manner::once_via(others[number % others.len()]);
             stage.clients.write(&name(database), ROW, once).await.expect("a calm write is refused");
         };
-        let stall = async {
-            stage.sim.sleep(seconds(6)).await;
-            let _stall = stage.bucket.inject(None, BucketFault::Stall);
-            stage.sim.sleep(seconds(4)).await;
-        };
+        let stall = stall_soon(stage, seconds(4));
         let calm = |database| join(stall, join_all((0..12).map(move |n| write(database, n))));
-        crowd_for(stage, 100, seconds(30), calm).await;
+        crowd_for(stage, 100, seconds(30), ATTEMPT_TIMEOUT, calm).await;
     });
 }
 

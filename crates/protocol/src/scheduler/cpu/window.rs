@@ -58,6 +58,8 @@ pub struct Windows<W> {
     delayed_tenants: FxHashMap<Tenant, Instant>,
     /// The latest of those times.
     last_long_wait: Option<Instant>,
+    /// When an answer last said how long its call had waited.
+    last_report: Instant,
     last_swept: Instant,
     of_throttled: Window<W>,
     /// Among the accounts that are not throttled.
@@ -108,6 +110,7 @@ impl<W> Default for Windows<W> {
             throttled: FxHashMap::default(),
             delayed_tenants: FxHashMap::default(),
             last_long_wait: None,
+            last_report: Instant::default(),
             last_swept: Instant::default(),
             of_throttled: Window::default(),
             crowding: Crowding::default(),
@@ -145,6 +148,11 @@ impl<W: Waiter> Windows<W> {
 
     /// If there is one, a call must be [pushed](Self::push), and wait for a place.
     pub fn class_of(&mut self, account: &Account, now: Instant) -> Option<Class> {
+        // Silence, as in a stall of the bucket, is no sign that a crowd which still waits here has gone.
+        if now - self.last_report > LONGEST_WAIT && !self.of_crowd.backlog.is_empty() {
+            self.crowding.prolong(now);
+            self.crowding_of_tenants.prolong(now);
+        }
         if self.is_throttled(account, now) {
             return Some(Class::Throttled);
         }
@@ -196,6 +204,7 @@ impl<W: Waiter> Windows<W> {
     ) {
         // Otherwise it has not been in the owner's queue, and says nothing of that.
         if place != Some(Class::Throttled) && !waited.max(used).is_zero() {
+            self.last_report = now;
             self.crowding.handle_wait(waited, now);
             if !self.is_delayed(&account.tenant, now) {
                 self.crowding_of_tenants.handle_wait(waited, now);
@@ -231,6 +240,12 @@ impl Crowding {
     fn is_crowded(&mut self, now: Instant) -> bool {
         self.spell.take_if(|spell| now - spell.seen > CROWD_MEMORY);
         self.spell.as_ref().is_some_and(|spell| spell.is_crowded)
+    }
+
+    fn prolong(&mut self, now: Instant) {
+        if let Some(spell) = self.spell.as_mut().filter(|spell| spell.is_crowded) {
+            spell.seen = now;
+        }
     }
 
     fn handle_wait(&mut self, waited: Duration, now: Instant) {
@@ -407,6 +422,21 @@ mod tests {
         let later = now + CROWD_MEMORY + TARGET_WAIT;
         assert_eq!(places(&mut window, later).len(), 96);
         assert_eq!(window.class_of(&account("new", 0), later), None);
+    }
+
+    #[test]
+    fn a_crowd_that_keeps_coming_is_held_back_until_its_owner_says_that_calls_do_not_wait() {
+        let mut window = Windows::default();
+        let began = crowded_at(&mut window, |_| 1_000).unwrap();
+        (0..100).for_each(|n| window.push(Crowd, &account("crowd", n), 'c', at(began)));
+        for ms in (began..20_000).step_by(100) {
+            assert_eq!(window.class_of(&account("new", 0), at(ms)), Some(Crowd));
+        }
+        for ms in (20_000..27_000).step_by(100) {
+            window.handle_feedback(&account("calm", 0), waited(Duration::ZERO), None, at(ms));
+            window.class_of(&account("new", 0), at(ms));
+        }
+        assert_eq!(window.class_of(&account("new", 0), at(27_000)), None);
     }
 
     #[test]
