@@ -24,6 +24,8 @@ pub struct Rate<T> {
     cautious_until: Instant,
     /// Until then it saves up few tokens.
     frugal_until: Instant,
+    /// Until then its claims may be those of a whole fleet's restart, which need all of the bucket's limit.
+    restarting_until: Instant,
     /// The gap that a failover asks of the log. It fades, since peers may still have claims waiting.
     failover_gap_s: f64,
     /// A moving average of all spending but the log's.
@@ -58,6 +60,7 @@ impl<T: Waiter> Rate<T> {
             decreased: None,
             cautious_until: now + CAUTIOUS_AFTER_START,
             frugal_until: now + CAUTIOUS_AFTER_START,
+            restarting_until: now,
             failover_gap_s: 0.0,
             others_per_s: 0.0,
             queues: Priority::ALL.map(queue),
@@ -68,7 +71,11 @@ impl<T: Waiter> Rate<T> {
     /// A fleet that restarts reads records while its seals read their logs, but writes no claim until
     /// the seal is over. So it may save up its share of the bucket's burst of writes, which is lost otherwise.
     pub fn of_writes(fleet_per_s: f64, now: Instant) -> Self {
-        Self { frugal_until: now, ..Self::new(fleet_per_s, now) }
+        Self {
+            frugal_until: now,
+            restarting_until: now + RESTARTING_FOR,
+            ..Self::new(fleet_per_s, now)
+        }
     }
 
     pub fn set_nodes(&mut self, nodes: usize) {
@@ -152,7 +159,9 @@ impl<T: Waiter> Rate<T> {
         if !self.has_decreased_within(DECREASE_EVERY) {
             // The first 503 ends what was borrowed on the chance that there was room.
             let most = if now < self.cautious_until { MOST_SCALE } else { 1.0 };
-            self.scale = (self.scale * DECREASE).clamp(LEAST_SCALE, most);
+            // A restart ends with the longest queue of claims, so that gives up least.
+            let lost = (1.0 - DECREASE) / hurry(self.restart_wait_s());
+            self.scale = (self.scale * (1.0 - lost)).clamp(LEAST_SCALE, most);
             self.decreased = Some(self.updated);
             self.cautious_until = self.cautious_until.max(now + THROTTLED_FOR);
             self.frugal_until = self.frugal_until.max(now + THROTTLED_FOR);
@@ -177,8 +186,10 @@ impl<T: Waiter> Rate<T> {
         };
         let per_s = (self.share() * part).clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S);
         if now < self.cautious_until {
-            let wait_s = self.queue(Priority::Failover).waiters.len() as f64 / self.per_s();
-            self.failover_gap_s = wait_s.clamp(self.failover_gap_s, FAILOVER_GAP_S);
+            let of_failover = self.claims_wait_s().min(FAILOVER_GAP_S);
+            let of_restart =
+                (self.restart_wait_s() * RESTART_GAP_OF_WAIT).min(1.0 / SLOWEST_LOG_PER_S);
+            self.failover_gap_s = self.failover_gap_s.max(of_failover).max(of_restart);
         }
         Duration::from_secs_f64(self.failover_gap_s.max(1.0 / per_s))
     }
@@ -202,6 +213,15 @@ impl<T: Waiter> Rate<T> {
 
     fn per_s(&self) -> f64 {
         self.fleet_per_s / self.nodes as f64 * self.scale
+    }
+
+    fn claims_wait_s(&self) -> f64 {
+        self.queue(Priority::Failover).waiters.len() as f64 / self.per_s()
+    }
+
+    /// The same, but zero unless the claims may be a restart's.
+    fn restart_wait_s(&self) -> f64 {
+        if self.updated < self.restarting_until { self.claims_wait_s() } else { 0.0 }
     }
 
     /// Work in the background leaves half of the tokens, so that a client who comes need not wait.
@@ -254,11 +274,14 @@ impl<T: Waiter> Rate<T> {
         } else if !self.has_decreased_within(DECREASE_EVERY) {
             // All nodes meet the same 503s, so their rates go as their increases. One whose clients wait
             // longer hurries, and a fleet's queues run out together.
-            let hurry = (wait_s / HURRIED_AT_S).clamp(1.0, MOST_SCALE);
-            let step = INCREASE_PER_S * self.scale.min(1.0).sqrt() * hurry * elapsed_s;
+            let step = INCREASE_PER_S * self.scale.min(1.0).sqrt() * hurry(wait_s) * elapsed_s;
             self.scale = aim.min(self.scale + step);
         }
     }
+}
+
+fn hurry(wait_s: f64) -> f64 {
+    (wait_s / HURRIED_AT_S).clamp(1.0, MOST_SCALE)
 }
 
 #[cfg(test)]

@@ -46,6 +46,8 @@ pub const THROTTLED_FOR: Duration = Duration::from_secs(2);
 /// A process that has just started may be one of a whole fleet, whose first burst would have the
 /// sealers' reads refused.
 pub const CAUTIOUS_AFTER_START: Duration = Duration::from_secs(5);
+/// A restart's claims should all be made by then.
+pub const RESTARTING_FOR: Duration = Duration::from_secs(20);
 /// A wake that is still queued when its latest request has had this part of its time is dropped, while
 /// that can still be said not to have run.
 pub const LONGEST_WAIT_OF_PATIENCE: f64 = 0.75;
@@ -68,6 +70,8 @@ pub const SLOWEST_LOG_PER_S: f64 = 2.0;
 pub const FASTEST_LOG_PER_S: f64 = 50.0;
 /// Commits give up a tenth of a second each, so that databases that are down come back seconds sooner.
 pub const FAILOVER_GAP_S: f64 = 0.25;
+/// In a restart the gap grows further, to this part of the claims' wait. So it is short again for the last of them.
+pub const RESTART_GAP_OF_WAIT: f64 = 0.2;
 /// In a slow round trip. More would add many bytes and little speed.
 pub const SEGMENTS_IN_FLIGHT: u32 = 12;
 

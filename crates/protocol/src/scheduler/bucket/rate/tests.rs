@@ -147,6 +147,21 @@ fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
 }
 
 #[test]
+fn in_a_restart_a_long_queue_of_claims_gives_up_least_to_a_503_and_its_log_most() {
+    let after_a_503 = |claims, ms| {
+        let mut rate = Rate::of_writes(LIMIT, at(0));
+        rate.set_nodes(35);
+        let_go(&mut rate, ms);
+        enqueue(&mut rate, Priority::Failover, 'c', claims);
+        rate.handle_throttled(at(ms));
+        (rate.share().round(), rate.segment_gap(at(ms)).as_millis())
+    };
+    assert_eq!(after_a_503(100, 3_000), (85.0, 250));
+    assert_eq!(after_a_503(1_000, 3_000), (95.0, 500));
+    assert_eq!(after_a_503(1_000, 30_000), (85.0, 250), "any other failover");
+}
+
+#[test]
 fn a_backlog_of_upkeep_keeps_no_client_waiting() {
     let mut rate = Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(80) };
     enqueue(&mut rate, Priority::Checkpoint, 'u', 1000);
