@@ -1,6 +1,6 @@
 # restart_claims_late: after a whole fleet's restart, a few databases missed the 20 s
 
-**Status:** made rarer, and open: one run in six still has a few that are late. **Kind:** broken promise (P5).
+**Status:** made rarer, and open: one run in six had a few that were late, before a third fix that gains under half a second. **Kind:** broken promise (P5).
 
 **How it showed.** In `tests/faults/restart.toml`, 12 to 24 of 60,000 databases were late by up to 1.3 s, in three runs of three. None was at `9353c57`.
 After the first fix below, 0 to 3 were. Those were first asked for a write 17 s after the kill, and waited just over 3 s for it.
@@ -32,10 +32,18 @@ The bucket takes 875 writes a second there, so the claims are about 0.4 s ahead.
 **There is no margin.** The claims still take nearly all of the bucket's limit. The two late requests that were read had been due 17 s after the kill, and took 3.1 and 3.2 s.
 `74c3462` makes more reads in [the seal of a young log](hole_passes_for_the_end.md) than `088e629`. Six runs cannot tell whether that matters.
 
-**Test.** `a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_does_not_need`, in the simulator, and
+Third, the nodes' queues ran out up to 2.5 s apart, by chance in placement and in who met a 503. So in a process's first 20 s a 503 takes less of its rate the longer its claims wait, down to a third as much.
+And while they wait for over 1.25 s its log slows further, to two segments a second.
+
+That was chosen in a model, which ran the real `Rate` for each of 24 nodes against the lab's latencies and limits. Databases were late in 21 of 100 seeds before, and in 2 after, and the last claims came 0.37 s sooner.
+With 80 nodes they came 1.1 s sooner, and **some were still late on every seed.** Ten real nodes with 25,000 databases were restarted five times, on six cores of a busy machine. Three times they ran out of CPU, and thousands were late,
+as in a run of `001e154`. The other two ended about 0.2 s sooner than its mean, which is within the noise. So **real nodes have not confirmed the gain.**
+
+**Test.** `in_a_restart_a_long_queue_of_claims_gives_up_least_to_a_503_and_its_log_most`, in `protocol`, is for the third.
+`a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_does_not_need`, in the simulator, and
 `the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. They test the mechanisms. The 20 s are `tests/repro/fault_workload.py`, which needs a large machine, and is expected to fail now and then.
 
-**Cost.** None seen.
+**Cost.** None seen for the first two. With the third, commits on a node that has just started wait up to a quarter of a second longer while its claims queue, and in the model a restart meets 2.9% of 503s in place of 2.4.
 
 **What failed.**
 
@@ -44,6 +52,10 @@ The bucket takes 875 writes a second there, so the claims are about 0.4 s ahead.
 - *Needless writes.* Beside the claims there are four segments a second for each node, and a pack and a renewal every 3 s. A slower log would delay the first commits by as much as it gains.
 - *A fairer order.* Near the end the nodes' queues differ by up to 2 s. In a model of 24 nodes, over 60 seeds, a rate that grows with the square of the wait shortened the worst wait by 0.15 s, with up to twice the 503s.
   Counting the claims that wait to read added nothing, and telling neighbours one's queue gained 0.3 s.
+- *Deeper cuts for short queues, and a faster increase while no 503 comes.* That gained 0.5 s in a model whose 503s came back in 30 ms. On ten real nodes, over ten restarts each, it lost 0.2 s.
+  A 503 takes as long as any reply, and with that in the model the gain was gone there too.
+- *Smaller cuts for long queues in every failover.* A bucket with a fifth of the stated limit then refused 36% of requests, in place of 28. Hence the 20 s.
+- *Ignoring the 503s of requests that were sent before the last cut* gained nothing in the model.
 - A tenth of the size passes before and after, since `--scale` leaves the bucket's limits as they are.
 
 **Attacked.** On a sound bucket, by reading and by new seeds, a look that ends early misses nothing: the seal takes every slot from the watermark on, and waits anew for a later segment. No seal begins before the fleet's secret and its policy have been read; only reads do.

@@ -1,6 +1,6 @@
 # retry_collapse: after a short overload, retries kept a busy fleet from getting anything done
 
-**Status:** fixed for a backlog of up to about ten seconds of load, and open beyond that. **Kind:** broken promise ("An overload ends when its work is done", and through it P5).
+**Status:** fixed for a backlog of up to about ten seconds of load, and open beyond that, and for clients that give an attempt about a second. **Kind:** broken promise ("An overload ends when its work is done", and through it P5).
 
 **How it showed.** [`peak-kill` at full size](../fault-tests-after-the-fixes.md#at-79fc3cf) fell to a quarter of its commits, and stayed there. It is no regression, and the kill did not cause it.
 At `79fc3cf` commits fell five seconds before the kill, and three before any attempt failed. `b536d18` collapsed on the same machine during its warm-up, with 16,652 violations. Just then the kernel took 22 of the 32 cores
@@ -35,9 +35,23 @@ The small form is `peak-kill` with no victims and no kill, and a `load_spike`. A
 `peak-kill` itself at `--scale 0.33`, for 60 + 90 s, had [left 396,340 unanswered](../fault-tests-after-the-fixes.md#peak-kill-on-too-few-cores) on another day. Now it had no violation and nothing unanswered, and missed two marks.
 Overloads of a few hundred databases had their windows already, and gain nothing. `spike` left 4,248 unanswered, and `overload-all` at a capacity of 683 had a goodput of 0.76, and was only just catching up after 90 s.
 
+They were run again at `001e154`, which has those fixes, and with the later two for starvation and stalls, in a build that had switches for experiments. The machine was busy, and its cores differed by up to half from minute to minute.
+The small form had a spike of 3.5 times for 6 s. No `spike` had a violation, and every one failed.
+
+| | `001e154` | with the later two |
+|---|---|---|
+| small, 18 nodes, 0.15, on 6 cores | caught up in 12 s, with a core to spare before | **collapsed,** 40 minutes later, with none to spare before |
+| small, 9 nodes, 0.07, side by side on 3 cores each, with none to spare | 30,000 waiting after 25 s | 9,000, and falling |
+| `spike`, on 6 cores, as far apart | 20,317 unanswered | 180,255 |
+| `spike --scale 0.4`, side by side on 3 cores each; then with the cores swapped | 843; 66,056 | 19,089; 2,343 |
+
+So the outcome followed the cores, and not the build. Two more small runs shared their cores with another fleet by mistake, and both builds collapsed.
+
 **What is left.**
 
 - An attempt must still be read and held, which costs a starved node about 50 µs and the generator 25. In the last row 200,000 requests were waiting, and their attempts took most of the cores. This is the limit of [overload_all](overload_all.md).
+- *Clients that give an attempt 1.2 s or less* leave before the owner can say that their calls have waited, which is probably why no window holds them. In the simulator the owner then lags until it gives up its databases.
+  Serving the crowd newest first as soon as any client had left was built, changed nothing, and was taken out. `a_crowd_whose_clients_give_up_within_a_second_keeps_its_owner_at_useful_work` is expected to fail.
 - The generator is starved too, since each of its threads gets the same share as a node's. In that row the nodes sent 14,000 answers a second, and it took 4,000 in time. That is not the whole cause: with priority over the nodes it sent more,
   they fell behind in reading, and nothing was answered.
 
@@ -45,9 +59,9 @@ Overloads of a few hundred databases had their windows already, and gain nothing
 `bodies_that_have_yet_to_come_cost_no_time_while_memory_is_plentiful` is for 4. The fault test of [overload_all](overload_all.md), which is expected to fail, shows what is left.
 
 **Cost.** While many tenants crowd an owner, and for 6 s more, a calm tenant's call waits for a place, ahead of those that have had more. Beside 20 greedy tenants the simulator's small commit took up to 0.6 s, in place of 0.1.
-On a busy owner, a request of many slices now has its account throttled sooner. Among equals the oldest request is served last, so in an overload that lasts it is the one that gets 429 after 15 s.
+On a busy owner, a request of many slices now has its account throttled sooner. Among equals the oldest request is served last, so in an overload that lasts it may wait 6 s, or get 429 after 15 if the crowd's clients wait as long.
 
-**A bug that it brought.** A peer's garbled feedback could overflow a sum of durations, and end the node. The fuzzer of peers' messages found it. Nothing adds them now, and the charge is bounded: `garbled_feedback_overflows_nothing`.
+**Bugs that it brought.** A peer's garbled feedback could overflow a sum of durations, and end the node. The fuzzer of peers' messages found it. Nothing adds them now, and the charge is bounded: `garbled_feedback_overflows_nothing`.
 That test fails with either half of the fix undone: the sum panics in any build, and the charge where overflows are checked.
 
 That fix was attacked with 1,000 new cases of the same fuzzer, which all passed, and by reading what is done with each number in a peer's message, and with the durations and ages in the bucket. Every sum of those durations saturates or is bounded.
@@ -55,13 +69,20 @@ The fuzzer had never asked for a survey. In 7 of 1,000 cases that did, a garbled
 Two things were only read, and both need a garbling that passes the frames' checksums. A slot within 32 of the largest, in a pong, wraps in a release build, so that one look finds nothing.
 And a reading of a peer's clock that is far ahead stands for as long as that peer's term, so the deadlines of calls to it would not expire.
 
+The windows also let *a calm tenant starve* in a crowd that lasted. With half as much again as the owner could do, and a stall of the bucket, 9 or 10 of its 12 writes got 429 after 15 s; without the stall, 3 to 8.
+There were two causes. A request that missed its turn as a newcomer never had another. And one small write put its tenant behind every newcomer for a whole round of the crowd.
+Now a request that is 6 s old also stands in a second fair queue, which gets one place in eight. All 12 succeed, within about 7 s, also at six times the owner's capacity.
+A crowd whose clients give up sooner never reaches that queue. One whose clients wait for 7 or 10 s fills it, and is worked off up to 5% more slowly; the calm tenant is then one among too many, and most of its writes may still be refused.
+The tests are `a_client_that_keeps_waiting_is_served_though_a_crowds_newcomers_never_stop_coming` and `the_patient_get_few_places_and_share_them_fairly`.
+
 **What failed.** A smallest window of 1 in place of 4 gained no more than the noise. Reporting only a request's longest wait, and not their sum, left the dearer crowd unfinished on all three seeds, and the other on one: it is many short waits that add up.
+Giving some places to the oldest in the one queue served only tenants that had had nothing: 2 to 5 of the calm tenant's writes still failed.
 
 **Attacked.** In the simulator, and not on real nodes.
 
 - *The crowd's test* had failed on one seed, and its SQL had then been made a tenth cheaper. It has its first cost again. Without 5 it failed on 6 of 24 seeds, and with it on none. But on a later build it failed on 5 of 16, for a second cause.
   A crowd was forgotten after 2 s, while an owner that works off calls whose clients give up is silent for 3. The whole backlog was then let through at once, and the collapse began again.
-  It is now remembered for 6 s, and 20 s of work takes about 24 on each of 40 seeds, of the 40 allowed. Clients that wait longer than 6 s for an attempt were not tried.
+  It is now remembered for 6 s, and 20 s of work takes about 24 on each of 40 seeds, of the 40 allowed.
   Crowds whose requests are 2.5, 5 and 10 times as long took 19 to 20 s.
 - *The second window slowed a calm tenant* beside one greedy tenant with 300 databases, whose slow calls held the places. Its commits took up to 0.8 s, where they had taken 0.11. Now a tenant that has had no long wait goes around
   that window, unless most such tenants' calls wait long too. Beside one or five greedy tenants the longest took 0.15 s. The test is `a_crowd_of_a_few_tenants_databases_holds_back_no_other_tenant`.
@@ -69,7 +90,10 @@ And a reading of a peer's clock that is far ahead stands for as long as that pee
   Now it leaves the post whenever it stops waiting for its client. The test is `a_body_that_waits_for_memory_gets_it_from_a_stalled_one_on_its_connection`.
 - *A crowded owner was killed, frozen and cut off from the bucket, and the bucket was stalled for 4 s,* on two seeds each, while the crowd went on. It was half as much again as the owner could do.
   Through the three failovers a calm tenant's 36 writes all succeeded within 10.5 s, against 9.9 with no second window. The stall sealed nobody, but **6 of its 12 writes failed after 15 s.** All 12 had succeeded with no second window, or with the memory of 2 s.
-  The likely cause is the order: they were the oldest in a backlog that never ended, and each of the crowd's tenants asks for as little as the calm one. That is the cost above, and it is kept, since the collapse was worse.
+  That is the starvation above.
   An interactive transaction took up to 1.1 s in the crowd, and 1.5 without that window.
 - 200 new seeds with `--lasting` passed, and 200 without, before the crowd was remembered for longer.
+- *A stall of the bucket that outlasted the 6 s* made every node forget the crowd, and let its whole backlog through. At three times its capacity the owner then lagged so far that it gave up its databases, on three seeds of three, and calm writes failed after 20 s.
+  Now silence does not count while the crowd still waits and more keep coming. With stalls of 8, 12 and 20 s nobody is sealed, and the work ends about as much later as the stall lasted. The test is `a_crowd_is_not_let_loose_on_its_owner_by_a_stall_of_the_bucket`.
+- Crowds whose clients give an attempt 2, 5, 7, 10 or 25 s were worked off at about the full rate, and so were those of 5 to 300 tenants on 200 databases. The body with the timer was read again, and nothing was found.
 - *Only read:* calls that are slow for their wakes report no wait, so they make no crowd. A ping that is left out is sent a second later, unless the owner has answered again.
