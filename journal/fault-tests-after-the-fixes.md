@@ -163,6 +163,8 @@ Each run had 8 cores of a busy machine, and those marked * shared them with anot
 | `overload-one`, `--capacity 354`, not measured again | No violation. Goodput was 1.04 of capacity, and the others' p99 went from 171 to 175 ms. It recovered in 78 s, and so **missed its mark** of 55. |
 | the slow scripts* | All held: commit_repeated_late, damaged_cannot_be_deleted, frozen_repeat, frozen_socket, given_up_database, late_layer, replies_escape_quota, slow_import_repeat and young_transaction_expires. |
 | `shares.py`, seed 9714, on crowded cores | `mixed-kills`, `runaways-kills` and `crowd-cuts` passed. |
+| 117 of the 215 gray scenes*, seed 9713; four scenes of `greed.py`* | All passed. |
+| `grey`* and `random.toml`* with 100 faults (seed 9715), together on 6 cores and beside four gray scenes | **Both failed,** with 3,036 and 5,069 violations, all P5's lateness, and 58,862 and 166,757 requests unanswered. They were starved: the generators ran 1.5 and 3.9 s late, and `grey` was behind before its first fault. |
 | the simulator, seeds from 9,700,000 | 100 plain, 100 with `--lasting` and 100 with `--sql`. None failed. |
 
 **`overload-one`** committed at its capacity until its backlog was gone. Clients try the spike's excess for 60 s after it ends. Requests that come meanwhile queue among those tries, and took 18 s more to drain, which the mark does not allow for.
