@@ -6,7 +6,6 @@ use std::{env, fs};
 const PATCHES: &[&str] = &[
     "patches/fuel.patch",
     "patches/module-in-use.patch",
-    "patches/may-roll-back.patch",
     "patches/importing.patch",
     "patches/no-addresses.patch",
     "patches/laps.patch",

@@ -138,6 +138,17 @@ impl Condition {
             Self::IsAutocommit => autocommit,
         }
     }
+
+    /// Whether it keeps `step` from running once a failure has rolled the transaction back, provided
+    /// that the conditions of the steps between do so too.
+    pub fn fails_after_rollback(&self, step: usize) -> bool {
+        match self {
+            Self::Ok(earlier) => step.checked_sub(1) == Some(*earlier),
+            Self::Not(inner) => **inner == Self::IsAutocommit,
+            Self::And(all) => all.iter().any(|inner| inner.fails_after_rollback(step)),
+            Self::Error(_) | Self::Or(_) | Self::IsAutocommit => false,
+        }
+    }
 }
 
 #[derive(Deserialize)]

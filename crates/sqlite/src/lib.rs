@@ -34,9 +34,6 @@ unsafe extern "C" {
     /// Whether the connection has a virtual table of the named module connected.
     pub fn sqlite3_module_in_use(db: *mut sqlite3, name: *const c_char) -> c_int;
 
-    /// Whether a conflict in the statement would end the transaction around it.
-    pub fn sqlite3_stmt_may_roll_back(statement: *mut sqlite3_stmt) -> c_int;
-
     /// Adds `sqlite-vec` to the connection. `routines` may be null.
     pub fn sqlite3_vec_init(
         db: *mut sqlite3,

@@ -70,6 +70,10 @@ pub struct Runner<'a> {
     /// Another copy of the request may be in autocommit by now, whatever this one is in: it could
     /// have skipped the BEGIN, or have ended the transaction where this one did not.
     may_have_diverged: bool,
+    /// The request has begun a transaction. One that a baton continues is open in no other copy.
+    has_begun: bool,
+    /// It has then written. In another copy that write may roll the transaction back, if only by a newer trigger.
+    may_have_rolled_back: bool,
     /// The present statement is a step of a batch that has a condition.
     is_conditional: bool,
     /// What every further statement of the pipeline fails with. The client sent them before it could
@@ -114,6 +118,8 @@ impl<'a> Runner<'a> {
             came_lost: status == Status::LostTransaction,
             wrote_in_transaction: false,
             may_have_diverged: false,
+            has_begun: false,
+            may_have_rolled_back: false,
             is_conditional: false,
             halted: None,
             may_begin_again: false,
@@ -135,6 +141,9 @@ impl<'a> Runner<'a> {
             }
             self.trace.place = Place { request: index, step: 0 };
             self.is_last = last == Some(index);
+            if !matches!(request, StreamRequest::Batch(_)) {
+                self.may_have_diverged |= self.may_have_rolled_back;
+            }
             match request {
                 StreamRequest::Batch(batch) => self.batch(batch, stored, reply),
                 _ if self.trace.status == Status::Closed => reply.plain("", Err(stream_closed())),
@@ -201,6 +210,9 @@ impl<'a> Runner<'a> {
                 self.trace.place.step = succeeded.len();
                 self.is_last = is_last && succeeded.len() + 1 == batch.steps.len();
                 self.is_conditional = step.condition.is_some();
+                let is_guarded = (step.condition.as_ref())
+                    .is_some_and(|condition| condition.fails_after_rollback(succeeded.len()));
+                self.may_have_diverged |= self.may_have_rolled_back && !is_guarded;
                 let wanted = (step.condition.as_ref())
                     .is_none_or(|condition| condition.holds(&succeeded, self.is_autocommit()));
                 succeeded.push(if wanted {
@@ -433,11 +445,12 @@ impl<'a> Runner<'a> {
         let connection = self.connection;
         if connection.is_autocommit() {
             connection.context().view.read_only = kind == Kind::Begin { read_only: true };
+            self.has_begun |= kind.begins_transaction();
         }
         let controls = kind.controls_transaction();
         connection.context().trail.handle_compiled(controls);
         let optimizes = connection.context().sandbox.latest_optimizes();
-        let (mut writes, mut may_roll_back) = (kind.may_write() || optimizes, false);
+        let mut writes = kind.may_write() || optimizes;
         let has_compiled = compiled.is_ok();
         let outcome = compiled.and_then(|mut statement| {
             let is_readonly = statement.is_readonly();
@@ -447,7 +460,6 @@ impl<'a> Runner<'a> {
             // SQLite asks nothing about a DROP TRIGGER IF EXISTS that finds none, and calls it a read.
             let is_query = is_readonly && kind != Kind::Unknown && !optimizes;
             writes = !controls && !is_query && !statement.is_explain();
-            may_roll_back = writes && !connection.is_autocommit() && statement.may_roll_back();
             sql::bind(&mut statement, args, named_args)?;
             if self.trace.status == Status::LostTransaction {
                 // Gives the client's ROLLBACK something to end.
@@ -477,7 +489,8 @@ impl<'a> Runner<'a> {
             let may_commit = kind == Kind::Savepoint { opens: false } && self.wrote_in_transaction;
             self.trace.tried_to_write |= writes || may_commit;
         }
-        self.may_have_diverged |= may_roll_back || self.is_conditional && kind.begins_transaction();
+        self.may_have_diverged |= self.is_conditional && kind.begins_transaction();
+        self.may_have_rolled_back |= writes && self.has_begun;
         if connection.is_autocommit() {
             self.trace.ended_transaction = true;
             self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);

@@ -130,12 +130,6 @@ impl Statement<'_> {
         unsafe { ffi::sqlite3_stmt_readonly(self.raw()) != 0 }
     }
 
-    /// By `OR ROLLBACK`, `ON CONFLICT ROLLBACK` or `RAISE(ROLLBACK)`, if it meets a conflict.
-    pub fn may_roll_back(&self) -> bool {
-        // SAFETY: the statement is live.
-        unsafe { roost_sqlite::sqlite3_stmt_may_roll_back(self.raw()) != 0 }
-    }
-
     pub fn is_explain(&self) -> bool {
         // SAFETY: the statement is live.
         unsafe { ffi::sqlite3_stmt_isexplain(self.raw()) != 0 }

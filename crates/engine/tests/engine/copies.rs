@@ -41,11 +41,12 @@ const OTHERS: &[&str] = &[
     "REINDEX",
     "nonsense",
 ];
-const STATES: [&str; 3] = [
+const STATES: [&str; 4] = [
     "",
     "INSERT INTO t VALUES (2)",
     "CREATE TABLE maybe(x); CREATE INDEX i ON t(x); \
      CREATE TRIGGER g AFTER DELETE ON t BEGIN SELECT 1; END",
+    "CREATE TRIGGER r BEFORE INSERT ON child BEGIN SELECT RAISE(ROLLBACK, ''); END",
 ];
 
 fn statement(rng: &mut StdRng) -> &'static str {
@@ -113,7 +114,6 @@ async fn no_copy_of_a_request_that_binds_no_key_commits() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late copy commits")]
 async fn nor_does_one_that_a_newer_trigger_rolls_back_halfway() {
     let db = TestDatabase::with_table().await;
     let request = ["BEGIN", "INSERT INTO t VALUES (2)", "INSERT INTO u VALUES (2)"];

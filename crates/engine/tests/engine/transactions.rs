@@ -376,8 +376,12 @@ async fn a_request_that_leaves_its_transaction_open_is_a_write_if_another_copy_c
         (&["BEGIN", "INSERT INTO declared VALUES (1)", INSERT], true),
         (&["BEGIN", "INSERT INTO raises VALUES (0)", INSERT], true),
         (&["BEGIN", FAILS, "?INSERT INTO raises VALUES (1)", INSERT], true),
-        (&["BEGIN", INSERT, "?INSERT INTO t VALUES (6)", "DELETE FROM t"], false),
-        (&["BEGIN", INSERT, "INSERT INTO declared VALUES (1)", "SELECT * FROM t"], false),
+        // By then `t` may have a trigger like that of `raises`.
+        (&["BEGIN", INSERT, "?INSERT INTO t VALUES (6)", "DELETE FROM t"], true),
+        (&["BEGIN", INSERT, "INSERT INTO declared VALUES (1)", "SELECT * FROM t"], true),
+        (&["BEGIN", INSERT, "SELECT 1", "?DELETE FROM t"], true),
+        (&["BEGIN", INSERT, "?INSERT INTO t VALUES (6)", "?DELETE FROM t"], false),
+        (&["BEGIN", INSERT, "?INSERT INTO declared VALUES (1)", "SELECT * FROM t"], false),
         (&["BEGIN", "INSERT INTO missing VALUES (1)", "?SELECT 1"], false),
         (&["BEGIN", FAILS, "?ROLLBACK", "SELECT 1"], false),
     ] {
