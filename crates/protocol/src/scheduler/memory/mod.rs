@@ -104,6 +104,7 @@ pub struct Ledger {
     is_overgrown: AtomicBool,
     node: Balance,
     queue: owed::Queue,
+    sockets: AtomicUsize,
     tenants: Arc<Directory<Tenant, ()>>,
     databases: Arc<Directory<Account, Above>>,
 }
@@ -136,6 +137,7 @@ impl Ledger {
             is_overgrown,
             node,
             queue,
+            sockets: AtomicUsize::new(0),
             tenants,
             databases,
         })

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use super::{Cause, Holder, OverShare, Use, is_within_threshold};
 use crate::scheduler::tuning::memory::{
     LEFT_BY_LARGE_REQUESTS, LEFT_BY_SOCKETS, SMALL_TENANT, SOCKET_BYTES, UNPAID_REQUEST_BYTES,
-    shared_bytes,
+    connections_bytes, shared_bytes,
 };
 
 /// Counts one until it is dropped. Its owner must be charged [`SOCKET_BYTES`] for it.
@@ -26,6 +26,7 @@ impl Holder {
         for count in self.socket_counts() {
             count.fetch_add(1, Relaxed);
         }
+        ledger.sockets.fetch_add(1, Relaxed);
         Ok(OpenSocket(self.clone()))
     }
 
@@ -41,17 +42,24 @@ impl Holder {
 
 impl OpenSocket {
     /// For when the ledger [is in deficit](super::Ledger::is_in_deficit). Sockets give way until a whole share is
-    /// free, since a request asks for its memory piece by piece. They are held to an equal part of what
-    /// requests can have, which is less than a share: that includes the reserve for writes.
+    /// free, since a request asks for its memory piece by piece.
     pub fn must_give_way(&self) -> bool {
-        let (ledger, [sockets, _]) = (self.0.ledger(), self.0.socket_counts());
-        let tenant_bytes = sockets.load(Relaxed) * (SOCKET_BYTES + UNPAID_REQUEST_BYTES);
-        let capacity = ledger.capacity_bytes;
-        let owed = ledger.equal_share_bytes().min(capacity / SMALL_TENANT);
+        let (ledger, [tenant_bytes, _]) = (self.0.ledger(), self.0.socket_bytes());
+        let (capacity, share) = (ledger.capacity_bytes, ledger.equal_share_bytes());
         let free = ledger.free_for(Use::Requests, &ledger.node.read());
-        let of_requests = shared_bytes(capacity) - ledger.reserve(Use::Writes);
-        free < owed + capacity / LEFT_BY_LARGE_REQUESTS
-            && tenant_bytes > of_requests / ledger.tenants.len().max(1)
+        free < share.min(capacity / SMALL_TENANT) + capacity / LEFT_BY_LARGE_REQUESTS
+            && (tenant_bytes > share || self.helps_fill_the_node())
+    }
+
+    /// A share includes the reserve for writes, so sockets can fill a node with no tenant over its own. If
+    /// they leave requests less than connections may hold, each tenant is held to an equal part.
+    fn helps_fill_the_node(&self) -> bool {
+        let (ledger, [of_tenant, _]) = (self.0.ledger(), self.0.socket_counts());
+        let bytes =
+            |count: &AtomicUsize| count.load(Relaxed) * (SOCKET_BYTES + UNPAID_REQUEST_BYTES);
+        let of_requests = shared_bytes(ledger.capacity_bytes) - ledger.reserve(Use::Writes);
+        bytes(&ledger.sockets) + connections_bytes(ledger.capacity_bytes) > of_requests
+            && bytes(of_tenant) > of_requests / ledger.tenants.len().max(1)
     }
 }
 
@@ -60,5 +68,6 @@ impl Drop for OpenSocket {
         for count in self.0.socket_counts() {
             count.fetch_sub(1, Relaxed);
         }
+        self.0.ledger().sockets.fetch_sub(1, Relaxed);
     }
 }

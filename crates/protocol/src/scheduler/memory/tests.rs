@@ -201,6 +201,39 @@ fn sockets_that_fill_the_node_give_way_although_no_tenant_is_over_its_share() {
 }
 
 #[test]
+fn a_tenant_within_its_share_loses_no_socket_when_another_has_filled_the_node() {
+    use crate::scheduler::tuning::memory::SOCKET_BYTES;
+
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..20).map(|n| holder(&ledger, format!("t{n}"), 0)));
+    let open = |it: &Holder, bytes: usize| {
+        let one = |_| (it.try_open_socket().unwrap(), it.charge(Use::Requests, SOCKET_BYTES));
+        Vec::from_iter((0..bytes / SOCKET_BYTES).map(one))
+    };
+    let share = ledger.equal_share_bytes();
+    let (within, over) = (open(&holders[0], share), open(&holders[1], share / 10 * 11));
+    let _hoard = holders[2].charge(Use::Requests, CAPACITY);
+    assert!(over[0].0.must_give_way());
+    assert!(!within[0].0.must_give_way(), "it pays for the hoarder");
+}
+
+/// journal/bugs/idle_sockets_fill_the_node.md
+#[test]
+#[should_panic(expected = "within its share")]
+fn nor_when_the_sockets_of_others_have() {
+    use crate::scheduler::tuning::memory::SOCKET_BYTES;
+
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..20).map(|n| holder(&ledger, format!("t{n}"), 0)));
+    let open = |it: &Holder| {
+        Some((it.try_open_socket().ok()?, it.try_charge(Use::Requests, SOCKET_BYTES).ok()?))
+    };
+    let sockets = Vec::from_iter(holders.iter().cycle().map_while(open));
+    assert!(sockets.len() / 20 * SOCKET_BYTES < ledger.equal_share_bytes());
+    assert!(!sockets[0].0.must_give_way(), "it is within its share");
+}
+
+#[test]
 fn a_slow_client_within_its_share_is_cut_short_only_when_the_process_is_near_its_limit() {
     let ledger = Ledger::new(1 << 30);
     let [calm, greedy] =
