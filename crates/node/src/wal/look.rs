@@ -20,7 +20,7 @@ use crate::world::Condition;
 /// `known` is a segment that was seen before.
 pub(crate) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<Slot>) -> Look {
     let reported = || *cluster.roster.peer(record.member.term)?.landed_to.lock();
-    let near = known.or_else(|| Some(Slot(reported()?.0.saturating_sub(1))));
+    let near = known.or_else(|| reported().map(last_before));
     let mut look = Look::begin(cluster);
     if let Some(Slot(first)) = near {
         look.read(cluster, record, first..=first + WINDOW, |_| false).await;
@@ -35,6 +35,11 @@ pub(crate) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<S
     let next = look.sighting.newest.map_or(watermark, |newest| newest.next().0);
     look.read(cluster, record, next..next + WINDOW, |_| false).await;
     look
+}
+
+/// `landed_to` is a peer's word, and a whole window must fit after the result.
+fn last_before(landed_to: Slot) -> Slot {
+    Slot(landed_to.0.saturating_sub(1).min(u64::MAX - WINDOW))
 }
 
 impl Look {
@@ -79,5 +84,16 @@ impl Look {
                 self.free.insert(slot, Condition::of(head));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_fits_after_whatever_slot_a_peer_reports() {
+        assert_eq!([0, 7].map(Slot).map(last_before), [0, 6].map(Slot));
+        assert!(last_before(Slot(u64::MAX)).0.checked_add(WINDOW).is_some());
     }
 }
