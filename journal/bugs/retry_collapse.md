@@ -66,8 +66,9 @@ That test fails with either half of the fix undone: the sum panics in any build,
 
 That fix was attacked with 1,000 new cases of the same fuzzer, which all passed, and by reading what is done with each number in a peer's message, and with the durations and ages in the bucket. Every sum of those durations saturates or is bounded.
 The fuzzer had never asked for a survey. In 7 of 1,000 cases that did, a garbled count of active databases overflowed, which in a release build gives only a wrong figure. It now saturates: `garbled_reports_harm_no_node_that_an_operator_asks`.
-Two things were only read, and both need a garbling that passes the frames' checksums. A slot within 32 of the largest, in a pong, wraps in a release build, so that one look finds nothing.
-And a reading of a peer's clock that is far ahead stands for as long as that peer's term, so the deadlines of calls to it would not expire.
+Two more were found by reading, and both need a garbling that passes the frames' checksums. A slot within 32 of the largest, in a pong, overflowed in a look at that peer's log. It is now bounded: `a_window_fits_after_whatever_slot_a_peer_reports`.
+And a reading of a peer's clock that was far ahead stood for as long as that peer's term, so the deadlines of calls to it would not expire. The answer to any later call now replaces a reading that it refutes, which can only make deadlines earlier:
+`a_reading_that_is_far_ahead_stands_only_until_a_later_call_is_answered` failed before. Calls that are made before that answer still bear the wrong deadline.
 
 The windows also let *a calm tenant starve* in a crowd that lasted. With half as much again as the owner could do, and a stall of the bucket, 9 or 10 of its 12 writes got 429 after 15 s; without the stall, 3 to 8.
 There were two causes. A request that missed its turn as a newcomer never had another. And one small write put its tenant behind every newcomer for a whole round of the crowd.

@@ -14,8 +14,12 @@ const SLOWEST_RATE: f64 = 0.9;
 pub struct PeerClock(Option<(Instant, Instant)>);
 
 impl PeerClock {
-    pub fn handle_reading(&mut self, theirs: Instant, now: Instant) {
-        if theirs > self.at_least(now) {
+    /// It is from the answer to a call that was made at `asked`. If it is less than we took the clock to
+    /// show by then, our last reading was wrong, or that clock has stood still.
+    pub fn handle_reading(&mut self, theirs: Instant, asked: Instant, now: Instant) {
+        let is_refuted =
+            self.0.is_some_and(|(_, heard)| heard < asked) && theirs < self.at_least(asked);
+        if is_refuted || theirs > self.at_least(now) {
             self.0 = Some((theirs, now));
         }
     }
@@ -43,8 +47,18 @@ mod tests {
     fn a_deadline_errs_early_and_a_late_reading_does_not_set_it_back() {
         let mut clock = PeerClock::default();
         assert_eq!(clock.at_least(at(20)), at(0));
-        clock.handle_reading(at(1000), at(10));
-        clock.handle_reading(at(1001), at(15));
+        clock.handle_reading(at(1000), at(9), at(10));
+        clock.handle_reading(at(1001), at(11), at(15));
         assert_eq!(clock.at_least(at(20)), at(1009));
+    }
+
+    #[test]
+    fn a_reading_that_is_far_ahead_stands_only_until_a_later_call_is_answered() {
+        let mut clock = PeerClock::default();
+        clock.handle_reading(at(1_000_000), at(9), at(10));
+        clock.handle_reading(at(999), at(9), at(11));
+        assert_eq!(clock.at_least(at(10)), at(1_000_000), "that one may merely be late");
+        clock.handle_reading(at(1002), at(12), at(13));
+        assert_eq!(clock.at_least(at(23)), at(1011));
     }
 }

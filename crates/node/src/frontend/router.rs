@@ -335,6 +335,7 @@ async fn forward(
     }
     let is_guess = call.addressee == Addressee::Guessed;
     let bytes = if let Work::Sql(sql) = &call.work { sql.body.len() } else { 0 };
+    let asked = frontend.tasks.now();
     let sent = ask(&frontend.cluster, &peer.member, route.relay.as_deref(), &Message::Call(call));
     let mut sent = pin!(sent);
     let answered = async {
@@ -349,7 +350,7 @@ async fn forward(
     match unless(route.abandoned.cancelled(), answered).await {
         Some(Ok(Ending { clock, feedback: given, outcome })) => {
             *feedback = given;
-            peer.clock.lock().handle_reading(clock, frontend.tasks.now());
+            peer.clock.lock().handle_reading(clock, asked, frontend.tasks.now());
             outcome
         }
         Some(Err(CallError::Refused | CallError::Replaced | CallError::NotSent)) => {
