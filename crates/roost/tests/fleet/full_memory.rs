@@ -14,7 +14,7 @@ use roost_node::{Account, Config, Node};
 use roost_protocol::scheduler::memory::{Charge, Use};
 use roost_protocol::scheduler::tuning::memory::LEFT_BY_LARGE_REQUESTS;
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -197,6 +197,36 @@ async fn only_so_many_refused_heads_wait_on_a_connection_that_others_share() {
     assert!(crowd.iter().any(Result::is_err), "they all wait");
     for end in crowd {
         end.map_or_else(|it| assert!(it.contains("REFUSED_STREAM")), |it| assert_eq!(it, 429));
+    }
+}
+
+/// journal/bugs/waiting_bodies_fill_the_window.md
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the whole connection is ended")]
+async fn the_empty_frames_of_one_request_end_no_connection_that_others_share() {
+    let [data, headers, settings, ping, go_away] = [0, 1, 4, 6, 7];
+    let frame = |kind: u8, flags: u8, stream: u8, payload: &[u8]| {
+        [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()
+    };
+    // POST and http from the static table, and then the path in full.
+    let path = b"/db/calm/v3/pipeline";
+    let head = [&[0x83, 0x86, 0x04, path.len() as u8], &path[..]].concat();
+    let sent = [
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
+        frame(settings, 0, 0, &[]),
+        frame(headers, 4, 1, &head),
+        frame(data, 0, 1, &[]).repeat(200),
+        frame(ping, 0, 0, &[0; 8]),
+    ];
+    let node = OwnNode::start().await;
+    let mut connection = TcpStream::connect(node.address).await.unwrap();
+    connection.write_all(&sent.concat()).await.unwrap();
+    let mut header = [0; 9];
+    while header[3] != ping {
+        let is_open = connection.read_exact(&mut header).await.is_ok() && header[3] != go_away;
+        assert!(is_open, "the whole connection is ended");
+        let payload_bytes = u32::from_be_bytes([0, header[0], header[1], header[2]]);
+        connection.read_exact(&mut vec![0; payload_bytes as usize]).await.unwrap();
     }
 }
 
