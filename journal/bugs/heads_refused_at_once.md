@@ -17,3 +17,7 @@ On real nodes `greed.py everything` then held, with 1,372 refusals in all.
 **Cost.** Up to 2 MiB of what connections may hold, and 4 KiB for each one of HTTP/1 that waits. Past the 512, a client gets REFUSED_STREAM after 4 s where it got a 429.
 
 **What failed.** Nothing.
+
+**Attacked,** by reading. REFUSED_STREAM takes the place of a 429 only for a request that was refused already. A head whose tenant is within its share is never refused, since its connection pays for it, so a calm tenant on the same connection gets neither.
+Both say that nothing has run, and the reset was already documented for floods. Anyone who is over its share can hold all 512 places with slow bodies, which changes only how others that are over theirs are told.
+A connection has 131,072 streams, and each of these keeps one for 4 s at its client, as a surplus one does.

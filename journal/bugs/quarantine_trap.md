@@ -52,6 +52,9 @@ Of 234 of the engine's tests three failed: two that are about shared connections
 It was undone, and not for its price alone. It leaves both promises broken, by traps in two databases and by two crashes whose histories differ. What it mends takes a crash in SQLite that nobody knows,
 while a fleet that suddenly needs two thirds more CPU [may never catch up](retry_collapse.md), with no fault at all.
 
+A second reader weighed that, and ran nothing. With no shared close, two of the three cases that are left cannot arise, so it is a real fix for those. The fear for CPU is weak at the load that Roost is designed for:
+250 µs more for each of a node's 500 writes a second is an eighth of a core. The better reason is that it was unfinished. It changes the path of every request, it changed what one test's stream saw, and it has been through no fault test.
+
 **Attacked.** One statement through a view or a `WITH` table ended three nodes, where two are promised. Its text is now held on all after a second database, like any other:
 `a_statement_through_a_view_ends_two_nodes_however_many_databases_it_is_sent_to`.
 
