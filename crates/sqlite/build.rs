@@ -47,6 +47,7 @@ const PATCHES: &[&str] = &[
     "patches/named-optimizers.patch",
     "patches/view-columns.patch",
     "patches/overlooked-failures.patch",
+    "patches/virtual-keys.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

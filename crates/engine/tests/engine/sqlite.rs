@@ -1034,3 +1034,23 @@ async fn a_temp_view_gives_the_columns_that_its_table_has_now() {
         assert_eq!(client.sql(query).await, "x", "{change}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_key_of_a_virtual_table_looks_the_same_whether_or_not_it_has_been_read() {
+    for (pragma, key) in [
+        ("SELECT count(*) FROM pragma_index_list('p')", "0"),
+        ("SELECT count(*) FROM pragma_index_info('p')", "0"),
+        ("SELECT max(pk) FROM pragma_table_info('terms')", "4"),
+    ] {
+        let mut client = with_vectors(Limits::default().memory_bytes);
+        client
+            .all_ok(&[
+                "CREATE VIRTUAL TABLE p USING vec0(id TEXT PRIMARY KEY, e float[1])",
+                "CREATE VIRTUAL TABLE f USING fts5(x)",
+                "CREATE VIRTUAL TABLE terms USING fts5vocab(f, instance)",
+            ])
+            .await;
+        let answers = client.all(&[pragma, "SELECT * FROM p, terms", pragma]).await;
+        assert_eq!(answers, [key, "", key], "{pragma}");
+    }
+}
