@@ -22,7 +22,7 @@ The 95,000 that passed that check were searched, written to and merged by our SQ
 
 Every route was read for a wait after its last check, and every final refusal of a fork, an import, a deletion, a restore, a batch or a socket for a copy that could still apply. No new run with kills or freezes was made.
 
-A request that is stopped while it waits can still bind its own key to a refusal, or note its caller's setting of `foreign_keys`. Neither changes a row, and both were left.
+A request that was stopped while it waited could still bind its own key to a refusal, or note its caller's setting of `foreign_keys`. Both [were mended later](bugs/revoked_token_binds_key.md).
 
 **The request of 20.1 s** in [an earlier attack](attack-on-keys-tokens-and-clients.md) has a likely cause, though its log is gone. In the simulator, two copies of a write race, and a quota refuses the first.
 The second has waited over a second for it, so its node counts that attempt as in doubt. It then passes on no quota's refusal while the owner's term lasts, and answers 504 after exactly 20 s.

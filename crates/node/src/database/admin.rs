@@ -112,6 +112,7 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
     work: impl FnOnce(Arc<HeldKey>) -> F,
 ) -> Result<Answer, Failure> {
     let holder = term.service.memory.holder(&call.account());
+    let by = (replacement.caller, &holder);
     repeats::read_old_records(term, database, &holder).await?;
     let key = Arc::new(repeats::hold(term, database, replacement.key).await?);
     let look_up = |key| database.look_up(key);
@@ -120,7 +121,7 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
         KeyUse::ThisRequest(record) => return Ok(recall(&record)),
         KeyUse::AnotherRequest => {
             let reuse = (replacement.key, replacement.request);
-            repeats::bind_reused_key(term, database, &holder, reuse, call.deadline).await?;
+            repeats::bind_reused_key(term, database, by, reuse, call.deadline).await?;
             return Ok(Answer::Refused(Failure::key_reused()));
         }
     }
@@ -137,7 +138,7 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
         return Err(failure);
     };
     if !broken!(ARefusalBindsNoKey) {
-        database.bind_key(term, record, &holder, call.deadline).await?;
+        database.bind_key(term, record, by, call.deadline).await?;
     }
     Ok(Answer::Refused(failure))
 }

@@ -53,7 +53,7 @@ pub(super) async fn remember(
         (false, _) => OFF,
     };
     let record = IdempotencyRecord::new(key(request), now.as_secs(), Bytes::from_static(setting));
-    database.bind_key(term, record, request.holder(), deadline).await.map(Some)
+    database.bind_key(term, record, (request.caller(), request.holder()), deadline).await.map(Some)
 }
 
 fn key(request: &Request) -> RequestKey {

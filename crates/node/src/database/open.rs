@@ -171,6 +171,7 @@ pub(super) struct Ungated {
 
 /// What a commit needs, from whom, and by when.
 struct Room {
+    caller: Caller,
     page_bytes: usize,
     /// As much as has been granted already.
     memory: Charge,
@@ -457,8 +458,7 @@ impl OpenDatabase {
         deadline: Instant,
     ) -> Result<Ungated, Failure> {
         let account = request.holder().account();
-        let authorize = || term.service.policy.authorize(request.caller(), Some(&account.tenant));
-        authorize()?;
+        term.service.policy.authorize(request.caller(), Some(&account.tenant))?;
         let _executing = self.begin_executing(request)?;
         let key = u128::from_le_bytes(first.key().0);
         let began = term.tasks.now();
@@ -493,10 +493,9 @@ impl OpenDatabase {
             asking = Some(Box::pin(self.asking_quota.lock()).await);
             Box::pin(charge.ask(&term.service, self, &account.tenant, deadline)).await?;
         }
-        // It may have waited for seconds, for the writer's turn above all.
-        authorize()?;
         let idempotency_record = first.record(executed.reply.clone());
-        let room = Room { page_bytes: write.page_bytes(), memory, deadline };
+        let room =
+            Room { caller: request.caller(), page_bytes: write.page_bytes(), memory, deadline };
         let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;
         drop(asking);
         charge.give_back(&term.service, self);
@@ -508,11 +507,11 @@ impl OpenDatabase {
         &self,
         term: &Term,
         idempotency_record: IdempotencyRecord,
-        holder: &Holder,
+        (caller, holder): (Caller, &Holder),
         deadline: Instant,
     ) -> Result<TxId, Failure> {
         let _not_asking = self.asking_quota.lock().await;
-        let room = Room { page_bytes: 0, memory: holder.charge(Use::Writes, 0), deadline };
+        let room = Room { caller, page_bytes: 0, memory: holder.charge(Use::Writes, 0), deadline };
         self.commit(term, idempotency_record, room, |log| self.engine.publish_nothing(log))
     }
 
@@ -521,9 +520,11 @@ impl OpenDatabase {
         &self,
         term: &Term,
         idempotency_record: IdempotencyRecord,
-        Room { page_bytes, mut memory, deadline }: Room,
+        Room { caller, page_bytes, mut memory, deadline }: Room,
         publish: impl FnOnce(Box<dyn FnOnce(TxId, Changes) + '_>) -> Result<TxId, Closed>,
     ) -> Result<TxId, Failure> {
+        // It may have waited for seconds, for the writer's turn above all.
+        term.service.policy.authorize(caller, Some(&memory.holder().account().tenant))?;
         let mut state = self.state.lock();
         let now = term.tasks.now();
         if now >= deadline {

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use roost_engine::Caller;
 use roost_engine::Write;
 use roost_format::{
     DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, MAX_INLINE_BYTES,
@@ -225,7 +226,7 @@ pub(super) fn stay_in_log(term: &Term, database: &OpenDatabase) {
     let holder = term.service.memory.holder(&database.account);
     let deadline = term.tasks.now() + term.service.config.patience;
     // The next round tries again.
-    let _ = database.bind_key(term, record, &holder, deadline).now_or_never();
+    let _ = database.bind_key(term, record, (Caller::ANY_WRITER, &holder), deadline).now_or_never();
 }
 
 /// For a database that is kept awake under a name that no quota covers. A sweep could not tell whose

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use roost_breaks::broken;
-use roost_engine::{ExecuteError, Executed, Offload, Request};
+use roost_engine::{Caller, ExecuteError, Executed, Offload, Request};
 use roost_format::{IdempotencyBlock, IdempotencyRecord, RequestKey, Step};
 use roost_protocol::idempotency::{Kept, has_expired};
 use roost_protocol::scheduler::memory::{Holder, Use};
@@ -70,7 +70,8 @@ impl FirstCopy {
         match failure.record(self.key, self.hash).filter(|_| binds) {
             Some(_) if !self.may_commit => read_for_next_copy(term, database, holder).await,
             Some(record) => {
-                database.bind_key(term, record, holder, deadline).await.err().unwrap_or(failure)
+                let bound = database.bind_key(term, record, (sql.caller, holder), deadline).await;
+                bound.err().unwrap_or(failure)
             }
             None => failure,
         }
@@ -162,12 +163,12 @@ pub(super) async fn key_use(
 pub(super) async fn bind_reused_key(
     term: &Term,
     database: &OpenDatabase,
-    holder: &Holder,
+    by: (Caller, &Holder),
     (key, request): (RequestKey, u64),
     deadline: Instant,
 ) -> Result<(), Failure> {
     let record = Failure::key_reused().record(key.of_reuse(request), request);
-    database.bind_key(term, record.expect("it is final"), holder, deadline).await.map(drop)
+    database.bind_key(term, record.expect("it is final"), by, deadline).await.map(drop)
 }
 
 /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
@@ -206,9 +207,8 @@ pub(super) async fn recall(
         KeyUse::AnotherRequest if stand_in.is_some() => return Err(baton_reused()),
         KeyUse::AnotherRequest => {
             if refusal_binds_key(sql) {
-                let holder = request.holder();
-                Box::pin(bind_reused_key(term, database, holder, (key, hash), call.deadline))
-                    .await?;
+                let by = (sql.caller, request.holder());
+                Box::pin(bind_reused_key(term, database, by, (key, hash), call.deadline)).await?;
             }
             return Err(Failure::key_reused());
         }

@@ -1001,6 +1001,42 @@ fn a_write_that_waits_at_its_owner_does_not_commit_once_its_sender_is_stopped() 
     });
 }
 
+/// A token's keys and its note of `foreign_keys` are its subject's, and so outlast it.
+#[test]
+fn nor_does_it_bind_its_key_or_leave_a_note_of_foreign_keys() {
+    play(1, config(), async |stage| {
+        let statements = |baton: &Value, sql: &[&str]| {
+            let execute = |sql| json!({ "type": "execute", "stmt": { "sql": sql } });
+            let requests = Vec::from_iter(sql.iter().map(execute));
+            pipeline(0, json!({ "baton": baton, "requests": requests }).to_string())
+        };
+        let via = Machine(0);
+        stage.edit(via, quota(Some(LIMIT), None)).await;
+        stage.run(0, &[CREATE]).await;
+        let txid = async || {
+            let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+            stage.call(via, describe).await.unwrap().unwrap().txid
+        };
+        let notes = ["PRAGMA foreign_keys = OFF", "INSERT INTO rows VALUES (1, 1)"];
+        let is_too_large = ["INSERT INTO rows VALUES (1, zeroblob(3000000))"; 2];
+        for (token, sql) in [(1, notes), (2, is_too_large)] {
+            let begun = stage.request(via, statements(&Value::Null, &["BEGIN IMMEDIATE"])).await;
+            let begun: Value = serde_json::from_slice(&begun.ok().unwrap()).unwrap();
+            let (caller, before) = (stage.operator(token, via), txid().await);
+            let idempotency_key = Some(token.to_string());
+            let write = Request { caller, idempotency_key, ..statements(&Value::Null, &sql) };
+            let stop_and_make_way = async {
+                stage.sim.sleep(seconds(1)).await;
+                stage.edit(via, revoke(token)).await;
+                stage.request(via, statements(&begun["baton"], &["ROLLBACK"])).await.unwrap();
+            };
+            let refusal = join(stage.request(via, write), stop_and_make_way).await.0.unwrap_err();
+            assert_eq!(txid().await, before, "{sql:?} has committed something");
+            assert!(format!("{refusal:?}").contains(Failure::TOKEN_REVOKED), "{refusal:?}");
+        }
+    });
+}
+
 #[test]
 fn imports_that_a_quota_refuses_leave_no_layers_and_stop_no_other_tenant() {
     play(1, Config { max_gc_intents: 16, ..config() }, async |stage| {
