@@ -103,7 +103,7 @@ pub struct SqlPrint {
 pub struct Fingerprint(pub u64);
 
 /// Who answers for a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Sender {
     Token(TokenId),
     /// The client's, in a fleet without keys.
@@ -111,7 +111,7 @@ pub enum Sender {
 }
 
 /// A hash of a token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TokenId(pub [u8; 8]);
 
 impl Sender {

@@ -75,7 +75,7 @@ impl Node {
         by: Caller,
         payer: Option<&Tenant>,
     ) -> Result<Option<DatabaseName>, Failure> {
-        self.0.policy.catch_up(by.sender).await?;
+        self.0.policy.catch_up(by, payer).await?;
         let none =
             || Failure::bad_request("BAD_REQUEST", format!("{tenant} has no quota on storage."));
         let quota = self.in_force().storage_quota_of(tenant).ok_or_else(none)?;

@@ -1374,6 +1374,28 @@ fn a_revocation_that_never_gets_as_far_as_a_swap_holds_its_thief_back() {
 }
 
 #[test]
+fn thousands_of_a_thiefs_requests_crowd_no_revocation_off_the_link() {
+    for operator in [2, 1] {
+        play_seeds(1, 2, config(), move |stage| async move {
+            let via = Machine(0);
+            let mut record = PolicyRecord::decode(&stage.bucket.bytes(keys::POLICY)).unwrap();
+            record
+                .rules
+                .revoked
+                .extend((5000..6000).map(|it| (TokenId(u64::to_be_bytes(it)), None)));
+            record.rules.revision += 1;
+            stage.bucket.restore(keys::POLICY, record.encode().into());
+            let _narrow = stage.bucket.inject(None, BucketFault::Narrow { bytes_per_s: 1e6 });
+            let work = async {
+                let (revoked, took) = stage.timed(stage.edit_as(operator, via, revoke(1))).await;
+                assert!(revoked.is_ok() && took < seconds(4), "{revoked:?} after {took:?}");
+            };
+            stage.beside_a_thief(&[via], 2000, work).await;
+        });
+    }
+}
+
+#[test]
 fn a_token_can_revoke_itself_though_the_list_of_rules_is_full() {
     play_seeds(1, 1, config(), async |stage| {
         let junk = |number: usize| TokenId((number as u64 + 5000).to_be_bytes());

@@ -63,7 +63,6 @@ impl Policy {
         tenant: Option<&Tenant>,
         key: Option<&str>,
     ) -> Result<Vec<String>, Failure> {
-        self.give_way(None, by.sender)?;
         let request = Request::new(key, &("lift", which));
         let is_chosen = |crash: &Crash| {
             which.is_none_or(|which| {
@@ -71,6 +70,7 @@ impl Policy {
             })
         };
         let lift = async {
+            let _turn = self.take_turn(None, by, tenant).await?;
             join(self.consult_peers(by.sender), self.reconcile(&self.cluster.store)).await;
             let chosen = self.known.lock().crashes.lifting(is_chosen);
             self.authorize(by, tenant)?;

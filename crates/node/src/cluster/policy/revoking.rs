@@ -1,9 +1,12 @@
 //! Keeping a stolen token from outrunning its revocation.
 //!
-//! Every edit of the rules is a compare-and-swap, and an editor with hundreds under way would win
-//! nearly all of them. With thousands, it would keep the others from getting as far as a swap. So a
-//! revocation that has lost one, or is slow, is announced to every peer, and the token's own edits, lifts
-//! of quarantines and recounts are refused until it has landed. Any other announces nothing.
+//! An operator's requests to the bucket wait in no queue, so thousands at once would use up the link and
+//! the bucket's limit. So a node runs only a few of one token's edits, lifts of quarantines and recounts
+//! at a time. The rest wait for their turn, and cost nothing meanwhile.
+//!
+//! Every edit of the rules is a compare-and-swap, and an editor with a few under way on every node would
+//! still win nearly all of them. So a revocation that has lost one, or is slow, is announced to every
+//! peer, and the token's own requests are refused until it has landed. Any other announces nothing.
 //!
 //! A node that is cut off from most of its peers may hear no announcement. There each token's edits
 //! leave gaps, which are long enough for another's to win.
@@ -15,7 +18,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_format::{Rules, Sender, TokenId};
+use roost_engine::Caller;
+use roost_format::{Rules, Sender, Tenant, TokenId};
 use roost_protocol::rules::Edit;
 use serde::{Deserialize, Serialize};
 
@@ -23,11 +27,14 @@ use super::Policy;
 use crate::cluster::Cluster;
 use crate::cluster::messages::Message;
 use crate::request::Failure;
+use crate::runtime::scheduler::Permit;
 use crate::world::Instant;
 
 pub(super) const BEING_REVOKED: &str = "An operator is revoking this token";
 /// Long enough for an operator to make room, if the thief has filled the list of rules.
 const HEEDED_FOR: Duration = Duration::from_secs(60);
+/// Only one can win a swap, but others can meanwhile ask the peers, or tell them.
+pub(super) const RUNNING_PER_OPERATOR: usize = 4;
 const SLOW: Duration = Duration::from_secs(2);
 /// An edit needs four in which no other writes, and itself writes for about eight.
 const ROUND_TRIPS_BETWEEN_EDITS: u32 = 16;
@@ -51,6 +58,10 @@ impl Revocation {
     }
 }
 
+/// A sender, and whether it is revoking itself. An operator who shares a token with its thief must not
+/// wait behind the thief.
+pub(super) type Operator = (Sender, bool);
+
 /// The pending revocations, and when each was last announced.
 #[derive(Default)]
 pub(super) struct Announced(BTreeMap<Revocation, Instant>);
@@ -62,6 +73,22 @@ impl Announced {
 }
 
 impl Policy {
+    /// Comes before an operator's request reads or writes the rules. It leaves the request time to run.
+    pub(super) async fn take_turn(
+        &self,
+        edit: Option<&Edit>,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<Permit<Operator>, Failure> {
+        self.give_way(edit, by.sender)?;
+        let Cluster { tasks, config, .. } = &*self.cluster;
+        let turn = self.running.acquire((by.sender, target(edit) == Some(by.sender)));
+        let turn = tasks.within(config.patience / 4 * 3, turn).await;
+        self.authorize(by, tenant)?;
+        self.give_way(edit, by.sender)?;
+        turn.ok_or_else(|| Failure::retry("Too many of this operator's requests are waiting"))
+    }
+
     /// Does nothing unless the edit revokes a token. That may be the operator's own, which a thief has too.
     pub(super) async fn announce(&self, edit: &Edit, by: Sender) {
         let Cluster { tasks, network, .. } = &*self.cluster;
@@ -91,7 +118,7 @@ impl Policy {
         }
     }
 
-    /// Learns the peers' rules, and waits for the sender's turn if most of them do not answer.
+    /// Learns the peers' rules, and waits for the sender's gap to end if most of them do not answer.
     pub(super) async fn consult_peers(&self, by: Sender) {
         let peers = self.peers();
         let answers = join_all(peers.iter().map(|peer| self.ask_for_rules(peer))).await;
@@ -99,7 +126,7 @@ impl Policy {
             return;
         }
         let Cluster { tasks, store, .. } = &*self.cluster;
-        let take_turn = || {
+        let claim_gap = || {
             let (now, mut known) = (tasks.now(), self.known.lock());
             known.next_edits.retain(|_, at| *at > now);
             let taken_until = known.next_edits.get(&by).copied();
@@ -107,7 +134,7 @@ impl Policy {
             known.next_edits.entry(by).or_insert(now + gap);
             taken_until
         };
-        while let Some(at) = take_turn() {
+        while let Some(at) = claim_gap() {
             tasks.sleep(at - tasks.now()).await;
         }
     }
@@ -116,11 +143,16 @@ impl Policy {
     /// And one that revokes itself may go on doing that.
     pub(super) fn must_give_way(&self, edit: Option<&Edit>, by: Sender) -> bool {
         let now = self.cluster.tasks.now();
-        let target = edit.and_then(|it| Revocation::of(it, by)).map(|it| Sender::Token(it.token));
         self.known.lock().announced.0.iter().any(|(revocation, &at)| {
             Sender::Token(revocation.token) == by
-                && Some(revocation.by) != target
+                && Some(revocation.by) != target(edit)
                 && now - at < HEEDED_FOR
         })
     }
+}
+
+/// Whom it revokes.
+fn target(edit: Option<&Edit>) -> Option<Sender> {
+    let &Edit::Revoke(token, _) = edit? else { return None };
+    Some(Sender::Token(token))
 }

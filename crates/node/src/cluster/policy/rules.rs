@@ -76,7 +76,7 @@ impl Policy {
     ) -> Result<(), Failure> {
         let Cluster { tasks, config, .. } = &*self.cluster;
         let (deadline, request) = (tasks.now() + config.patience, Request::new(key, edit));
-        self.give_way(Some(edit), by.sender)?;
+        let _turn = self.take_turn(Some(edit), by, tenant).await?;
         let work = async {
             // `policy` may be an older one that someone has put back. An edit of that would be
             // undone by any peer or copy with a later revision.
@@ -87,7 +87,7 @@ impl Policy {
             Ok(())
         };
         let work = unless(self.announce_if_slow(edit, by.sender), work);
-        tasks.within(config.patience, work).await.flatten().ok_or_else(too_late)?
+        tasks.within(deadline - tasks.now(), work).await.flatten().ok_or_else(too_late)?
     }
 
     /// For rules that have won their swap.
