@@ -858,3 +858,90 @@ def test_a_stream_that_is_left_open_ends_quietly_with_its_event_loop(
     chunks = turns(InMemorySaver()).astream({"log": []}, thread("left open"))
     asyncio.run(begin())
     assert caplog.text == ""
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+async def test_an_update_that_is_refused_leaves_nothing(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, is_async: bool
+) -> None:
+    graph = two_questions(client)
+    asked = {it.value: it.id for it in graph.invoke({"log": []}, thread(name))["__interrupt__"]}
+
+    def answer(question: str, word: str) -> Any:
+        return graph.invoke(Command(resume={asked[question]: word}), thread(name))
+
+    proxy.after_each = lambda: len(proxy.seen) == 1 and answer("first?", "yes")
+    late, update = two_questions(proxied), (thread(name), {"log": ["refused"]}, "second")
+    with pytest.raises(roost.Conflict):
+        await late.aupdate_state(*update) if is_async else late.update_state(*update)
+    assert answer("second?", "no") == {"log": ["yes", "no"]}
+
+
+def test_a_run_that_an_updates_router_begins_is_saved_by_itself(
+    client: roost.Client, name: str
+) -> None:
+    other, others = two_questions(client), thread(f"{name}-other")
+    asked = {it.value: it.id for it in other.invoke({"log": []}, others)["__interrupt__"]}
+
+    def route(_: Turns) -> str:
+        other.invoke(Command(resume={asked["first?"]: "yes"}), others)
+        return "__end__"
+
+    builder = StateGraph(Turns).add_node("model", lambda _: {}).add_edge(START, "model")
+    graph = builder.add_conditional_edges("model", route).compile(RoostSaver(client))
+    graph.update_state(thread(name), {"log": []}, "model")
+    assert other.get_state(others).values == {"log": ["yes"]}
+
+
+class LoggedTwice(TypedDict, total=False):
+    log: Annotated[list[int], DeltaChannel(_extend, snapshot_frequency=5)]
+    notes: Annotated[list[int], DeltaChannel(_extend, snapshot_frequency=4)]
+
+
+def counting(saver: RoostSaver, state: Any = LoggedTwice) -> Any:
+    builder = StateGraph(state).add_node("count", lambda state: {"log": [len(state["log"])]})
+    return builder.add_edge(START, "count").compile(saver)
+
+
+def test_no_checkpoint_has_another_value_after_a_prune(client: roost.Client, name: str) -> None:
+    saver = RoostSaver(client)
+    graph = counting(saver)
+    for turn in range(6):
+        graph.invoke({"log": [turn], "notes": [turn]}, thread(name))
+    history = [*graph.get_state_history(thread(name))]
+    saver.prune([name])
+    assert [it.values for it in graph.get_state_history(thread(name))] == [history[0].values]
+    for earlier in history:
+        with contextlib.suppress(roost.Conflict):
+            assert graph.get_state(earlier.config).values in (earlier.values, {})
+
+
+def test_a_delta_channel_can_be_added_after_a_prune(client: roost.Client, name: str) -> None:
+    saver = RoostSaver(client)
+    for _ in range(10):
+        counting(saver, Logged).invoke({"log": []}, thread(name))
+    saver.prune([name])
+    expected = counting(saver).invoke({"log": [], "notes": [1]}, thread(name))
+    assert counting(saver).get_state(thread(name)).values == expected
+
+
+@pytest.mark.parametrize("strategy", ["keep_latest", "delete"])
+@pytest.mark.parametrize("reads", [1, 3])
+def test_a_delta_channel_that_is_pruned_while_it_is_read_is_not_cut_short(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, strategy: str, reads: int
+) -> None:
+    saver = RoostSaver(client)
+
+    def take_turns() -> None:
+        for turn in range(7):
+            counting(saver).invoke({"log": [turn], "notes": [turn]}, thread(name))
+
+    def prune() -> None:
+        if len(proxy.seen) == reads:
+            take_turns()
+            saver.prune([name], strategy=strategy)
+
+    take_turns()
+    proxy.after_each = prune
+    with pytest.raises(roost.Conflict):
+        counting(RoostSaver(proxied)).get_state(thread(name))

@@ -727,3 +727,76 @@ def test_an_sdk_whose_compaction_has_changed_is_refused_at_import(
     monkeypatch.delitem(sys.modules, "roost.agents")
     with pytest.raises(ImportError, match=function):
         importlib.import_module("roost.agents")
+
+
+class WithOneWriter(RoostSession):
+    """Makes its changes in one task, which begins with the first."""
+
+    waits = True
+    _writer: asyncio.Task[None] | None = None
+
+    async def add_items(self, items: list[TResponseInputItem]) -> None:
+        await self._write(super().add_items(items))
+
+    async def clear_session(self) -> None:
+        await self._write(super().clear_session())
+
+    async def _write(self, change: Awaitable[None]) -> None:
+        if self._writer is None:
+            self.changes = asyncio.Queue[Awaitable[None]]()
+            self._writer = asyncio.create_task(self._write_all())
+        self.changes.put_nowait(change)
+        if self.waits:
+            await self.changes.join()
+
+    async def _write_all(self) -> None:
+        while True:
+            with contextlib.suppress(roost.Rejected):
+                await (await self.changes.get())
+            self.changes.task_done()
+
+
+@pytest.mark.parametrize("waits", [True, False])
+async def test_a_task_that_began_in_a_compaction_stores_what_it_adds_later(
+    client: roost.Client, name: str, waits: bool
+) -> None:
+    await RoostSession(name, client).add_items(HISTORY)
+    session = WithOneWriter(name, client)
+    session.waits = waits
+    with contextlib.nullcontext() if waits else pytest.raises(roost.Rejected):
+        await compacting(session).run_compaction({"force": True})
+    await session.add_items(said("later"))
+    await session.changes.join()
+    items = await session.get_items()
+    assert items[-1:] == said("later")
+    assert items[:-1] == SUMMARY if waits else items[: len(HISTORY)] == HISTORY
+
+
+class Rewriting(RoostSession):
+    async def add_items(self, items: list[TResponseInputItem]) -> None:
+        earlier = await self.get_items()
+        await super().clear_session()
+        await super().add_items([*earlier, *items])
+
+
+class WithoutRepeats(RoostSession):
+    async def add_items(self, items: list[TResponseInputItem]) -> None:
+        earlier = await self.get_items()
+        await super().add_items([item for item in items if item not in earlier])
+
+
+class Popping(RoostSession):
+    async def clear_session(self) -> None:
+        while await self.pop_item():
+            pass
+
+
+@pytest.mark.parametrize("subclass", [Rewriting, WithoutRepeats, Popping])
+async def test_a_subclass_sees_its_own_changes_in_a_compaction(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, subclass: type[Any]
+) -> None:
+    await RoostSession(name, client).add_items([*SUMMARY, *HISTORY])
+    sizes = sizes_between_requests(proxy, client, name)
+    await compacting(subclass(name, proxied)).run_compaction({"force": True})
+    assert set(sizes) == {23, 1}
+    assert await RoostSession(name, client).get_items() == SUMMARY

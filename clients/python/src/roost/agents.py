@@ -1,5 +1,6 @@
 """A session for the OpenAI Agents SDK."""
 
+import copy
 import functools
 import inspect
 import json
@@ -10,7 +11,7 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from itertools import takewhile
 from types import FrameType
-from typing import Any, TypeAlias, TypeVar, cast
+from typing import Any, Literal, TypeAlias, TypeVar, cast
 
 from agents import TResponseInputItem
 from agents import __version__ as sdk_version
@@ -56,10 +57,14 @@ _READS_FOR_A_MODEL = ("prepare_input_with_session",)
 
 @dataclass
 class _Replacement:
-    """What a subclass's methods have passed on so far, to be stored in one transaction."""
+    """The session as a subclass's methods have left it so far, to be stored in one transaction."""
 
     database: str
-    items: list[TResponseInputItem] = field(default_factory=list)
+    items: list[TResponseInputItem] | None = None
+    """None until they read or change it."""
+    was_added_to: bool = False
+    state: Literal["open", "complete", "abandoned"] = "open"
+    """A task that begins meanwhile inherits the replacement, and may outlive it."""
 
 
 _History: TypeAlias = tuple[str, int | None]
@@ -189,6 +194,9 @@ class RoostSession(SessionABC):
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         refills.note_read(self.database_name)
         limit = resolve_session_limit(limit, self.session_settings)
+        if replacement := self._replacement_that_is("open"):
+            items = await self._items_of(replacement)
+            return copy.deepcopy(items if limit is None else items[::-1][: max(limit, 0)][::-1])
         # One more shows whether the limit hides any.
         found = await self._rows((_NEWEST, [-1 if limit is None else max(limit, 0) + 1]))
         rows = found if limit is None else found[: max(limit, 0)]
@@ -199,24 +207,28 @@ class RoostSession(SessionABC):
         return [json.loads(item) for _, item in reversed(rows)]
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
-        if replacement := self._replacement_under_way():
-            replacement.items += items
+        if replacement := self._replacement_that_is("open"):
+            replacement.items = [*(replacement.items or ()), *copy.deepcopy(items)]
+            replacement.was_added_to |= bool(items)
         elif items:
             await refills.check_addition(self.session_id, self.database_name)
             await self._change([], then_add=items)
 
     async def pop_item(self) -> TResponseInputItem | None:
-        await refills.check_removal(self.session_id, self.database_name)
+        if replacement := self._replacement_that_is("open"):
+            items = await self._items_of(replacement)
+            return items.pop() if items else None
+        await self._check_removal()
         pop = self._databases.arun(or_empty(self._database.execute(_POP), None))
         popped = await await_session_mutation(pop)
         return json.loads(popped.rows[0][0]) if popped and popped.rows else None
 
     async def clear_session(self) -> None:
         """Deletes the whole database, so that the conversation also leaves the bucket."""
-        if replacement := self._replacement_under_way():
-            replacement.items.clear()
+        if replacement := self._replacement_that_is("open"):
+            replacement.items = []
             return
-        await refills.check_removal(self.session_id, self.database_name)
+        await self._check_removal()
         await await_session_mutation(self._databases.arun(self._database.delete()))
         _summarised.set(None)
 
@@ -245,12 +257,16 @@ class RoostSession(SessionABC):
         try:
             await self.clear_session()
             await self.add_items(items)
+            if items and not replacement.was_added_to:
+                # The subclass adds them later, or from another context.
+                raise refills.unsafe_compaction()
+        except BaseException:
+            replacement.state = "abandoned"
+            raise
         finally:
             _replacement.reset(token)
-        if items and not replacement.items:
-            # The subclass adds them later, or from another context.
-            raise refills.unsafe_compaction()
-        await self._replace(newest.pop(), ["DELETE FROM items"], replacement.items)
+        replacement.state = "complete"
+        await self._replace(newest.pop(), ["DELETE FROM items"], replacement.items or [])
         return True
 
     async def _get_compaction_snapshot(
@@ -287,9 +303,24 @@ class RoostSession(SessionABC):
         methods = ("get_items", "add_items", "clear_session")
         return any(getattr(type(self), name) is not getattr(RoostSession, name) for name in methods)
 
-    def _replacement_under_way(self) -> _Replacement | None:
-        replacement = _replacement.get()
-        return replacement if replacement and replacement.database == self.database_name else None
+    def _replacement_that_is(self, state: str) -> _Replacement | None:
+        found = _replacement.get()
+        is_ours = found and found.database == self.database_name and found.state == state
+        return found if is_ours else None
+
+    async def _items_of(self, replacement: _Replacement) -> list[TResponseInputItem]:
+        if replacement.items is None:
+            rows = await self._rows((_NEWEST, [-1]))
+            # Another task may have changed it meanwhile.
+            if replacement.items is None:
+                replacement.items = [json.loads(item) for _, item in reversed(rows)]
+        return replacement.items
+
+    async def _check_removal(self) -> None:
+        if self._replacement_that_is("abandoned"):
+            # It may be that compaction's own, come late.
+            raise refills.unsafe_compaction()
+        await refills.check_removal(self.session_id, self.database_name)
 
     async def _replace(
         self, newest: int | None, deletes: list[Statement], items: list[TResponseInputItem]

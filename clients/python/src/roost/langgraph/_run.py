@@ -43,10 +43,15 @@ class _RunFailed(GraphBubbleUp):
     """Carries the failure up to the root. Like an interrupt, it is neither retried nor handled."""
 
 
+def run_of(config: RunnableConfig | None) -> _Run | None:
+    run: _Run | None = (config or {}).get("configurable", {}).get(_KEY)
+    return run
+
+
 @contextlib.contextmanager
 def in_run(config: RunnableConfig | None) -> Iterator[None]:
     """Surrounds a call of the saver."""
-    run = (config or {}).get("configurable", {}).get(_KEY) or _Run()
+    run = run_of(config) or _Run()
     run.check()
     try:
         yield

@@ -1,7 +1,7 @@
 """LangGraph's interface, sync and async, over the plans of a thread."""
 
 import secrets
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
@@ -11,6 +11,7 @@ from langgraph.checkpoint.base import (
     Checkpoint,
     CheckpointMetadata,
     CheckpointTuple,
+    DeltaChannelHistory,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
@@ -18,6 +19,7 @@ from .._async import AsyncClient
 from .._databases import Databases
 from .._plan import Plan
 from .._sync import Client
+from ._delta import Ancestry
 from ._pieces import Hints
 from ._run import in_run, watch_runs
 from ._thread import Thread
@@ -66,6 +68,24 @@ class RoostSaver(BaseCheckpointSaver[str]):
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         with in_run(config):
             return await self._databases.arun(self._thread_of(config).get(config))
+
+    def get_delta_channel_history(
+        self, *, config: RunnableConfig, channels: Sequence[str]
+    ) -> Mapping[str, DeltaChannelHistory]:
+        ancestry = Ancestry(config, channels)
+        with in_run(config):
+            while ancestry.next:
+                ancestry.add(self.get_tuple(ancestry.next))
+        return ancestry.histories
+
+    async def aget_delta_channel_history(
+        self, *, config: RunnableConfig, channels: Sequence[str]
+    ) -> Mapping[str, DeltaChannelHistory]:
+        ancestry = Ancestry(config, channels)
+        with in_run(config):
+            while ancestry.next:
+                ancestry.add(await self.aget_tuple(ancestry.next))
+        return ancestry.histories
 
     def list(
         self,
@@ -156,7 +176,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         await self._databases.arun(self._thread(source_thread_id).copy_to(target))
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
-        """`keep_latest` also keeps the ancestors that a `DeltaChannel` is rebuilt from."""
+        """`keep_latest` also keeps what a `DeltaChannel` is rebuilt from, but does not list it."""
         self._databases.run(self._prune(thread_ids, strategy))
 
     async def aprune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:

@@ -130,6 +130,10 @@ DROP_BEFORE = [
     "DELETE FROM writes WHERE ns = ? AND checkpoint < ?",
     "DELETE FROM writers WHERE ns = ? AND checkpoint < ?",
 ]
+# The older ones that stay may have lost ancestors of their own, so they are no longer history.
+UNLIST_BEFORE = """UPDATE checkpoints SET versions = json_set(versions, '$.__pruned__', '')
+  WHERE ns = ? AND id < ?"""
+IS_LISTED = "json_type(versions, '$.__pruned__') IS NULL"
 # It takes a namespace and its latest checkpoint. A new branch may need other ancestors, and all of
 # a thread that has been restored may be older.
 EXPECT_NO_BRANCH = expect(

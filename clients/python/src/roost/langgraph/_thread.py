@@ -29,7 +29,7 @@ from .._stream import Stream
 from . import _sql as sql
 from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, join
 from ._run import require_watched
-from ._update import known_latest
+from ._update import Update, update_of
 
 _PAGE_ROWS = 256
 _REQUEST_BYTES = 4 << 20
@@ -89,10 +89,11 @@ class Thread:
                 expectations.append((sql.PUT_CHILDS_RUN, [ns, parent, parent.run]))
         if expectations and rebuilt:
             expectations.append(_expect_known_writes(config, rebuilt))
-        place = self._database.name, ns
-        if place in known_latest() and not expectations:
+        place, update = (self._database.name, ns), update_of(config) or Update()
+        writes = update.writes.pop(place, [])
+        if place in update.latest and not expectations:
             # It is an update's, and builds on no parent: a copy, or the first of its namespace.
-            expectations.append(_expect_latest(ns, checkpoint["id"], known_latest()[place], None))
+            expectations.append(_expect_latest(ns, checkpoint["id"], update.latest[place], None))
         if ns and metadata.get("source") in ("input", "loop"):
             expectations += _expect_no_rival_at_root(config)
         held = {name: version for name, version in versions.items() if name in values}
@@ -113,6 +114,7 @@ class Thread:
                     head, digest = data[:HEAD_BYTES], piece.tip.digest
                 channels.append([name, version, kind, head, digest])
             return [
+                *writes,
                 *map(_put_piece, pieces.values()),
                 *inserts(sql.PUT_CHANNELS, [ns], channels),
                 (sql.PUT_CHECKPOINT, row),
@@ -122,7 +124,7 @@ class Thread:
 
         yield from self._save(statements)
         self._hints.note_saved(checkpoint["id"])
-        known_latest()[place] = checkpoint["id"]
+        update.latest[place] = checkpoint["id"]
         return self._config(ns, checkpoint["id"])
 
     def put_writes(
@@ -150,7 +152,9 @@ class Thread:
             if any(name == INTERRUPT for name, _ in writes):
                 batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
         batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
-        if rows:
+        if isinstance(checkpoint_id, _ReadId) and (update := update_of(config)):
+            update.writes.setdefault((self._database.name, ns), []).extend(batch)
+        elif rows:
             yield from self._save(lambda *_: (batch, {}))
 
     def _save(self, statements: _Statements) -> Plan[None]:
@@ -174,7 +178,7 @@ class Thread:
                 return
 
     def get(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
-        ns = _namespace(config)
+        ns, update = _namespace(config), update_of(config) or Update()
         queries = [sql.GET_CHECKPOINT, sql.GET_CHANNELS, sql.GET_PIECES, sql.GET_WRITES]
         args = [ns, get_checkpoint_id(config) or None]
         results = yield from or_empty(read(self._database, [(it, args) for it in queries]), [])
@@ -182,13 +186,13 @@ class Thread:
             self._hints.forget(self._database.name)
         if not results or not results[0]:
             if not get_checkpoint_id(config):
-                known_latest().setdefault((self._database.name, ns), None)
+                update.latest.setdefault((self._database.name, ns), None)
             return None
         [found], channels, pieces, writes = results
         found_id, parent, metadata_type, metadata, checkpoint_type, packed, latest = found
         checkpoint_id = _ReadId(found_id)
         checkpoint_id.run = secrets.token_hex(8)
-        checkpoint_id.latest = known_latest().setdefault((self._database.name, ns), latest)
+        checkpoint_id.latest = update.latest.setdefault((self._database.name, ns), latest)
         checkpoint_id.written = [name for _, name, *_ in writes]
         checkpoint_id.results = Counter(t for t, name, *_ in writes if name not in WRITES_IDX_MAP)
         checkpoint_id.answers = {task: data for task, name, _, data in writes if name == RESUME}
@@ -224,7 +228,7 @@ class Thread:
         limit: int | None,
     ) -> Plan[list[RunnableConfig]]:
         """The checkpoints whose metadata has what is `wanted`, newest first."""
-        conditions: dict[str, list[Value]] = {"true": []}
+        conditions: dict[str, list[Value]] = {sql.IS_LISTED: []}
         if (ns := config["configurable"].get("checkpoint_ns")) is not None:
             conditions["ns = ?"] = [ns]
         if only := get_checkpoint_id(config):
@@ -291,7 +295,7 @@ class Thread:
                 origin = yield from self._rows((sql.DELTA_ORIGIN, [ns, latest, channel]))
                 oldest = min([oldest, *(row[0] for row in origin)])
             drops += [(drop, [ns, oldest]) for drop in sql.DROP_BEFORE]
-            drops += [(sql.EXPECT_NO_BRANCH, [ns, latest])]
+            drops += [(sql.UNLIST_BEFORE, [ns, latest]), (sql.EXPECT_NO_BRANCH, [ns, latest])]
         try:
             if drops:
                 yield from or_empty(self._database.batch([sql.WRITERS, *drops, *sql.SWEEP]), [])

@@ -1,28 +1,50 @@
-"""Lets all the saves of one `update_state` rest on its first read.
+"""Lets all the saves of one `update_state` rest on its first read, and makes each step atomic.
 
 An update of several steps reads each of its checkpoints back by id, and a copy is saved under the
 parent of what was read. To a saver, both look like a branch that was made on purpose, which may
-hide whatever is newer. So this wraps the two methods through which every update goes.
+hide whatever is newer. And a step saves its writes before its checkpoint, so they would count
+even if that were refused. So this wraps the two methods through which every update goes.
 """
 
 import contextlib
 import functools
 from collections.abc import Iterator
 from contextvars import ContextVar
+from dataclasses import dataclass, field
 from typing import Any, TypeAlias
 
+from langchain_core.runnables import RunnableConfig
 from langgraph.pregel import Pregel
 
-Latest: TypeAlias = dict[tuple[str, str], str | None]
-"""By database and namespace, what an update first read as the latest checkpoint, or last saved."""
+from .._hrana import Statement
+from ._run import run_of
 
-_latest: ContextVar[Latest | None] = ContextVar("latest", default=None)
+Place: TypeAlias = tuple[str, str]
+"""A database and a namespace."""
 
 
-def known_latest() -> Latest:
-    """Outside an update, nothing is known or kept."""
-    latest = _latest.get()
-    return {} if latest is None else latest
+@dataclass
+class Update:
+    latest: dict[Place, str | None] = field(default_factory=dict)
+    """What it first read as the latest checkpoint, or last saved."""
+    writes: dict[Place, list[Statement]] = field(default_factory=dict)
+    """Those that wait to be sent with their step's checkpoint."""
+    run: object = None
+    """The one whose node has called it, if any."""
+    is_over: bool = False
+
+
+_update: ContextVar[Update | None] = ContextVar("update", default=None)
+
+
+def update_of(config: RunnableConfig) -> Update | None:
+    """An update calls the graph's routers, and what those begin inherits its context."""
+    update = _update.get()
+    if update is None or update.is_over:
+        return None
+    if not update.latest:
+        update.run = run_of(config)
+    return update if run_of(config) in (None, update.run) else None
 
 
 def watch_updates() -> None:
@@ -44,8 +66,15 @@ def watch_updates() -> None:
 
 @contextlib.contextmanager
 def _updating() -> Iterator[None]:
-    token = _latest.set({})
+    update = Update()
+    token = _update.set(update)
     try:
         yield
     finally:
-        _latest.reset(token)
+        update.is_over = True
+        _update.reset(token)
+    if update.writes:
+        raise RuntimeError(
+            "this update's writes were followed by no checkpoint, and are not saved; "
+            "RoostSaver does not support this version or this use of LangGraph"
+        )
