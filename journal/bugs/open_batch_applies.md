@@ -17,4 +17,7 @@ In the engine's `copies.rs`, `nor_does_one_that_a_newer_trigger_rolls_back_halfw
 **What failed.** The first fix patched SQLite to say whether a compiled statement can roll back. But the schema was that copy's. `BEGIN` and two `INSERT`s bound no key, and the client committed.
 A trigger with `RAISE(ROLLBACK)` that was created later failed the first `INSERT` of a late copy, and the second committed by itself, for a second time. The patch is gone.
 
+A tester of the promises then found one more way out, with no change of schema. A script stopped short of its `SAVEPOINT s` in the late copy, so a `RELEASE s` behind it committed.
+In a transaction, each statement of a script but the first now counts as conditional: `nor_does_one_whose_script_stops_short_of_an_inner_savepoint`.
+
 **Attacked.** The first fix, with 80,000 random pipelines of batches, scripts, conditions and savepoints, each run on three states, in and out of a transaction, and after a failover. No way out of an open transaction was missed. They did find [idle_drop_applies](idle_drop_applies.md).

@@ -74,7 +74,8 @@ pub struct Runner<'a> {
     has_begun: bool,
     /// It has then written. In another copy that write may roll the transaction back, if only by a newer trigger.
     may_have_rolled_back: bool,
-    /// The present statement is a step of a batch that has a condition.
+    /// Another copy may not run the present statement: it has a condition, or is in a transaction and
+    /// behind another of its script.
     is_conditional: bool,
     /// What every further statement of the pipeline fails with. The client sent them before it could
     /// know that they would not run where it meant them to: in a transaction, or on its TEMP tables.
@@ -141,6 +142,7 @@ impl<'a> Runner<'a> {
             }
             self.trace.place = Place { request: index, step: 0 };
             self.is_last = last == Some(index);
+            self.is_conditional = false;
             if !matches!(request, StreamRequest::Batch(_)) {
                 self.may_have_diverged |= self.may_have_rolled_back;
             }
@@ -224,7 +226,6 @@ impl<'a> Runner<'a> {
                 });
             }
         });
-        self.is_conditional = false;
     }
 
     fn execute(
@@ -279,6 +280,7 @@ impl<'a> Runner<'a> {
                 Ok(_) => {}
             }
             self.trace.place.step += 1;
+            self.is_conditional = !self.is_autocommit();
         }
         self.check_keys_stay_off()
     }

@@ -129,6 +129,22 @@ async fn nor_does_one_that_a_newer_trigger_rolls_back_halfway() {
     assert!(is_bound || rows == "1", "the late copy commits");
 }
 
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_whose_script_stops_short_of_an_inner_savepoint() {
+    let db = TestDatabase::with_table().await;
+    let script = json!({"type": "sequence", "sql": "SELECT * FROM u; SAVEPOINT s"});
+    let rest = json!({"type": "sequence", "sql": "INSERT INTO t VALUES (2); RELEASE s"});
+    let request = [execute("SAVEPOINT s"), script, rest];
+    db.client().all_ok(&["CREATE TABLE u(x)"]).await;
+    let (mut client, txid) = (db.client(), db.opened.txid());
+    client.send(&request).await;
+    let is_bound = db.opened.txid() > txid;
+    client.all_ok(&["ROLLBACK", "DROP TABLE u"]).await;
+    db.client().send(&request).await;
+    let rows = db.client().sql("SELECT count(*) FROM t WHERE x = 2").await;
+    assert!(is_bound || rows == "0", "the late copy commits");
+}
+
 /// SQLite calls each of these a read, and none finds anything to do at first.
 #[tokio::test(start_paused = true)]
 async fn a_request_that_optimizes_binds_its_key() {
