@@ -15,4 +15,4 @@ Only the SDK's stack shows which kind of summary is being made.
 
 **What failed.** Keeping the note by task alone took the additions of another session object in that task for the turn's own.
 
-**Limits.** No item names its response. So the id that an application passes is taken to be that of its last turn, and that turn's read to be the last one in its task.
+**Limits.** It took the id that an application passes to be that of its last turn, which was [a bug of its own](summary_of_an_earlier_response.md).

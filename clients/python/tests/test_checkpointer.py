@@ -945,3 +945,28 @@ def test_a_delta_channel_that_is_pruned_while_it_is_read_is_not_cut_short(
     proxy.after_each = prune
     with pytest.raises(roost.Conflict):
         counting(RoostSaver(proxied)).get_state(thread(name))
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+@pytest.mark.parametrize("command", [Command(resume="late"), Command(update={"log": ["late"]})])
+def test_a_command_that_is_overtaken_before_it_has_saved_leaves_nothing(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    durability: Durability,
+    command: Command[Any],
+) -> None:
+    def asking(client: roost.Client) -> Any:
+        builder = StateGraph(Turns).add_edge(START, "ask")
+        builder.add_node("ask", lambda _: {"log": [interrupt("look?"), interrupt("delete?")]})
+        return builder.compile(RoostSaver(client))
+
+    graph = asking(client)
+    [asked] = graph.invoke({"log": []}, thread(name))["__interrupt__"]
+    answer: Command[Any] = Command(resume={asked.id: "yes"})
+    proxy.after_each = lambda: len(proxy.seen) == 1 and graph.invoke(answer, thread(name))
+    with pytest.raises(roost.Conflict):
+        asking(proxied).invoke(command, thread(name), durability=durability)
+    after = graph.invoke(None, thread(name))
+    assert (after["log"], [it.value for it in after["__interrupt__"]]) == ([], ["delete?"])

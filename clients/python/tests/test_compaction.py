@@ -15,7 +15,7 @@ import pytest
 from agents import Agent, RunConfig, Runner, SQLiteSession, TResponseInputItem, function_tool
 from agents.extensions.memory.encrypt_session import EncryptedSession
 from agents.memory import OpenAIResponsesCompactionSession, Session, SessionSettings
-from agents.testing import ScriptedModel, assistant_message, function_call
+from agents.testing import ModelStep, ScriptedModel, assistant_message, function_call
 from proxy import Proxy
 from test_session import OFFLINE, said
 
@@ -24,6 +24,8 @@ from roost.agents import RoostSession
 
 HISTORY = said(*map(str, range(22)))
 SUMMARY = said("summary")
+# The id of each scripted response.
+LATEST = str(ModelStep().response_id)
 
 
 def compacting(
@@ -291,7 +293,7 @@ async def test_the_summary_of_a_response_replaces_no_turn_that_the_response_has_
 
     session = worker() if "new worker" in news else session
     with contextlib.suppress(roost.Conflict):
-        await session.run_compaction({"force": True, "response_id": "latest"})
+        await session.run_compaction({"force": True, "response_id": LATEST})
     if news != "before":
         assert said("news")[0] in await session.get_items()
         session = worker()
@@ -309,7 +311,7 @@ async def test_one_worker_can_have_its_latest_response_summarised_at_any_time(
         await asyncio.create_task(take_a_turn(session))
         await session.get_items()
         for _ in range(2):
-            await session.run_compaction({"force": True, "response_id": "latest"})
+            await session.run_compaction({"force": True, "response_id": LATEST})
             assert await session.get_items() == SUMMARY
 
 
@@ -443,7 +445,7 @@ async def test_the_summary_of_a_response_needs_the_model_and_not_just_the_sdk_to
     session = compacting(session.underlying_session)
     session.compaction_mode = "auto"
     with pytest.raises(roost.Conflict) if has_news else contextlib.nullcontext():
-        await session.run_compaction({"force": True, "response_id": "latest"})
+        await session.run_compaction({"force": True, "response_id": LATEST})
     assert (await session.get_items() == SUMMARY) != has_news
 
 
@@ -473,7 +475,7 @@ async def test_the_summary_of_a_resumed_run_replaces_no_turn_that_was_taken_whil
     state.approve(state.get_interruptions()[0])
     await run(state)
     with pytest.raises(roost.Conflict) if is_overtaken else contextlib.nullcontext():
-        await session.run_compaction({"force": True, "response_id": "latest"})
+        await session.run_compaction({"force": True, "response_id": LATEST})
     assert (await session.get_items() == SUMMARY) != is_overtaken
 
 
@@ -800,3 +802,41 @@ async def test_a_subclass_sees_its_own_changes_in_a_compaction(
     await compacting(subclass(name, proxied)).run_compaction({"force": True})
     assert set(sizes) == {23, 1}
     assert await RoostSession(name, client).get_items() == SUMMARY
+
+
+@pytest.mark.parametrize(
+    "since", ["a note", "a failed turn", "another turn", "a tool's note", "a tool's output"]
+)
+async def test_the_summary_of_a_response_replaces_nothing_that_its_own_worker_added_since(
+    client: roost.Client, name: str, since: str
+) -> None:
+    @function_tool
+    async def note() -> str:
+        if since == "a tool's note":
+            await session.add_items(said("note"))
+        return "Noted."
+
+    async def run(*steps: Any, **options: Any) -> None:
+        agent = Agent(name="scripted", model=ScriptedModel(steps), tools=[note], **options)
+        await Runner.run(agent, "Hi.", session=session, run_config=OFFLINE)
+
+    session = compacting(RoostSession(name, client))
+    session.compaction_mode, session.should_trigger_compaction = "auto", lambda _: False
+    answer, call = [assistant_message("Hello.")], [function_call("note", "{}", call_id="1")]
+    await run(answer)
+    match since:
+        case "a note":
+            await session.add_items(said("note"))
+        case "a failed turn":
+            with pytest.raises(TimeoutError):
+                await run(ModelStep(error=TimeoutError()))
+        case "another turn":
+            await run(ModelStep(output=answer, response_id="another"))
+        case "a tool's note":
+            await run(call, answer)
+        case _:
+            await run(call, tool_use_behavior="stop_on_first_tool")
+    before = await session.get_items()
+    with contextlib.suppress(roost.Conflict):
+        await session.run_compaction({"force": True, "response_id": LATEST})
+    assert await session.get_items() == before

@@ -53,6 +53,9 @@ _READS_FOR_A_SUMMARY = ("_ensure_compaction_candidates",)
 # The runner reads through the first, and only what it reads in the second is for a model.
 _READS_FOR_A_RUN = ("_session_get_items",)
 _READS_FOR_A_MODEL = ("prepare_input_with_session",)
+# The runner adds through the first, and a response's output only in the other two.
+_ADDS_FOR_A_RUN = "_session_add_items"
+_SAVES_A_RESPONSE = ("save_result_to_session", "resume_pending_session_write")
 
 
 @dataclass
@@ -78,10 +81,19 @@ class _Read:
     newest: set[_History] = field(default_factory=set)
     is_whole: bool = False
     """Its caller's limit hid nothing that the session would have shown without it."""
-    is_for_a_response: bool = False
-    """It served a requested compaction that summarises a model's response, and not the items."""
+    response_id: str | None = None
+    """Set if it served a requested compaction that summarises this response, and not the items."""
     compaction: object = None
     """The one compaction that it served."""
+
+
+@dataclass
+class _Save:
+    """An addition that the runner makes."""
+
+    response_id: str | None
+    """Set if this response has seen or made all of it."""
+    is_over: bool = False
 
 
 _F = TypeVar("_F", bound=Callable[..., Awaitable[list[TResponseInputItem]]])
@@ -89,6 +101,7 @@ _F = TypeVar("_F", bound=Callable[..., Awaitable[list[TResponseInputItem]]])
 # These belong to a task, since others may use the same session meanwhile.
 _replacement: ContextVar[_Replacement | None] = ContextVar("replacement", default=None)
 _this_read: ContextVar[_Read | None] = ContextVar("this_read", default=None)
+_this_save: ContextVar[_Save | None] = ContextVar("this_save", default=None)
 _summarised: ContextVar[_Read | None] = ContextVar("summarised", default=None)
 """What the latest compaction read for its summary, unless it remembered an empty session."""
 _turn: ContextVar[tuple[object, set[_History]] | None] = ContextVar("turn", default=None)
@@ -104,7 +117,7 @@ def _as_one_read(get_items: _F) -> _F:
             return await get_items(*args, **kwargs)
         limit = args[1] if args[1:] else kwargs.get("limit")
         compactor = _caller_among(_COMPACTORS)
-        seen = _Read(is_whole=limit is None, is_for_a_response=_summarises_a_response(compactor))
+        seen = _Read(is_whole=limit is None, response_id=_summarised_response(compactor))
         token = _this_read.set(seen)
         try:
             items = await get_items(*args, **kwargs)
@@ -130,10 +143,11 @@ def _note_for_summary(seen: _Read, compactor: FrameType) -> None:
 
 def _note_for_turn(seen: _Read, session: "RoostSession") -> None:
     """A read that shows no model all there is can only confirm that nothing is new."""
-    reader = _caller_among(_READS_FOR_A_RUN)
+    if not (reader := _caller_among(_READS_FOR_A_RUN)):
+        return
     # A run's context goes with it when it is resumed, perhaps after other turns.
-    context = reader.f_locals.get("wrapper") if reader else None
-    if reader and not _caller_among(_READS_FOR_A_MODEL):
+    context = reader.f_locals.get("wrapper")
+    if not _caller_among(_READS_FOR_A_MODEL):
         histories = seen.newest & getattr(context, "_roost_histories", set())
     elif seen.is_whole:
         histories = set(seen.newest)
@@ -184,6 +198,8 @@ class RoostSession(SessionABC):
         self.database_name = self._database.name
         # The latest history of which a turn through this object had seen all, or its summary.
         self._end_of_turn: _History | None = None
+        # The response that it ends with, if any.
+        self._response_id: str | None = None
 
     def __init_subclass__(cls, **options: Any) -> None:
         super().__init_subclass__(**options)
@@ -246,7 +262,8 @@ class RoostSession(SessionABC):
         newest = {it for name, it in seen.newest if name == self.database_name}
         if len(newest) != 1 or not seen.is_whole:
             raise _conflict()
-        if seen.is_for_a_response and self._end_of_turn not in seen.newest:
+        has_seen_all = seen.response_id == self._response_id and self._end_of_turn in seen.newest
+        if seen.response_id is not None and not has_seen_all:
             message = (
                 "the response to be summarised may not have seen the whole session, which is left "
                 'as it is; pass compaction_mode="input"'
@@ -346,11 +363,15 @@ class RoostSession(SessionABC):
         done = await await_session_mutation(self._databases.arun(self._database.batch(statements)))
         before, after = ((self.database_name, _newest_id(it.rows)) for it in (done[1], done[-1]))
         session, seen = _turn.get() or (None, set())
-        if session is self and before in seen:
+        is_next_in_turn, save = session is self and before in seen, _this_save.get()
+        if first:
+            if is_next_in_turn:
+                seen.add(after)
+            if before == self._end_of_turn:
+                self._end_of_turn = after
+        elif is_next_in_turn and save and not save.is_over:
             seen.add(after)
-            self._end_of_turn = after
-        elif first and before == self._end_of_turn:
-            self._end_of_turn = after
+            self._end_of_turn, self._response_id = after, save.response_id
 
     async def _rows(self, query: Query) -> list[Row]:
         found = await self._databases.arun(or_empty(read(self._database, [query]), None))
@@ -371,10 +392,31 @@ def _caller_among(names: tuple[str, ...]) -> FrameType | None:
     return next((frame for frame in frames if frame.f_code.co_name in names), None)
 
 
-def _summarises_a_response(compactor: FrameType | None) -> bool:
+def _summarised_response(compactor: FrameType | None) -> str | None:
     """Only for the runner's compactions does the SDK check that the response saw every item."""
     known = compactor.f_locals if compactor else {}
-    return known.get("resolved_mode") == "previous_response_id" and not known.get("is_automatic")
+    if known.get("resolved_mode") != "previous_response_id" or known.get("is_automatic"):
+        return None
+    return known["self"]._response_id or ""
+
+
+def _watch_saves() -> None:
+    """The SDK may hand an addition to another task, whose stack shows nothing."""
+    add = getattr(session_persistence, _ADDS_FOR_A_RUN)
+
+    @functools.wraps(add)
+    async def watched(*args: Any, **kwargs: Any) -> Any:
+        saver = _caller_among(_SAVES_A_RESPONSE)
+        known = saver.f_locals.get("pending", saver.f_locals) if saver else {}
+        save = _Save(None if known.get("has_local_tool_outputs") else known.get("response_id"))
+        token = _this_save.set(save)
+        try:
+            return await add(*args, **kwargs)
+        finally:
+            save.is_over = True
+            _this_save.reset(token)
+
+    setattr(session_persistence, _ADDS_FOR_A_RUN, watched)
 
 
 def _databases_of(session: Session) -> set[str] | None:
@@ -394,13 +436,15 @@ def _check_the_sdk() -> None:
     compaction = OpenAIResponsesCompactionSession
     needed: list[tuple[object, str, set[str]]] = [
         (compaction, _COMPACTORS[0], {"resolved_mode", "is_automatic", *_READS_FOR_A_SUMMARY}),
-        (compaction, _COMPACTORS[0], {refills.REFILLER}),
+        (compaction, _COMPACTORS[0], {refills.REFILLER, "_response_id"}),
         (compaction, _COMPACTORS[1], set()),
         (compaction, _READS_FOR_A_SUMMARY[0], set()),
         (compaction, refills.REFILLER, {"_atomic_replace_items", "clear_session"}),
         (compaction, refills.REFILLER, {"_compaction_window"}),
         (session_persistence, _READS_FOR_A_RUN[0], {"wrapper"}),
         (session_persistence, _READS_FOR_A_MODEL[0], {*_READS_FOR_A_RUN}),
+        (session_persistence, _SAVES_A_RESPONSE[0], {_ADDS_FOR_A_RUN, "has_local_tool_outputs"}),
+        (session_persistence, _SAVES_A_RESPONSE[1], {_ADDS_FOR_A_RUN, "pending"}),
     ]
     for owner, name, mentions in needed:
         function: Any = inspect.unwrap(getattr(owner, name, None) or object)
@@ -415,4 +459,5 @@ def _check_the_sdk() -> None:
 
 
 _check_the_sdk()
+_watch_saves()
 refills.watch(_databases_of)

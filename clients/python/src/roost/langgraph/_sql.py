@@ -87,6 +87,17 @@ EXPECT_NOT_OVERTAKEN = expect(
     "NOT EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id>?4) OR"
     " EXISTS(SELECT 1 FROM writers WHERE ns=?1 AND checkpoint=?2 AND task='' AND run=?3)",
 )
+# A run that stops at an interrupt leaves only writes, and its answers replace earlier ones. So each
+# write to a checkpoint that was read leaves a new mark, which begins with its run. Both take a
+# namespace, the checkpoint and the run, and the second also the mark that was read.
+_LAST_WRITE = "versions ->> '$.__last_write__'"
+MARK_LAST_WRITE = """UPDATE checkpoints
+  SET versions=json_set(versions,'$.__last_write__',?3||hex(randomblob(8))) WHERE ns=?1 AND id=?2"""
+EXPECT_LAST_WRITE = expect(
+    THREAD_CHANGED,
+    "NOT EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id=?2"
+    f" AND {_LAST_WRITE} IS NOT ?4 AND {_LAST_WRITE} NOT GLOB ?3||'*')",
+)
 # A checkpoint that was there has not gone with its thread. A prune leaves a later one.
 EXPECT_NOT_GONE = expect(THREAD_CHANGED, "EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id>=?2)")
 # A run that ends in an interrupt saves no checkpoint after it, so these two precede that write.
@@ -106,7 +117,8 @@ _CHANNELS = f"""FROM checkpoints c, json_each(c.versions) j
   CROSS JOIN channels v ON v.ns = c.ns AND v.channel = j.key AND v.version = j.value
   WHERE c.ns = ?1 AND c.id = {_ID}"""
 GET_CHECKPOINT = f"""SELECT id, parent, metadata_type, metadata, type, data,
-  (SELECT max(id) FROM checkpoints WHERE ns = ?1) FROM checkpoints WHERE ns = ?1 AND id = {_ID}"""
+  (SELECT max(id) FROM checkpoints WHERE ns = ?1), {_LAST_WRITE}
+  FROM checkpoints WHERE ns = ?1 AND id = {_ID}"""
 GET_CHANNELS = f"SELECT v.channel, v.type, v.head, v.body {_CHANNELS}"
 GET_PIECES = f"""WITH RECURSIVE needed(digest) AS (
   SELECT v.body {_CHANNELS} UNION SELECT base FROM needed JOIN pieces USING (digest))

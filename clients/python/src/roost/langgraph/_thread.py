@@ -47,6 +47,8 @@ class _ReadId(str):
 
     run: str
     latest: str | None
+    last_write: str | None
+    """The mark that the latest run to add to it had left."""
     written: list[str]
     """The channel of each pending write."""
     results: Counter[str]
@@ -87,6 +89,7 @@ class Thread:
             expectations.append(_expect_known_results(ns, parent, None))
             if isinstance(parent, _ReadId):
                 expectations.append((sql.PUT_CHILDS_RUN, [ns, parent, parent.run]))
+                expectations += _expect_no_rival_since_read(ns, parent)
         if expectations and rebuilt:
             expectations.append(_expect_known_writes(config, rebuilt))
         place, update = (self._database.name, ns), update_of(config) or Update()
@@ -146,9 +149,10 @@ class Thread:
                 batch.append((sql.EXPECT_NOT_GONE, [ns, checkpoint_id]))
             if results:
                 batch.append(_expect_known_results(ns, checkpoint_id, task))
-            if results and isinstance(checkpoint_id, _ReadId):
-                seen = [ns, checkpoint_id, checkpoint_id.run, checkpoint_id.latest]
-                batch.append((sql.EXPECT_NOT_OVERTAKEN, seen))
+            if isinstance(checkpoint_id, _ReadId):
+                batch += _expect_no_rival_since_read(ns, checkpoint_id)
+            if isinstance(root := _root_checkpoint(config), _ReadId):
+                batch += _expect_no_rival_since_read("", root)
             if any(name == INTERRUPT for name, _ in writes):
                 batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
         batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
@@ -189,10 +193,11 @@ class Thread:
                 update.latest.setdefault((self._database.name, ns), None)
             return None
         [found], channels, pieces, writes = results
-        found_id, parent, metadata_type, metadata, checkpoint_type, packed, latest = found
+        found_id, parent, metadata_type, metadata, checkpoint_type, packed, latest, mark = found
         checkpoint_id = _ReadId(found_id)
         checkpoint_id.run = secrets.token_hex(8)
         checkpoint_id.latest = update.latest.setdefault((self._database.name, ns), latest)
+        checkpoint_id.last_write = mark
         checkpoint_id.written = [name for _, name, *_ in writes]
         checkpoint_id.results = Counter(t for t, name, *_ in writes if name not in WRITES_IDX_MAP)
         checkpoint_id.answers = {task: data for task, name, _, data in writes if name == RESUME}
@@ -379,7 +384,9 @@ def _expect_no_rival_at_root(config: RunnableConfig) -> list[Statement]:
     """A subgraph may keep its state from run to run, so one that is overtaken must save no more."""
     if not (root := _root_checkpoint(config)):
         return []
-    return [(sql.EXPECT_NONE_LATER, ["", root.latest if isinstance(root, _ReadId) else root])]
+    if not isinstance(root, _ReadId):
+        return [(sql.EXPECT_NONE_LATER, ["", root])]
+    return [(sql.EXPECT_NONE_LATER, ["", root.latest]), *_expect_no_rival_since_read("", root)]
 
 
 def _expect_known_results(ns: str, checkpoint_id: str, task: str | None) -> Statement:
@@ -396,6 +403,16 @@ def _expect_known_writes(config: RunnableConfig, rebuilt: list[str]) -> Statemen
     run, seen = (parent.run, parent.written) if isinstance(parent, _ReadId) else (None, [])
     count = sum(name in rebuilt for name in seen)
     return sql.EXPECT_KNOWN_WRITES, [_namespace(config), parent, _json(rebuilt), run, count]
+
+
+def _expect_no_rival_since_read(ns: str, checkpoint_id: _ReadId) -> list[Statement]:
+    """Refuses an overtaken run at its first write, which may hold its input."""
+    run = [ns, checkpoint_id, checkpoint_id.run]
+    return [
+        (sql.EXPECT_NOT_OVERTAKEN, [*run, checkpoint_id.latest]),
+        (sql.EXPECT_LAST_WRITE, [*run, checkpoint_id.last_write]),
+        (sql.MARK_LAST_WRITE, run),
+    ]
 
 
 def _expect_no_rival_at_interrupt(ns: str, checkpoint_id: str, task: str) -> list[Statement]:
