@@ -16,6 +16,8 @@ pub struct Version {
     /// The latest transaction that changed any page.
     pub content_txid: TxId,
     pub page_count: u32,
+    /// Unknown until the epoch's first commit, since the base's header may not be in memory.
+    pub schema_cookie: Option<SchemaCookie>,
     pub changed: PageMap,
     /// By all the epoch's transactions up to this one.
     pages_written: u64,
@@ -67,18 +69,22 @@ pub struct History {
     head: Version,
     base_txid: TxId,
     cut_txid: TxId,
-    /// Unknown until the first commit, since the base's header may not be in memory.
-    schema_cookie: Option<SchemaCookie>,
     /// The latest transaction that may have changed the planner's statistics, which moves no cookie.
     pub statistics_txid: TxId,
 }
 
 impl History {
     pub fn new(txid: TxId, page_count: u32, base: Arc<dyn PageSource>) -> Self {
-        let changed = PageMap::default();
-        let head =
-            Version { txid, content_txid: txid, page_count, changed, pages_written: 0, base };
-        Self { head, base_txid: txid, cut_txid: txid, schema_cookie: None, statistics_txid: txid }
+        let head = Version {
+            txid,
+            content_txid: txid,
+            page_count,
+            schema_cookie: None,
+            changed: PageMap::default(),
+            pages_written: 0,
+            base,
+        };
+        Self { head, base_txid: txid, cut_txid: txid, statistics_txid: txid }
     }
 
     pub fn head(&self) -> &Version {
@@ -87,12 +93,7 @@ impl History {
 
     /// Whether a schema that the database has had in this epoch is still its schema.
     pub fn has_schema(&self, cookie: SchemaCookie) -> bool {
-        self.schema_cookie.is_none_or(|present| present == cookie)
-    }
-
-    /// `None` if the schema has not changed in this epoch.
-    pub fn schema_cookie(&self) -> Option<SchemaCookie> {
-        self.schema_cookie
+        self.head.schema_cookie.is_none_or(|present| present == cookie)
     }
 
     /// Makes the next version. A page's first change after a cut is recorded whole.
@@ -103,7 +104,7 @@ impl History {
             return ChangesBuilder::new(self.head.page_count).finish();
         };
         if let Some(header) = pages.get(&PageNo(1)) {
-            self.schema_cookie = Some(SchemaCookie::of(&header[..]));
+            self.head.schema_cookie = Some(SchemaCookie::of(&header[..]));
         }
 
         let head = &mut self.head;

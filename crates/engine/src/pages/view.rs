@@ -106,6 +106,14 @@ impl View {
         self.snapshot.as_ref().map(Version::footprint)
     }
 
+    /// Of its snapshot, or of the one that it would take. `None` if the schema has not changed in this epoch.
+    pub fn schema_cookie(&self) -> Option<SchemaCookie> {
+        match &self.snapshot {
+            Some(snapshot) => snapshot.schema_cookie,
+            None => self.shared.state.lock().history.head().schema_cookie,
+        }
+    }
+
     /// Once there is one, the connection is fit only to be closed, and never waits again.
     pub fn failure(&self) -> Option<&ExecuteError> {
         self.failure.as_ref()

@@ -34,14 +34,14 @@ pub(super) fn load(connection: &Connection) -> Result<SchemaCookie, SqliteError>
     })
 }
 
-/// For a connection that a stream has kept while others may have changed the schema. SQLite notices
-/// that when a statement runs, but would describe or reject one by the old schema.
+/// Others may have changed the schema since the connection's last statement, or while that waited for
+/// the writer's turn. SQLite notices when most statements run, but would describe or reject one by the
+/// old schema. And `BEGIN IMMEDIATE` and some pragmas take a snapshot without noticing.
 pub fn refresh_schema(connection: &Connection) -> Result<(), SqliteError> {
     let context = connection.context();
-    let present = context.view.shared().state.lock().history.schema_cookie();
+    let present = context.view.schema_cookie();
     let known = context.refreshed_schema.unwrap_or(context.schema);
-    // A transaction that has read keeps its snapshot's.
-    if context.view.footprint().is_some() || present.is_none_or(|present| present == known) {
+    if present.is_none_or(|present| present == known) {
         return Ok(());
     }
     drop(context);

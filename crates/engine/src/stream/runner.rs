@@ -422,7 +422,7 @@ impl<'a> Runner<'a> {
         let connection = self.connection;
         self.watch_transaction();
         connection.context().sandbox.forget_asked();
-        let refreshed = if self.is_fresh { Ok(()) } else { sql::refresh_schema(connection) };
+        let refreshed = sql::refresh_schema(connection);
         connection.context().sandbox.only_controls = only_controls;
         let compiled = refreshed.map_err(Failure::from).and_then(|()| compile());
         connection.context().sandbox.only_controls = false;

@@ -464,6 +464,42 @@ async fn a_kept_connection_answers_by_the_latest_schema_until_it_has_a_snapshot(
     }
 }
 
+/// None of the statements that wait makes SQLite look at its schema.
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_waited_behind_a_migration_answers_by_its_schema() {
+    for (waits, is_kept) in
+        [("BEGIN IMMEDIATE", false), ("BEGIN IMMEDIATE", true), ("PRAGMA user_version = 3", false)]
+    {
+        let db = TestDatabase::with_table().await;
+        let (mut migrator, mut client) = (db.client(), db.client());
+        if is_kept {
+            client.all_ok(&["CREATE TEMP TABLE scratch(x)"]).await;
+        }
+        migrator.all_ok(&["BEGIN IMMEDIATE", "ALTER TABLE t ADD y"]).await;
+        let commit = async {
+            sleep(Duration::from_secs(1)).await;
+            migrator.all_ok(&["COMMIT"]).await;
+        };
+        let requests = [execute(waits), describe("SELECT * FROM t")];
+        let (results, ()) = tokio::join!(client.send(&requests), commit);
+        assert_eq!(results[1]["response"]["result"]["cols"][1]["name"], "y", "{waits}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_has_its_own_schema_though_a_later_one_has_been_committed() {
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
+    client.all_ok(&["BEGIN"]).await;
+    db.client().all_ok(&["ALTER TABLE t ADD y"]).await;
+    client.all_ok(&["PRAGMA user_version"]).await;
+    db.client().all_ok(&["ALTER TABLE t ADD z"]).await;
+    for (before, columns) in [("SELECT 1", 2), ("COMMIT", 3)] {
+        let results = client.send(&[execute(before), describe("SELECT * FROM t")]).await;
+        assert_eq!(results[1]["response"]["result"]["cols"].as_array().unwrap().len(), columns);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_commit_leaves_a_database_too_slow_to_open() {
     let limits = Limits { statement_time: Duration::from_millis(2), ..Limits::default() };
