@@ -10,6 +10,6 @@
 
 **Test.** `a_request_that_failed_is_a_write_if_another_copy_of_it_could_commit` in the engine, which also lists what must cost no write, and `no_copy_of_a_batch_that_failed_before_its_write_applies` in the simulator's `repeats.rs`. Seeded runs deliver late copies of failed batches; the break `ASkippedWriteBindsNoKey` undoes the fix.
 
-**Cost.** Such a batch waits for the writer's turn and the bucket, as a failed write always has. A skipped statement is parsed once or twice. A skipped pragma or EXPLAIN, and a script that fails with statements left, count as writes.
+**Cost.** Such a batch waits for the bucket, as a failed write always has. A skipped statement is parsed once or twice. A skipped pragma or EXPLAIN, and a script that fails with statements left, count as writes.
 
 **Attacked.** An UPDATE that had called a function, and then ran out of memory while compiling a view, bound no key: it passed for a query. Failures for memory, time or corruption now ask `sql::intent` too, and `a_write_that_a_view_keeps_from_compiling_is_still_a_write` failed without that. By reading: statements that are halted after a failed BEGIN bind the key. A batch that leaves its transaction open binds none, although another copy could commit by taking another branch, such as a ROLLBACK that this one skipped and that has writes behind it.

@@ -14,7 +14,7 @@ Any other query may optimize only on a connection that its stream has kept from 
 **Test.** In the engine's `copies.rs`: `a_request_that_optimizes_binds_its_key`, `no_copy_of_a_failed_query_that_optimizes_commits` and `a_step_of_a_transaction_optimizes_through_a_view_and_no_copy_of_it_does`.
 Each failed before the patch. `a_query_can_optimize_through_a_view` is expected to fail.
 
-**Cost.** One more patch. Each such request of a writer takes the writer's turn and waits for the bucket. So does a query that names one where it is never called. A write is not refused for optimizing, nor is a trigger.
+**Cost.** One more patch. Each such request of a writer waits for the bucket. So does a query that names one where it is never called. A write is not refused for optimizing, nor is a trigger.
 
 **What failed.** Refusing whatever optimizes unannounced while a statement runs also refused a cached `INSERT` that had since been given such a trigger
 (`a_write_may_optimize_through_a_trigger_that_is_newer_than_its_compilation`).
@@ -28,6 +28,10 @@ So one of three must go: that reads cost no write, that no copy of a failed requ
 
 The argument needs a client's key. A request with none has only the copies that one node makes, so that node could send it again, marked as a write, once an owner had refused it.
 That was not built: it needs a new answer and a new field between nodes, and the same SQL would then work or not by whether its client sends keys, as ours do.
+
+A second reader checked the argument as a sceptic, and ran nothing. It stands, and it covers the test, whose view is new. Binding the keys of failed reads alone would not do: a read of a table that succeeded can come again after a view has taken that name.
+It proves less than its heading, though. Keys are kept for ten minutes, so a view that has optimized for longer than that could be allowed, since every earlier copy that still counts would have met it.
+That needs the age of the schema to be stored, and a skipped query to be compiled. And the same SQL would then be refused for ten minutes after each migration, which is worse for its user than a refusal every time.
 
 **Attacked.** Only the version that searched the text. On a real node, a view that optimizes did not disturb `table_list`, `table_info`, the integrity check, `VACUUM` or `ANALYZE`, and a cached query of a view that had changed was refused.
 

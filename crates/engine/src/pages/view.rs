@@ -288,8 +288,8 @@ impl View {
 
     /// Makes the request's commits the next version. A transaction that is open goes on from there.
     pub fn publish(&mut self, history: &mut History) -> Changes {
-        assert!(self.has_turn(), "only the holder of the turn publishes");
         let commits = self.committed.take();
+        assert!(commits.is_none() || self.has_turn(), "only the holder of the turn changes pages");
         // With no commits of its own beneath it, an open transaction may be reading an older version.
         let follows_commits = self.snapshot.take_if(|_| commits.is_some()).is_some();
         if commits.is_some() {
@@ -307,7 +307,7 @@ impl View {
         self.turn.is_some()
     }
 
-    pub fn take_turn(&mut self) -> Result<(), Refusal> {
+    fn take_turn(&mut self) -> Result<(), Refusal> {
         if self.turn.is_none() {
             self.turn = Turn::try_take(&self.shared);
         }

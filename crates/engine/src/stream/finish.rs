@@ -38,8 +38,8 @@ impl From<Answer> for Executed {
     }
 }
 
-/// All that one request committed, which may be nothing. It holds the writer's turn, so publish it
-/// at once. Dropping it discards the commits, and any transaction that the request left open.
+/// All that one request committed, which may be nothing. If not, it holds the writer's turn, so publish
+/// it at once. Dropping it discards the commits, and any transaction that the request left open.
 pub struct Write(Box<Finished>);
 
 impl Write {
@@ -178,7 +178,7 @@ pub fn run(
             continue;
         }
         if !trace.overtaken {
-            return finish(ticket, request.caller, connection, trace, baton, reply);
+            return finish(ticket, request.caller, connection, trace, baton, reply).map(Some);
         }
         // Nothing can overtake a run that has the turn from its start.
         turn = connection.context().view.seize_turn();
@@ -192,7 +192,7 @@ fn finish(
     trace: Trace,
     mut baton: Baton,
     reply: Reply,
-) -> Result<Option<Executed>, ExecuteError> {
+) -> Result<Executed, ExecuteError> {
     vfs::hold_reply(reply.bytes());
     if let Some(refusal) = vfs::refusal() {
         return Err(refusal.into());
@@ -208,14 +208,10 @@ fn finish(
     connection.context().view.end_request();
     ticket.commits = connection.context().view.has_commits();
     let writes = trace.tried_to_write || ticket.commits;
-    let can_publish = !writes || connection.context().view.take_turn().is_ok();
-    if connection.context().view.stepped_aside {
-        return Ok(None);
-    }
     if let Some(failure) = connection.context().view.failure() {
         return Err(failure.clone());
     }
-    let (Ok(settings), true) = (settings, can_publish) else { return Err(ExecuteError::Busy) };
+    let settings = settings.or(Err(ExecuteError::Busy))?;
 
     baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings;
@@ -245,7 +241,7 @@ fn finish(
         finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
         None
     };
-    Ok(Some(Executed { reply, saw, write, foreign_keys: trace.foreign_keys }))
+    Ok(Executed { reply, saw, write, foreign_keys: trace.foreign_keys })
 }
 
 fn keeps_temp(connection: &Connection, trace: Trace) -> bool {

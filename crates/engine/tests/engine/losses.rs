@@ -501,6 +501,44 @@ async fn a_snapshot_has_its_own_schema_though_a_later_one_has_been_committed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_that_commits_no_page_ends_no_other_transaction() {
+    let db = TestDatabase::with_table().await;
+    let mut writer = db.client();
+    writer.all_ok(&["BEGIN", "INSERT INTO t VALUES (7)"]).await;
+    for sql in [
+        "CREATE TEMP TABLE scratch(x)",
+        "PRAGMA foreign_key_check(missing)",
+        "EXPLAIN QUERY PLAN SELECT * FROM missing",
+        "INSERT INTO missing VALUES (1)",
+    ] {
+        db.client().sql(sql).await;
+        assert_eq!(writer.sql(SUM).await, "8", "{sql}");
+    }
+    writer.all_ok(&["COMMIT"]).await;
+    assert_eq!(db.fail_over().client().sql(SUM).await, "8");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_keeps_its_temp_tables_beside_a_writer_that_never_makes_way() {
+    let db = TestDatabase::with_table().await;
+    let (mut writer, mut client) = (db.client(), db.client());
+    client.all_ok(&["CREATE TEMP TABLE scratch(x)"]).await;
+    writer.all_ok(&["BEGIN IMMEDIATE"]).await;
+    let keep_busy = async {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            writer.all_ok(&["SELECT 1"]).await;
+        }
+    };
+    let work = async {
+        client.all_ok(&["INSERT INTO scratch VALUES (5)"]).await;
+        assert_eq!(client.sql("INSERT INTO t SELECT * FROM scratch").await, "SQLITE_BUSY");
+        assert_eq!(client.sql("SELECT * FROM scratch").await, "5");
+    };
+    tokio::select! { biased; () = work => {}, () = keep_busy => {} }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_commit_leaves_a_database_too_slow_to_open() {
     let limits = Limits { statement_time: Duration::from_millis(2), ..Limits::default() };
     let columns = Vec::from_iter((0..40).map(|n| format!("c{n}"))).join(", ");

@@ -50,7 +50,7 @@ pub(super) struct OpenDatabase {
     pub marked: CancellationToken,
     /// Held around each publish and each cut, so that a cut has the idempotency records of exactly its commits.
     state: Mutex<State>,
-    /// A quota is asked about the next transaction, so no refusal's record may take that number meanwhile.
+    /// A quota is asked about the next transaction, so no commit without pages may take that number meanwhile.
     asking_quota: tokio::sync::Mutex<()>,
     /// Its tenant's ledger has been asked to change its charge, or its last owner died and may have asked.
     pub may_be_overcharged: AtomicBool,
@@ -488,9 +488,9 @@ impl OpenDatabase {
             Box::pin(until_room(&term.tasks, holder, bytes, until)).await;
         }
         let charge = Change::of(&write);
-        let mut asking = None;
+        // A write that changes no page need not have the writer's turn, and another may be asking.
+        let asking = self.asking_quota.lock().await;
         if charge.is_rise() {
-            asking = Some(Box::pin(self.asking_quota.lock()).await);
             Box::pin(charge.ask(&term.service, self, &account.tenant, deadline)).await?;
         }
         let idempotency_record = first.record(executed.reply.clone());

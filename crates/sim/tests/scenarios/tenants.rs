@@ -452,6 +452,26 @@ async fn hold_up_the_ledger(stage: &Stage) -> impl Sized + use<> {
     stage.bucket.inject(None, BucketFault::StallUnder(keys::database(&ledger).leak()))
 }
 
+/// A recount of that transaction would undo the raise.
+#[test]
+fn a_failed_write_does_not_take_the_number_that_the_ledger_is_being_asked_about() {
+    play(1, sleepy(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        stage.sql(0, &[CREATE]).await.unwrap();
+        let held = hold_up_the_ledger(&stage).await;
+        let fail_meanwhile = async {
+            stage.sim.sleep(seconds(2)).await;
+            let fails = stage.timed(stage.sql(0, &["INSERT INTO missing VALUES (1)"]));
+            let release = async {
+                stage.sim.sleep(seconds(2)).await;
+                drop(held);
+            };
+            assert!(join(fails, release).await.0.1 >= seconds(2), "it has gone first");
+        };
+        join(stage.sql(0, &FILL), fail_meanwhile).await.0.unwrap();
+    });
+}
+
 #[test]
 fn a_refund_is_made_however_long_the_ledger_does_not_answer() {
     play(1, sleepy(), async |stage| {

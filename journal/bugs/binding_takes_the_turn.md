@@ -1,0 +1,21 @@
+# binding_takes_the_turn: a TEMP table or a failed pragma ended another stream's transaction
+
+**Status:** fixed. **Kind:** broken promise (D3, D16).
+
+**Found by** a tester of SQL. [failed_query_writes](failed_query_writes.md) was one case of it.
+
+**How it showed.** Beside an idle transaction that had written, `CREATE TEMP TABLE` or an `EXPLAIN` of a missing table was answered after 5 s, and that transaction was then lost.
+Beside a busy one, a write to a TEMP table got 429, which took the stream's TEMP objects with it. So did a write to the database from that stream, after two waits and with 504.
+
+**Cause.** A request that might have written in another copy binds its key, and took the writer's turn for that although it had no page to commit.
+
+**Fix.** It takes none. A commit with no pages overtakes no writer, as was already so for a refusal's. Like that one, it waits while a quota is asked about the next transaction.
+
+**Test.** In the engine's `losses.rs`, `a_request_that_commits_no_page_ends_no_other_transaction` and `a_stream_keeps_its_temp_tables_beside_a_writer_that_never_makes_way`. Both failed before the fix.
+The simulator's `a_failed_write_does_not_take_the_number_that_the_ledger_is_being_asked_about` fails without that wait.
+
+**Cost.** A stream with TEMP objects whose write finds no turn gets `SQLITE_BUSY`, as a transaction does, and keeps them.
+
+**Limits.** Such requests still wait for the bucket. A 429 that stops a running request for its time or memory still takes its stream's connection, and the next statement is told so.
+
+**What failed.** Nothing else was tried.
