@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, stream};
 use roost_format::bundle::{self, Index, Label, Run};
 use roost_format::{Damage, DatabaseName, DatabaseRecord, LogRecord, TermId, TermRecord, keys};
-use roost_protocol::custody::{Custody, Logged};
+use roost_protocol::custody::{Custody, Logged, Newest};
 
 use super::sweep::DATABASES_AT_ONCE;
 use crate::cluster::Cluster;
@@ -39,8 +39,11 @@ pub(super) async fn erase_deleted(cluster: &Cluster, dead: TermId, sealed: Optio
         cells = store.list(WHY, &keys::log(dead), None).await;
     }
     let segments = indexes(store, cells).await;
-    let runs = packs.iter().chain(&segments).flat_map(|(_, runs)| runs.iter().flatten());
-    let records = Records::read(store, dead, runs.map(|run| run.name.clone()).collect()).await;
+    let mut newest = Newest::default();
+    for run in packs.iter().chain(&segments).flat_map(|(_, runs)| runs.iter().flatten()) {
+        newest.note(&run.name, run.epoch, run.last);
+    }
+    let records = Records::read(store, dead, &newest).await;
     let has_deleted = |runs: &Runs| runs.iter().flatten().any(|run| records.is_deleted(run));
 
     for (key, _) in packs.iter().filter(|(_, runs)| has_deleted(runs)) {
@@ -143,18 +146,19 @@ async fn indexes(store: &Store, keys: Vec<String>) -> Vec<(String, Runs)> {
 /// Those records of the databases in a dead term's log that can be read, without their contents.
 struct Records {
     dead: TermId,
-    by_name: BTreeMap<DatabaseName, DatabaseRecord>,
+    /// Each with its database's newest commit in the log.
+    by_name: BTreeMap<DatabaseName, (DatabaseRecord, Logged)>,
 }
 
 impl Records {
-    async fn read(store: &Store, dead: TermId, names: BTreeSet<DatabaseName>) -> Self {
-        let read = |name: DatabaseName| async move {
+    async fn read(store: &Store, dead: TermId, newest: &Newest) -> Self {
+        let read = |name: DatabaseName, newest| async move {
             let (mut record, _) =
                 store.read::<DatabaseRecord>(WHY, &keys::database(&name)).await.ok()??;
             (record.pages, record.idempotency_records) = Default::default();
-            (record.name == name).then_some((name, record))
+            (record.name == name).then_some((name, (record, newest)))
         };
-        let reads: Vec<_> = names.into_iter().map(read).collect();
+        let reads: Vec<_> = newest.iter().map(|(name, it)| read(name.clone(), it)).collect();
         let found: Vec<_> = stream::iter(reads).buffered(DATABASES_AT_ONCE).collect().await;
         Self { dead, by_name: found.into_iter().flatten().collect() }
     }
@@ -163,11 +167,15 @@ impl Records {
     fn is_deleted(&self, run: &Run) -> bool {
         self.by_name
             .get(&run.name)
-            .is_some_and(|it| it.epoch >= run.epoch && it.replaced > run.last)
+            .is_some_and(|(it, _)| it.epoch >= run.epoch && it.replaced > run.last)
     }
 
+    /// Not by a record that a later commit contradicts. That comes of an older copy, and a repair may need the run.
     fn is_needless(&self, run: &Run) -> bool {
-        let logged = Logged { epoch: run.epoch, txid: run.last };
-        Custody::of(logged, self.dead, self.by_name.get(&run.name)) == Ok(Custody::Record)
+        self.by_name.get(&run.name).is_some_and(|(record, newest)| {
+            let custody = |logged| Custody::of(logged, self.dead, Some(record));
+            custody(*newest).is_ok()
+                && custody(Logged { epoch: run.epoch, txid: run.last }) == Ok(Custody::Record)
+        })
     }
 }

@@ -438,6 +438,37 @@ fn a_lost_segment_stays_as_it_is_while_its_database_waits_for_a_repair() {
     });
 }
 
+/// An older copy of the record was woken, and its second history has ended between two runs of the first.
+#[test]
+fn no_damaged_commit_is_erased_on_the_word_of_a_record_that_the_log_contradicts() {
+    play_seeds(1, 1, wakeful(), async |stage| {
+        spread_the_secret(&stage).await;
+        let run_in = |key: &String| {
+            let mut runs = Index::decode(&stage.bucket.bytes(key)).unwrap().runs.into_iter();
+            runs.find(|(run, _)| run.name == name(0)).map(|(run, _)| (key.clone(), run.last))
+        };
+        let (pack, txid) = stage.bucket.keys("packs/").iter().find_map(run_in).unwrap();
+        delete(&stage).await;
+        stage.write(0, Effect::Row { bytes: 100 }).await;
+        stage.crash(stage.running()[0]);
+        stage.sim.sleep(seconds(1)).await;
+        let record = keys::database(&name(0));
+        let (sound_record, sound_pack) = (stage.bucket.bytes(&record), stage.bucket.bytes(&pack));
+        stage.bucket.tamper(&record, |bytes| {
+            let found = DatabaseRecord::decode(&bytes).unwrap();
+            Some(DatabaseRecord { owner: None, txid, ..found }.encode().into())
+        });
+        stage.bucket.tamper(&pack, |bytes| flip_commit_of(&name(0), bytes));
+        let damaged = stage.bucket.bytes(&pack);
+        stage.grow(1).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        assert!(stage.bucket.bytes(&pack) == damaged, "a commit that a repair needs is erased");
+        stage.bucket.restore(&record, sound_record);
+        stage.bucket.restore(&pack, sound_pack);
+        expect_it_to_go(&stage).await;
+    });
+}
+
 #[test]
 fn an_eraser_behind_a_bad_cache_destroys_no_other_databases_commits() {
     for (prefix, fault) in ["packs/", "log/"].into_iter().flat_map(|it| {
