@@ -12,6 +12,7 @@ pub(crate) mod placement;
 pub(crate) mod policy;
 pub(crate) mod probe;
 pub(crate) mod roster;
+pub(crate) mod unlisted;
 pub(crate) mod upgrade;
 pub(crate) mod witness;
 
@@ -25,6 +26,7 @@ use roost_protocol::suspicion::Demand;
 use self::dialling::Outbound;
 use self::identity::Identities;
 use self::roster::{Peer, Roster};
+use self::unlisted::KnownSealed;
 use crate::config::Config;
 use crate::request::Damaged;
 use crate::runtime::metrics::Metrics;
@@ -47,6 +49,7 @@ pub(crate) struct Cluster {
     pub demand: Mutex<Demand>,
     /// `fleet` has been seen to be [upgraded](upgrade).
     pub has_seen_upgrade: AtomicBool,
+    known_sealed: KnownSealed,
 }
 
 impl Cluster {
@@ -62,6 +65,7 @@ impl Cluster {
             outbound: Outbound::default(),
             demand: Mutex::default(),
             has_seen_upgrade: AtomicBool::new(false),
+            known_sealed: KnownSealed::default(),
         });
         cluster.store.set_witness(witness::peers_of(&cluster));
         cluster.store.set_carrier(carrier::peers_of(&cluster));

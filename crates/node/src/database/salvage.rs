@@ -33,9 +33,9 @@ use super::spill::Spill;
 use super::{Service, Term, lost_keys, marker, repeats};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::envelope::ask;
-use crate::cluster::membership;
 use crate::cluster::messages::{Call, Message};
 use crate::cluster::roster::Peer;
+use crate::cluster::{membership, unlisted};
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
@@ -280,7 +280,8 @@ impl Remains {
             Lost::Layers | Lost::Commits => {}
             Lost::Term => unrecorded.extend(self.record.owner),
             Lost::Record => {
-                let members = membership::refresh(cluster).await;
+                let mut members = membership::refresh(cluster).await;
+                members.extend(unlisted::find(cluster, why, &members).await);
                 let question = Message::Holds(self.record.name.clone());
                 let denies = async |peer: &Arc<Peer>| {
                     let relay = peer.route().relay;

@@ -49,7 +49,7 @@ pub(crate) async fn serve(
     }
     let served = match &call.work {
         Work::Sql(sql) => run(term, &call, sql, origin, feedback).await,
-        Work::Describe => Box::pin(describe(term, &call.account(), call.addressee)).await,
+        Work::Describe => Box::pin(describe(term, &call)).await,
         Work::Admin(what) => {
             let answer = Box::pin(admin::serve(term, &call, what)).await;
             answer.map(|answer| Outcome::Admin(Box::new(answer)))
@@ -305,11 +305,8 @@ pub(super) async fn pass_gate(
     term.wal.log.until_leased(read_lease).await;
 }
 
-async fn describe(
-    term: &Arc<Term>,
-    account: &Account,
-    addressee: Addressee,
-) -> Result<Outcome, Absent> {
+async fn describe(term: &Arc<Term>, call: &Call) -> Result<Outcome, Absent> {
+    let (account, addressee) = (&call.account(), call.addressee);
     let name = &account.database;
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if term.databases.open_database(name).is_none() {
@@ -328,6 +325,8 @@ async fn describe(
                 exists,
             }));
         }
+        // A term that has never had a read lease is trusted to own nothing.
+        admit(term, call, false).await?;
     }
     let database =
         Arc::clone(&*term.databases.enter(term, account, addressee, IfUnused::Refuse).await?);

@@ -14,7 +14,7 @@ use roost_sim::world::{BucketFault, Cut, Machine, Requests, Verb};
 
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
-type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
+pub type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
 
 pub const FLIP_FIRST: Harm = |bytes| flip(bytes, 9);
 const FLIP_MIDDLE: Harm = |bytes| flip(bytes.clone(), bytes.len() / 2);

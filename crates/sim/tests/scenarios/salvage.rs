@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join;
 use futures::{TryStreamExt, stream};
-use roost_format::{Quota, Sender, TokenId, keys};
+use roost_format::{
+    Quota, Sender, Slot, Stored, TermId, TermRecord, TermState, TokenId, bundle, keys,
+};
 use roost_node::{
     Account, Admitted, Caller, Config, Description, Edit, Failure, KeyStamp, Node, Request,
 };
@@ -15,7 +17,9 @@ use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Machine};
 use serde_json::json;
 
-use crate::damage::{FLIP_FIRST, FLIP_LABEL_AND_INDEX, REMOVE, expect_damage, replace_the_node};
+use crate::damage::{
+    FLIP_FIRST, FLIP_LABEL_AND_INDEX, Harm, REMOVE, expect_damage, replace_the_node,
+};
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
 
 const CHECK: &str = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
@@ -224,14 +228,111 @@ fn nor_behind_that_of_an_owner_whose_entry_among_the_members_was_removed() {
     play(1, config(), async |stage| delete_behind_an_unlisted_owner(&stage, seconds(10)).await);
 }
 
-/// A known issue: until the owner has written its entry again, nothing leads to it.
 #[test]
-#[should_panic(expected = "a write to the deleted database is acknowledged")]
 fn nor_before_that_owner_has_missed_its_entry() {
     play(1, config(), async |stage| {
         let owner = Some(stage.running()[0]);
-        let _not_yet = stage.bucket.inject(owner, BucketFault::StallUnder(keys::MEMBERS));
-        delete_behind_an_unlisted_owner(&stage, Duration::ZERO).await;
+        let not_yet = stage.bucket.inject(owner, BucketFault::StallUnder(keys::MEMBERS));
+        // It cannot begin another term until the stall is over.
+        let relent = async {
+            stage.sim.sleep(seconds(20)).await;
+            drop(not_yet);
+        };
+        join(delete_behind_an_unlisted_owner(&stage, Duration::ZERO), relent).await;
+    });
+}
+
+/// The owner is frozen, and loses its entry, its database's record, and what `harm` takes of its term's.
+async fn delete_behind_a_frozen_unlisted_owner(stage: &Stage, harm: Harm) {
+    stage.run(0, &["CREATE TABLE t (x)"]).await;
+    let (owner, term) = (stage.owner(0), stage.audit.record(&name(0)).unwrap().owner.unwrap());
+    let frozen = stage.host(owner).unwrap().freeze(None);
+    stage.sim.sleep(seconds(1)).await;
+    let _slow_to_learn = stage.bucket.inject(Some(owner), BucketFault::StallUnder(keys::TERMS));
+    stage.bucket.tamper(&keys::member(term), REMOVE);
+    stage.bucket.tamper(&keys::term(term), harm);
+    stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+    delete_through_a_newcomer(stage).await;
+    drop(frozen);
+    let insert = r#"{"requests":[{"type":"execute","stmt":{"sql":"INSERT INTO t VALUES (1)"}}]}"#;
+    if let Ok(reply) = stage.request(owner, pipeline(0, insert)).await {
+        let is_gone = String::from_utf8_lossy(&reply).contains("no such table");
+        assert!(is_gone, "a write to the deleted database is acknowledged");
+    }
+}
+
+async fn delete_through_a_newcomer(stage: &Stage) {
+    let newcomer = Machine(1);
+    stage.start(newcomer);
+    stage.sim.sleep(seconds(3)).await;
+    let delete = async |node: Node| node.delete(&own(), Caller::ANY_WRITER, None).await;
+    for _ in 0..5 {
+        if stage.call(newcomer, delete).await.is_ok() {
+            return;
+        }
+    }
+    panic!("the database cannot be deleted");
+}
+
+#[test]
+fn nor_while_that_owner_is_frozen() {
+    for harm in [Some, FLIP_FIRST] {
+        play(1, config(), move |stage| async move {
+            delete_behind_a_frozen_unlisted_owner(&stage, harm).await;
+        });
+    }
+}
+
+/// A known issue: only its log is left to lead to it.
+#[test]
+#[should_panic(expected = "a write to the deleted database is acknowledged")]
+fn nor_if_its_terms_record_is_removed_too() {
+    play(1, config(), async |stage| delete_behind_a_frozen_unlisted_owner(&stage, REMOVE).await);
+}
+
+#[test]
+fn the_search_for_an_owner_ends_among_many_terms_and_disturbs_none_that_is_swept_or_never_joined() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let model = TermRecord::decode(&stage.bucket.bytes(&stage.bucket.keys(keys::TERMS)[0]));
+        let add = |term, state| {
+            let mut record = TermRecord { state, ..model.clone().unwrap() };
+            record.member.term = term;
+            stage.bucket.restore(&keys::term(term), record.encode().into());
+            record
+        };
+        let (never_joined, swept) = (TermId(0), TermId(1));
+        add(never_joined, TermState::Open);
+        let seal = add(swept, TermState::Sealed).key_of(Slot(0));
+        stage.bucket.restore(&seal, bundle::seal().into());
+        stage.bucket.tamper(&keys::term(swept), FLIP_FIRST);
+        (1..40_000).for_each(|it| drop(add(TermId(u64::MAX / 40_000 * it), TermState::Sealed)));
+        stage.crash(stage.owner(0));
+        stage.sim.sleep(seconds(1)).await;
+        stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+        delete_through_a_newcomer(&stage).await;
+        assert_eq!(stage.bucket.keys(&keys::log(never_joined)), [""; 0]);
+        assert_eq!(stage.bucket.keys(&keys::log(swept)), [seal]);
+    });
+}
+
+/// That search passes over a term whose log is empty.
+#[test]
+fn a_term_claims_nothing_before_its_first_segment_has_landed() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let (machine, record) = (stage.owner(0), || stage.bucket.bytes(&keys::database(&name(0))));
+        stage.crash(machine);
+        stage.start(machine);
+        stage.sim.sleep(seconds(10)).await;
+        stage.crash(machine);
+        let before = record();
+        let _stalled = stage.bucket.inject(None, BucketFault::StallUnder(keys::LOGS));
+        stage.start(machine);
+        stage.sim.sleep(seconds(2)).await;
+        let describe = async |node: Node| node.describe(&own()).await;
+        assert!(stage.call(machine, describe).await.is_err());
+        assert!(record() == before, "the database is claimed");
     });
 }
 
