@@ -34,3 +34,4 @@ A node acts only on replies, so it does the same in both, and in the second it m
 **Attacked.** By reading only. The argument holds: such a cache and real damage give the same replies to every read, and a conditional write tests only the version, which the bad copy shares.
 The cache busting was attacked by reading, and then with canned replies. One 500 or broken connection on a new URL sent the read back to the cache, which confirmed its own bad copy. Such a read now fails, and is tried again like any other.
 Only after three of those, and no success, are they taken for refusals (`a_read_with_such_a_url_that_merely_fails_is_not_left_to_the_cache`, which failed before). On a store that refuses in that way, three reads fail once.
+That change was attacked by reading only. If a store begins to refuse so after such a URL has worked, reads of objects fail for the 30 s, and none gives a wrong answer. A 400 or 408 that only means a timeout still sends one read to the cache.

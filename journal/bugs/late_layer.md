@@ -22,6 +22,8 @@ There is a new kind of object, which older builds pass over, so the format's ver
 Some series of writes took that key from absent to holding the rows. Once the key is absent again, a network that delivers copies of that series does so again, on a store whose versions follow from the bytes, as S3's do.
 So the key of every layer, pack and overflow object would have to stay occupied for good, against the promise that what no record names leaves the bucket.
 Encrypting each under a key in its database's record would make the copy harmless, but no earlier build could read such a bucket.
+A second reader checked this, and it stands for a write that lands too late for any search, which needs no replay of a series either: the one copy of a write whose sender has died will do.
+It does not show that the delay cannot be shortened. Searching more often would, at the cost of a listing each time.
 
 **What failed.** A write in two steps was built for layers. Eight random bytes reserve the key, again and again until one such write has needed no second copy, and the layer then replaces those on condition of their version.
 With half of all writes of layers landing late, rows came back in 12 layers in ten seeds without it, and in none with it. The 330 scenarios that were run with it passed. So it does stop the copies that a node itself sent.

@@ -1,19 +1,28 @@
 # unlisted_owner: an owner whose entry in `members/` was removed acknowledged writes to a deleted database
 
-**Status:** fixed; open until the owner has missed its entry. **Kind:** lost data.
+**Status:** fixed; open if its term's record is removed too. **Kind:** lost data.
 
 **How it showed.** In the simulator a living term's entry was removed, and its database's record was damaged. A node that started later deleted the database. The owner went on serving the old tables, and acknowledged a write to them.
 Without the damaged record, the two nodes merely did not know of each other.
 
-**Cause.** Where a record is lost, a deletion or a restore asks every member whether it holds the database. The entry was written once, so a later node had nobody to ask.
+**Cause.** Where a record is lost, a deletion or a restore asks every member whether it holds the database. The entries are only hints, so a later node had nobody to ask.
 
-**Fix.** A node that misses its own term in a listing of the members, which it makes every 5 s, writes the entry again. At worst that lists a term which has been swept, and it is swept once more.
+**Fix.** Such a replacement also lists `terms/`. A term there that is not sealed, and has anything but seals in its log, is treated as a member: it must deny that it holds the database, or be sealed, or be fenced if its record is damaged.
+A term that never joined has an empty log, and is left alone. That is sound because a term claims nothing before it has a read lease. A request for a database's description was the one exception, and now waits for the lease before the claim as well as after it.
 
-**Test.** `nor_behind_that_of_an_owner_whose_entry_among_the_members_was_removed` in the simulator's `salvage.rs`, which failed before.
+Also, a node that misses its own term in a listing of the members, which it makes every 5 s, writes the entry again. At worst that lists a term which has been swept, and it is swept once more.
 
-**Cost.** One write after a listing that lacks the entry.
+**Test.** In the simulator's `salvage.rs`: `nor_behind_that_of_an_owner_whose_entry_among_the_members_was_removed`, `nor_before_that_owner_has_missed_its_entry`, `nor_while_that_owner_is_frozen` and
+`a_term_claims_nothing_before_its_first_segment_has_landed`, which all failed before. `the_search_for_an_owner_ends_among_many_terms_and_disturbs_none_that_is_swept_or_never_joined` has 40,000 terms.
 
-**What is left.** That takes up to 5 s, or as long as the owner is frozen. To meet the bug, a new node must start and replace the database within that time, with both objects lost. A store that leaves the entry out of all that node's listings does the same.
-`nor_before_that_owner_has_missed_its_entry` is expected to fail.
+**Cost.** One write after a listing that lacks the entry. Only where a database's record is lost: at least 16 listings for each attempt, and on each node one read and one remembered number for every term there ever was.
+At 100 ms a request that is 1,280 terms a second at best. An attempt that runs out of time must be sent again, and reads only the rest.
 
-**What failed.** Only weighed: finding owners by `terms/` instead. That has a record for every term there ever was, and one that never joined looks open for good, so each such deletion would read them all and seal some.
+**What is left.** With the term's record removed as well, only its log leads to the owner. That owner stops at its next renewal, within about 4 s unless it is frozen or cannot reach `terms/`.
+A store that leaves the term out of both listings does the same. `nor_if_its_terms_record_is_removed_too` is expected to fail.
+
+**What failed.** A build listed `log/` in place of `terms/`, and passed that test. But every term leaves 32 seals there for good, and a listing cannot be remembered from one attempt to the next.
+Taken page by page it ended for 2,000 terms, and never for 5,000. Ranges side by side would put that off, but each attempt would still list 32 times as many keys as now.
+So an old fleet could no longer restore a database after one loss, to guard against three at once. And with the log removed too, nothing at all would name the owner.
+
+**Attacked.** Writing the entry again was at first the whole fix. It left 5 s, or as long as the owner was frozen, and the simulator showed both. The search under `terms/` is newer than that attack, and has not run on real nodes.
