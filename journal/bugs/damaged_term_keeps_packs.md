@@ -46,4 +46,9 @@ So an older build gives no wrong answer and deletes nothing for one. It reports 
 The fence was [attacked](owner_taken_for_gone.md) with real nodes and in the simulator: the eraser of an earlier build destroyed the segments that it had set aside. They now lie among the packs, and are blanked with them even if their slot is lost.
 By reading only: the eraser fences nothing for a record that is denied but listed. A bad cache that hides a term's record from a node for six minutes can make it fence a living term, which costs a failover and no commit.
 
-The erasure from damaged objects is newer than these attacks.
+The erasure from damaged objects is newer than these attacks. Its first version blanked a damaged commit on the word of a record that a later commit in the same log contradicted. That is an older copy,
+and the repair needed the commit (`no_damaged_commit_is_erased_on_the_word_of_a_record_that_the_log_contradicts`, which failed before). A second reader found nothing more, by reading only.
+
+**A sceptic's verdict** on the argument that no fix is possible: it holds for what Roost asks of every store, which is opaque versions and copies of whole objects. Two of its premises are not true of every store.
+Where a version is the MD5 of the bytes, as on S3 without KMS, a write on condition of the MD5 *of what was read* wins only if the damage is really in the store, and could safely write it back beside the blanks.
+And Azure can copy any range within the store, and S3 one of 5 MB or more. Neither was built. The first does nothing behind a bad cache, or where bytes rot under their old version, and the second nothing on other stores. So either would narrow the case, and neither close it.

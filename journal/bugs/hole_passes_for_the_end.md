@@ -1,6 +1,6 @@
 # hole_passes_for_the_end: 32 removed segments in a row ended a log without an error, though later ones named them
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it. **Kind:** lost data.
 
 **How it showed.** In the simulator a node wrote 70 segments and died, and cells 1 to 39 were removed before its seal. The successor served the database without its acknowledged rows, and an export from the bucket read the same.
 
@@ -35,8 +35,19 @@ and the losses before the hole were taken back once the cache was gone.
 
 Such a cell now counts as full unless it has the announced version of the old segment, if there is a sign of trouble: a removed cell, or an old segment that cannot be read either.
 `a_window_of_removed_segments_is_noticed_though_the_sealer_can_read_none_after_it` failed before, and in 2,000 more runs nothing was lost without an error.
-With no such sign, a label that cannot be read is still passed over, or one needless segment that was written over would stop a sound term. That is then a hole with no segment after it.
 The cost is up to 480 small reads for a young log with an unreadable label there, and a loss if one needless segment was removed and another written over.
 
 A long hole is mended from its end, so after its segments were put back it took up to six more requests, 6 s apart. In one of the 2,000 runs one segment stayed lost, with an error that named it.
-By reading, it held a deleted database's commit, and the eraser sealed it before mending had listed it. If so it must be put back again.
+The eraser of that build put a seal over any segment with a deleted database's commit, unless its slot was listed as lost, and so over one that mending had not come to yet.
+It now [blanks such commits where they lie](damaged_term_keeps_packs.md), and seals nothing in a slot that the sealer found empty. `the_eraser_spares_a_segment_that_was_put_back_before_it_was_missed` fails with the old eraser.
+That one run was not replayed.
+
+**Attacked** a fourth time, by damaging the label of every segment after such a hole. With no sign of trouble they were passed over, and rows were lost without an error, though each index still said which slot it was of.
+The survey now reads the whole object if its label cannot be read and its version is new: `a_window_of_removed_segments_is_noticed_though_every_later_label_is_damaged`, which failed before. That costs a read of each such object.
+In 400 runs a sound young log was sealed behind a bad cache, garbled or cut replies, or denied keys, after late and lost writes. All its databases came back once the fault had ended.
+
+**What is left.** If neither label nor index can be read in any segment after the hole, and there is no other sign, the hole still passes for the end.
+A log that ended before the hole, and whose first few needless segments were written over, leaves the same bucket, so one of the two must be taken for the other.
+An error in both would let one stray write to a needless object stop all of a term's databases for good. This loss needs 32 objects removed and all later ones destroyed,
+in a log so young that [the removal of its last one](last_segments.md) could go unnoticed a moment earlier.
+`a_window_of_removed_segments_is_noticed_though_nothing_is_left_of_the_later_ones` is expected to fail, and `needless_segments_that_are_written_over_do_not_stop_a_young_log` pins the other side.

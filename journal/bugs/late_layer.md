@@ -25,6 +25,11 @@ Encrypting each under a key in its database's record would make the copy harmles
 A second reader checked this, and it stands for a write that lands too late for any search, which needs no replay of a series either: the one copy of a write whose sender has died will do.
 It does not show that the delay cannot be shortened. Searching more often would, at the cost of a listing each time.
 
+**A sceptic's verdict:** it holds for plain conditional writes to a store that may apply one at any later time, which is what Roost assumes. But on real stores a write can depend on more than its key.
+A signed URL that expires within minutes would make the store refuse a copy that a proxy or the network has held back, though not one that the store has admitted and applies late. And a multipart upload can be aborted by whoever
+searches, after which no copy of its parts or of its last request makes an object. That takes three requests for each layer, differs between stores, and so costs more than the two steps below. Neither was built, or tried on a store.
+So "impossible" is too strong for a particular store, and right for the promise as it is made for all of them.
+
 **What failed.** A write in two steps was built for layers. Eight random bytes reserve the key, again and again until one such write has needed no second copy, and the layer then replaces those on condition of their version.
 With half of all writes of layers landing late, rows came back in 12 layers in ten seeds without it, and in none with it. The 330 scenarios that were run with it passed. So it does stop the copies that a node itself sent.
 

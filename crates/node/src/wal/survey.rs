@@ -4,10 +4,11 @@
 //! says which of the later cells have been written, so a window that was emptied from outside looks
 //! free too. A segment beyond it shows that the log goes on, and names those that are missing.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::select;
+use futures::future::{join, ready, select};
 use futures::{StreamExt, stream};
 use roost_format::bundle::{Displaced, Label};
 use roost_format::{Slot, TermRecord, keys};
@@ -22,8 +23,18 @@ use crate::world::Object;
 const LISTING_TIME: Duration = Duration::from_secs(1);
 const CELLS_AT_ONCE: usize = 64;
 
-/// The first bytes of a slot's cell.
-type Head = (Slot, Option<Object>);
+/// What a cell shows of a slot in the second round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Shown {
+    Full,
+    Free,
+    /// It is empty, and had been written.
+    Removed,
+    /// It cannot be read, but has the announced version of a needless segment.
+    UnreadableOld,
+    /// It cannot be read, and has another version.
+    UnreadableNew,
+}
 
 pub(crate) struct Survey<'a> {
     pub store: &'a Store,
@@ -45,7 +56,7 @@ impl Survey<'_> {
         };
         let read = async {
             tasks.sleep(LISTING_TIME).await;
-            let heads = self.heads(slots).await;
+            let heads = self.each(slots, |slot| self.head(slot)).await;
             heads.into_iter().filter_map(|(slot, head)| head.and(Some(slot))).collect()
         };
         select(pin!(list), pin!(read)).await.factor_first().0
@@ -66,38 +77,55 @@ impl Survey<'_> {
         if record.watermark.0 >= start {
             return Vec::new();
         }
-        let mut heads = self.heads(start..end.min(start + WINDOW)).await;
-        let is_removed = |(slot, head): &Head| head.is_none() && record.has_written_cell_of(*slot);
-        let is_unreadable =
-            |(_, head): &Head| head.as_ref().is_some_and(|it| Label::of(&it.bytes).is_err());
-        if heads.iter().any(|it| is_removed(it) || is_unreadable(it)) {
-            heads.extend(self.heads(start + WINDOW..end).await);
+        let mut cells = self.each(start..end.min(start + WINDOW), |slot| self.show(slot)).await;
+        if cells.iter().any(|(_, it)| !matches!(it, Shown::Full | Shown::Free)) {
+            cells.extend(self.each(start + WINDOW..end, |slot| self.show(slot)).await);
         }
-        let is_old = |(slot, head): &Head| {
-            head.as_ref().is_some_and(|it| record.announced(*slot) == Some(&it.version.0))
-        };
         // A cell that cannot be read, and has a new version, may be a needless segment that was written
         // over, which must not become a loss. But beside a hole, or behind a bad cache, it may be full.
-        let is_in_doubt = heads.iter().any(|it| is_removed(it) || is_unreadable(it) && is_old(it));
-        let is_full = |it @ (slot, head): &Head| match head.as_ref().map(|it| Label::of(&it.bytes))
-        {
-            None => false,
-            Some(Ok(label)) => {
-                [Label::Segment(record.member.term, *slot), Label::Seal].contains(&label)
-            }
-            Some(Err(_)) => is_in_doubt && !is_old(it),
-        };
-        heads.into_iter().filter(is_full).map(|(slot, _)| slot).collect()
+        let is_in_doubt =
+            cells.iter().any(|(_, it)| matches!(it, Shown::Removed | Shown::UnreadableOld));
+        cells.retain(|&(_, it)| it == Shown::Full || it == Shown::UnreadableNew && is_in_doubt);
+        cells.into_iter().map(|(slot, _)| slot).collect()
     }
 
-    /// A cell that a fence found empty counts as empty.
-    async fn heads(&self, slots: std::ops::Range<u64>) -> Vec<Head> {
-        let head = async |slot| {
-            let key = self.record.key_of(slot);
-            let head = self.store.get(self.why, &key, Some(0..Label::BYTES)).await;
-            (slot, head.filter(|it| Displaced::by(&it.bytes) != Ok(Displaced::Nothing)))
+    async fn show(&self, slot: Slot) -> Shown {
+        let Self { store, why, record, .. } = *self;
+        let Some(head) = self.head(slot).await else {
+            return if record.has_written_cell_of(slot) { Shown::Removed } else { Shown::Free };
         };
-        let reads = Vec::from_iter(slots.map(Slot).filter(|&it| !(self.is_free)(it)).map(&head));
+        let label = match Label::of(&head.bytes) {
+            Ok(label) => label,
+            Err(_) if record.announced(slot) == Some(&head.version.0) => {
+                return Shown::UnreadableOld;
+            }
+            // The index repeats the label. And the fault may be only that of one reply.
+            Err(_) => {
+                let key = record.key_of(slot);
+                match store.get_checked(why, &key, None, |it| Label::of_whole(it)).await {
+                    Some((_, Ok(label))) => label,
+                    _ => return Shown::UnreadableNew,
+                }
+            }
+        };
+        let is_full = [Label::Segment(record.member.term, slot), Label::Seal].contains(&label);
+        if is_full { Shown::Full } else { Shown::Free }
+    }
+
+    /// The first bytes of the slot's cell. One that a fence found empty counts as empty.
+    async fn head(&self, slot: Slot) -> Option<Object> {
+        let head = self.store.get(self.why, &self.record.key_of(slot), Some(0..Label::BYTES)).await;
+        head.filter(|it| Displaced::by(&it.bytes) != Ok(Displaced::Nothing))
+    }
+
+    /// Reads those of the slots that are not known to be free.
+    async fn each<F: Future>(
+        &self,
+        slots: Range<u64>,
+        read: impl Fn(Slot) -> F,
+    ) -> Vec<(Slot, F::Output)> {
+        let slots = slots.map(Slot).filter(|&slot| !(self.is_free)(slot));
+        let reads = Vec::from_iter(slots.map(|slot| join(ready(slot), read(slot))));
         stream::iter(reads).buffer_unordered(CELLS_AT_ONCE).collect().await
     }
 }

@@ -326,6 +326,80 @@ fn a_window_of_removed_segments_is_noticed_though_the_sealer_can_read_none_after
     }
 }
 
+/// A hole ends the ring's first round, and every segment after it is harmed.
+fn harm_all_after_a_hole(harm: Harm) {
+    play(1, config(), move |stage| async move {
+        die_with_a_hole(&stage, 470..512).await;
+        for key in stage.bucket.keys(keys::LOGS) {
+            if let Ok(Label::Segment(_, Slot(512..))) = Label::of(&stage.bucket.bytes(&key)) {
+                stage.bucket.tamper(&key, harm);
+            }
+        }
+        let is_missed = |it: Inspector| async move { it.state(&name(0)).await.is_err() };
+        let is_missed = stage.inspect(Machine(9), 1000.0, is_missed).await;
+        stage.grow(1).await;
+        expect_the_hole_to_be_noticed(&stage).await;
+        assert!(is_missed, "an export would be older");
+    });
+}
+
+#[test]
+fn a_window_of_removed_segments_is_noticed_though_every_later_label_is_damaged() {
+    harm_all_after_a_hole(FLIP_FIRST);
+}
+
+/// A known issue: a log that ends before the hole, and is harmed as in the next test, leaves the same bucket.
+#[test]
+#[should_panic(expected = "the hole passes for the end")]
+fn a_window_of_removed_segments_is_noticed_though_nothing_is_left_of_the_later_ones() {
+    harm_all_after_a_hole(|_| Some(b"noise".into()));
+}
+
+#[test]
+fn needless_segments_that_are_written_over_do_not_stop_a_young_log() {
+    play(1, config(), async |stage| {
+        die_with_a_hole(&stage, 200..200).await;
+        let log = stage.bucket.keys(keys::LOGS);
+        log[..100].iter().for_each(|key| stage.bucket.tamper(key, |_| Some(b"noise".into())));
+        stage.grow(1).await;
+        let ((), waited) = stage.timed(stage.read_back(1)).await;
+        assert!(waited < seconds(10), "{waited:?}");
+    });
+}
+
+/// Mending finds a hole's slots one after another, from its end. Meanwhile they are not among the losses.
+#[test]
+fn the_eraser_spares_a_segment_that_was_put_back_before_it_was_missed() {
+    play(1, config(), async |stage| {
+        stage.write_all(2, Manner::DOGGED).await;
+        let term = stage.audit.record(&name(0)).unwrap().owner.unwrap();
+        let no_watermark = stage.bucket.inject(None, BucketFault::StallUnder(keys::TERMS));
+        while stage.bucket.keys(&keys::log(term)).len() < 450 {
+            stage.write_all(2, Manner::DOGGED).await;
+        }
+        stage.crash(stage.owner(0));
+        stage.sim.sleep(seconds(1)).await;
+        drop(no_watermark);
+        let with_bytes = |key: &String| (key.clone(), stage.bucket.bytes(key));
+        let hole =
+            Vec::from_iter(stage.bucket.keys(&keys::log(term))[20..440].iter().map(with_bytes));
+        hole.iter().for_each(|(key, _)| stage.bucket.tamper(key, REMOVE));
+        stage.grow(1).await;
+        stage.delete(1).await.unwrap();
+        stage.sim.sleep(seconds(300)).await;
+        hole.into_iter().for_each(|(key, bytes)| stage.bucket.restore(&key, bytes));
+        stage.sim.sleep(seconds(200)).await;
+        let mend = async {
+            let ask = || stage.request(stage.running()[0], pipeline(0, r#"{"requests":[]}"#));
+            while ask().await.is_err() {
+                stage.sim.sleep(seconds(6)).await;
+            }
+        };
+        stage.sim.within(seconds(300), mend).await.expect("the other database does not come back");
+        stage.read_back(1).await;
+    });
+}
+
 #[test]
 fn a_window_of_removed_segments_is_noticed_behind_a_fence() {
     play(1, config(), async |stage| {
