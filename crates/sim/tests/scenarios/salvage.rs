@@ -762,6 +762,43 @@ fn nor_does_one_that_arrives_late_and_whose_first_question_is_refused() {
     }
 }
 
+/// The owner answers no question about the key in time, and by then it has been asked to swap.
+#[test]
+fn an_import_that_is_not_found_after_its_504_never_applies() {
+    play(2, sliced(), async |stage| {
+        stage.run(0, &["CREATE TABLE t AS SELECT randomblob(3000000)"]).await;
+        let (via, file) = (stage.all_but(stage.owner(0))[0], stage.export(0).await.unwrap());
+        stage.run(0, &["DROP TABLE t"]).await;
+        let (send, sent) = futures::channel::oneshot::channel();
+        let slow = Box::pin(stream::once(async { Ok::<Bytes, Failure>(sent.await.unwrap()) }));
+        let import =
+            async move |node: Node| node.import(&own(), Caller::ANY_WRITER, Some("k"), slow).await;
+        let import_and_write = async {
+            _ = stage.call(via, import).await;
+            stage.run(0, &["CREATE TABLE since (x)"]).await;
+        };
+        let stall = async |prefix, time_s| {
+            let _stalled = stage.bucket.inject(None, BucketFault::StallUnder(prefix));
+            stage.sim.sleep(seconds(time_s)).await;
+        };
+        let hold_up_layers = async {
+            stage.sim.sleep(seconds(57)).await;
+            _ = send.send(file.clone());
+            for _ in 0..4 {
+                stall("layers/", 9).await;
+                stage.sim.sleep(3 * ROUND_TRIP).await;
+            }
+        };
+        let hold_up_the_owner = async {
+            stage.sim.sleep(seconds(59)).await;
+            stall(keys::CREATION_MARKERS, 52).await;
+        };
+        futures::join!(import_and_write, hold_up_layers, hold_up_the_owner);
+        stage.sim.sleep(seconds(10)).await;
+        stage.run(0, &["SELECT * FROM since"]).await;
+    });
+}
+
 #[test]
 fn a_slow_restore_is_told_the_stamp_when_the_marker_is_lost_too() {
     play(1, config(), async |stage| {

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select};
+use futures::future::{Either, ready, select};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_engine::{Caller, ImportError, Imported, Spool as _};
@@ -25,6 +25,27 @@ use crate::request::Failure;
 const PAGES_PER_TURN: u32 = 64;
 const AUTHORIZED_EVERY: Duration = Duration::from_secs(1);
 
+/// What [`watch_upload`] shares with its import.
+#[derive(Default)]
+struct Watch {
+    /// Why the import must not apply, once its key has been used.
+    settled: OnceLock<Failure>,
+    /// Whichever came first: [`replace`] began to watch the key itself, or the watch failed.
+    ///
+    /// A watch that fails ends the import with "outcome unknown", and the client may look next. So it must
+    /// not do that once the owner may have been asked to swap, which only the router knows when to give up.
+    handover: OnceLock<Result<(), Failure>>,
+}
+
+impl Watch {
+    fn hand_over(&self) -> Result<(), Failure> {
+        match self.settled.get() {
+            Some(refusal) => Err(refusal.clone()),
+            None => self.handover.get_or_init(|| Ok(())).clone(),
+        }
+    }
+}
+
 impl Frontend {
     /// The most that a file may have.
     pub fn max_file_bytes(&self) -> u64 {
@@ -39,10 +60,10 @@ impl Frontend {
         key: Option<&str>,
         file: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<(), E> {
-        let (key, settled) = (self.request_key(key), Arc::default());
-        let watch = watch_upload(self, account, caller, key, &settled);
-        let import = self.import_unless_settled(account, caller, key, file, settled.clone());
-        match select(pin!(watch), pin!(import)).await {
+        let (key, watch) = (self.request_key(key), Arc::default());
+        let watching = watch_upload(self, account, caller, key, &watch);
+        let import = self.import_unless_settled(account, caller, key, file, watch.clone());
+        match select(pin!(watching), pin!(import)).await {
             Either::Left((unwatched, _)) => Err(unwatched.into()),
             Either::Right((ended, _)) => ended,
         }
@@ -54,7 +75,7 @@ impl Frontend {
         caller: Caller,
         key: RequestKey,
         mut file: impl Stream<Item = Result<Bytes, E>> + Unpin,
-        settled: Arc<OnceLock<Failure>>,
+        watch: Arc<Watch>,
     ) -> Result<(), E> {
         let (frontend, account, name) = (self.clone(), account.clone(), account.database.clone());
         let turn = self.transfers.take(&self.tasks, &account).await?;
@@ -73,7 +94,7 @@ impl Frontend {
         let print =
             Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
         let evidence = caller.evidence(&account, Activity::Import(print));
-        let (target, seen) = (account.clone(), settled.clone());
+        let (target, seen) = (account.clone(), watch.clone());
         let work = async move {
             let _turn = turn;
             frontend.policy.holds().check(&evidence)?;
@@ -90,16 +111,13 @@ impl Frontend {
                 };
             let Imported { spool, page_count } =
                 checked.map_err(|error| failure(&frontend, error))?;
-            if let Some(refusal) = seen.get() {
-                return Err(refusal.clone());
-            }
             let spool = Arc::new(Mutex::new(spool));
-            let read = || std::future::ready(Ok(pack(&frontend, &spool, page_count)));
+            let read = || ready(seen.hand_over().map(|()| pack(&frontend, &spool, page_count)));
             replace(&frontend, &account, replacement, read).await?;
             frontend.policy.release_database(&name).await;
             Ok(())
         };
-        match (in_background(self, work).await, settled.get()) {
+        match (in_background(self, work).await, watch.settled.get()) {
             // The probe itself was refused, and has bound the key.
             (Err(_), Some(refusal)) if *refusal != Failure::outlived_key() => {
                 Err(refusal.clone().into())
@@ -139,14 +157,18 @@ async fn watch_upload(
     account: &Account,
     caller: Caller,
     key: RequestKey,
-    settled: &OnceLock<Failure>,
+    watch: &Watch,
 ) -> Failure {
     // The file's hash is not known yet. No file has this one, so any record is another request's.
     let probe = Replacement::new(caller, &account.tenant, key, AdminKind::Import, b"");
     match watch_key(frontend, account, probe, FIRST_ANSWER_WITHIN).await {
-        Ok(Answer::Refused(why)) if why != Failure::key_reused() => _ = settled.set(why),
-        Ok(_) => _ = settled.set(Failure::outlived_key()),
-        Err(unwatched) => return unwatched,
+        Ok(Answer::Refused(why)) if why != Failure::key_reused() => _ = watch.settled.set(why),
+        Ok(_) => _ = watch.settled.set(Failure::outlived_key()),
+        Err(unwatched) => {
+            if let Err(unwatched) = watch.handover.get_or_init(|| Err(unwatched)) {
+                return unwatched.clone();
+            }
+        }
     }
     std::future::pending().await
 }
