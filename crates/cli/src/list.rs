@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::bucket::Direct;
 use crate::client::Connection;
-use crate::error::{Exit, Result};
+use crate::error::Result;
 use crate::output::Output;
 
 const EXAMPLES: &str = "Names come in no useful order. It takes an admin token, and one read of the bucket for each name
@@ -46,13 +46,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
             if inspector.check_fleet().await == Ok(false) {
                 return Err(place.no_fleet());
             }
-            let page = async |query: &ListingQuery| loop {
-                match inspector.list(query).await.map_err(crate::Error::from) {
-                    // A bucket that stays so ends the command.
-                    Err(slow) if slow.exit == Exit::Unavailable => {}
-                    listing => return listing,
-                }
-            };
+            let page = async |query: &ListingQuery| Ok(inspector.list(query).await);
             print(query, page, output).await
         };
         return place.inspect(pace, list).await;

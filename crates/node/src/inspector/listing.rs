@@ -28,6 +28,10 @@ pub struct ListingQuery {
 
 impl ListingQuery {
     pub const MAX_LIMIT: usize = 1000;
+
+    fn begin(&self) -> Listing {
+        Listing { databases: Vec::new(), next: self.after.clone() }
+    }
 }
 
 impl Default for ListingQuery {
@@ -50,11 +54,14 @@ pub struct Names {
 }
 
 impl Inspector {
-    pub async fn list(&self, query: &ListingQuery) -> Result<Listing, Failure> {
+    /// It has no time limit, since one name may need a whole log read, and a second try would be no faster.
+    pub async fn list(&self, query: &ListingQuery) -> Listing {
         let exists = |name| async move {
             self.state(&name).await.map_or(true, |state| state.is_some_and(|state| state.exists()))
         };
-        list(&self.store, &self.tasks, query, exists).await
+        let (mut listing, until) = (query.begin(), self.tasks.now() + PAGE_TIME);
+        fill(&self.store, query, exists, &mut listing, || self.tasks.now() >= until).await;
+        listing
     }
 
     /// Creation markers are listed too, since one may be all that is left of a record.
@@ -79,13 +86,30 @@ impl Inspector {
     }
 }
 
-/// `exists` is asked about a database that was deleted, and may have been made again in its owner's log.
+/// A node's listing, which must be answered in time.
 pub(crate) async fn list<F: Future<Output = bool>>(
     store: &Store,
     tasks: &Tasks,
     query: &ListingQuery,
     exists: impl Fn(DatabaseName) -> F,
 ) -> Result<Listing, Failure> {
+    let mut listing = query.begin();
+    let filled = tasks.within(PAGE_TIME, fill(store, query, exists, &mut listing, || false)).await;
+    if filled.is_none() && listing.next == query.after {
+        return Err(Failure::retry("The bucket is too slow or too busy to be listed"));
+    }
+    Ok(listing)
+}
+
+/// `exists` is asked about a database that was deleted, and may have been made again in its owner's log.
+/// `is_enough` is asked after each page of keys.
+async fn fill<F: Future<Output = bool>>(
+    store: &Store,
+    query: &ListingQuery,
+    exists: impl Fn(DatabaseName) -> F,
+    listing: &mut Listing,
+    is_enough: impl Fn() -> bool,
+) {
     let exists = &exists;
     let judge = |name: DatabaseName| async move {
         let is_listed = query.deleted || {
@@ -97,32 +121,25 @@ pub(crate) async fn list<F: Future<Output = bool>>(
         };
         (name, is_listed)
     };
-    let mut listing = Listing { databases: Vec::new(), next: query.after.clone() };
-    let fill = async {
-        loop {
-            let after = listing.next.as_ref().map(keys::database);
-            let Names { mut names, is_last } = page(store, keys::DATABASES, after).await;
-            let end = names.last().filter(|_| !is_last).cloned();
-            names.retain(|name| name.as_str().starts_with(&query.prefix) && !name.is_internal());
-            let at_once = HEADS_AT_ONCE.min(query.limit);
-            let mut judged = stream::iter(names).map(judge).buffered(at_once);
-            while let Some((name, is_listed)) = judged.next().await {
-                listing.databases.extend(is_listed.then(|| name.clone()));
-                listing.next = Some(name);
-                if listing.databases.len() == query.limit {
-                    return;
-                }
-            }
-            listing.next = end;
-            if is_last {
+    loop {
+        let after = listing.next.as_ref().map(keys::database);
+        let Names { mut names, is_last } = page(store, keys::DATABASES, after).await;
+        let end = names.last().filter(|_| !is_last).cloned();
+        names.retain(|name| name.as_str().starts_with(&query.prefix) && !name.is_internal());
+        let at_once = HEADS_AT_ONCE.min(query.limit);
+        let mut judged = stream::iter(names).map(judge).buffered(at_once);
+        while let Some((name, is_listed)) = judged.next().await {
+            listing.databases.extend(is_listed.then(|| name.clone()));
+            listing.next = Some(name);
+            if listing.databases.len() == query.limit {
                 return;
             }
         }
-    };
-    if tasks.within(PAGE_TIME, fill).await.is_none() && listing.next == query.after {
-        return Err(Failure::retry("The bucket is too slow or too busy to be listed"));
+        listing.next = end;
+        if is_last || is_enough() {
+            return;
+        }
     }
-    Ok(listing)
 }
 
 async fn page(store: &Store, prefix: &str, after: Option<String>) -> Names {

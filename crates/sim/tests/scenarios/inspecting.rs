@@ -1,10 +1,10 @@
 //! Reading the bucket as `verify` and `export --bucket` do.
 
 use futures::future::{Either, select};
-use roost_format::Ring;
-use roost_node::{Config, Inspector};
+use roost_format::{Ring, keys};
+use roost_node::{Config, Inspector, ListingQuery, Node};
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Machine};
+use roost_sim::world::{BucketFault, Machine, Requests};
 
 use crate::stage::{ROW, config, name, play, seconds, sleepy};
 
@@ -41,5 +41,37 @@ fn a_garbled_reply_is_not_reported_as_damage() {
         };
         let (verdict, ()) = futures::join!(stage.inspect(OPERATOR, 1000.0, check), ends);
         assert_eq!(verdict.damaged, []);
+    });
+}
+
+/// Only its dead owner's log shows that the database has been made again.
+#[test]
+fn a_listing_from_the_bucket_waits_for_a_log_that_is_slow_to_read() {
+    play(1, config(), async |stage| {
+        stage.run(0, &["CREATE TABLE t (x)"]).await;
+        stage.delete(0).await.unwrap();
+        stage.run(0, &["CREATE TABLE t (x)"]).await;
+        stage.crash(stage.owner(0));
+        let list = async |it: Inspector| it.list(&ListingQuery::default()).await.databases;
+        assert_eq!(stage.inspect(OPERATOR, 2.0, list).await, [name(0)]);
+    });
+}
+
+/// A known issue: a listing goes by the record, and does not wait for a swap that is on its way.
+#[test]
+#[should_panic(expected = "the deletion lands after the listing")]
+fn a_deletion_that_a_listing_does_not_show_after_its_504_never_applies() {
+    play(1, config(), async |stage| {
+        stage.run(0, &["CREATE TABLE t (x)"]).await;
+        let list = async |node: Node| node.list(&ListingQuery::default()).await;
+        let list = async || stage.call(stage.running()[0], list).await.map(|it| it.databases);
+        let late =
+            stage.bucket.inject(None, BucketFault::Hang(Requests::WritesUnder(keys::DATABASES)));
+        stage.delete(0).await.unwrap_err();
+        let first = list().await;
+        drop(late);
+        stage.sim.sleep(seconds(30)).await;
+        let later = list().await.unwrap();
+        assert!(!first.is_ok_and(|it| it != later), "the deletion lands after the listing");
     });
 }

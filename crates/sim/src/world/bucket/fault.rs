@@ -78,6 +78,7 @@ pub enum Requests {
     },
     Deletes,
     Under(&'static str),
+    WritesUnder(&'static str),
 }
 
 impl Requests {
@@ -91,6 +92,7 @@ impl Requests {
             Self::WritesOver { bytes: most } => *bytes > most,
             Self::Deletes => *verb == Verb::Delete,
             Self::Under(prefix) => key.starts_with(prefix),
+            Self::WritesUnder(prefix) => *verb == Verb::Put && key.starts_with(prefix),
         }
     }
 }
