@@ -1,8 +1,10 @@
 //! Whatever a stream has lost, its client is told before another statement can run.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join, select};
 use roost_engine::{ExecuteError, Limits};
 use roost_format::PAGE_BYTES;
 use serde_json::{Value, json};
@@ -481,7 +483,7 @@ async fn a_stream_that_waited_behind_a_migration_answers_by_its_schema() {
             migrator.all_ok(&["COMMIT"]).await;
         };
         let requests = [execute(waits), describe("SELECT * FROM t")];
-        let (results, ()) = tokio::join!(client.send(&requests), commit);
+        let (results, ()) = join(client.send(&requests), commit).await;
         assert_eq!(results[1]["response"]["result"]["cols"][1]["name"], "y", "{waits}");
     }
 }
@@ -535,7 +537,7 @@ async fn a_stream_keeps_its_temp_tables_beside_a_writer_that_never_makes_way() {
         assert_eq!(client.sql("INSERT INTO t SELECT * FROM scratch").await, "SQLITE_BUSY");
         assert_eq!(client.sql("SELECT * FROM scratch").await, "5");
     };
-    tokio::select! { biased; () = work => {}, () = keep_busy => {} }
+    select(pin!(work), pin!(keep_busy)).await;
 }
 
 #[tokio::test(start_paused = true)]
