@@ -970,3 +970,35 @@ def test_a_command_that_is_overtaken_before_it_has_saved_leaves_nothing(
         asking(proxied).invoke(command, thread(name), durability=durability)
     after = graph.invoke(None, thread(name))
     assert (after["log"], [it.value for it in after["__interrupt__"]]) == ([], ["delete?"])
+
+
+class Said(TypedDict):
+    said: str
+    reply: list[str]
+
+
+class Remembered(Said):
+    memory: Annotated[list[str], operator.add]
+
+
+@pytest.mark.parametrize("as_node", [None, START, "__copy__"])
+def test_a_subgraph_keeps_its_state_when_a_pruned_thread_goes_on_from_its_latest_id(
+    client: roost.Client, name: str, as_node: str | None
+) -> None:
+    failures = ["two"]
+
+    def remember(state: Remembered) -> dict[str, Any]:
+        if state["said"] in failures:
+            raise TimeoutError(failures.pop())
+        return {"memory": [state["said"]], "reply": [*state["memory"], state["said"]]}
+
+    saver = RoostSaver(client)
+    inner = StateGraph(Remembered).add_node(remember).add_edge(START, "remember").compile(True)
+    graph: Any = StateGraph(Said).add_node("in", inner).add_edge(START, "in").compile(saver)
+    graph.invoke({"said": "one"}, thread(name))
+    with pytest.raises(TimeoutError):
+        graph.invoke({"said": "two"}, thread(name))
+    saver.prune([name])
+    if as_node:
+        graph.update_state(thread(name), {"said": "two"} if as_node == START else None, as_node)
+    assert graph.invoke(None, graph.get_state(thread(name)).config)["reply"] == ["one", "two"]

@@ -840,3 +840,16 @@ async def test_the_summary_of_a_response_replaces_nothing_that_its_own_worker_ad
     with contextlib.suppress(roost.Conflict):
         await session.run_compaction({"force": True, "response_id": LATEST})
     assert await session.get_items() == before
+
+
+async def test_a_compaction_deletes_only_what_a_subclass_does(
+    client: roost.Client, name: str
+) -> None:
+    class Marking(RoostSession):
+        async def clear_session(self) -> None:
+            await self.add_items(said("cleared"))
+
+    session = Marking(name, client)
+    await session.add_items(HISTORY)
+    await compacting(session).run_compaction({"force": True})
+    assert await session.get_items() == [*HISTORY, *said("cleared"), *SUMMARY]

@@ -65,6 +65,8 @@ class _Replacement:
     database: str
     items: list[TResponseInputItem] | None = None
     """None until they read or change it."""
+    stored: list[Row] = field(default_factory=list)
+    """What the database had, oldest first, if that was needed."""
     was_added_to: bool = False
     state: Literal["open", "complete", "abandoned"] = "open"
     """A task that begins meanwhile inherits the replacement, and may outlive it."""
@@ -224,7 +226,7 @@ class RoostSession(SessionABC):
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         if replacement := self._replacement_that_is("open"):
-            replacement.items = [*(replacement.items or ()), *copy.deepcopy(items)]
+            (await self._items_of(replacement)).extend(copy.deepcopy(items))
             replacement.was_added_to |= bool(items)
         elif items:
             await refills.check_addition(self.session_id, self.database_name)
@@ -283,7 +285,11 @@ class RoostSession(SessionABC):
         finally:
             _replacement.reset(token)
         replacement.state = "complete"
-        await self._replace(newest.pop(), ["DELETE FROM items"], replacement.items or [])
+        # A subclass need not have cleared anything.
+        pairs = zip(replacement.stored, after := await self._items_of(replacement), strict=False)
+        kept = [row[0] for row, _ in takewhile(lambda it: json.loads(it[0][1]) == it[1], pairs)]
+        delete = "DELETE FROM items WHERE id > ?", [max(kept, default=0)]
+        await self._replace(newest.pop(), [delete], after[len(kept) :])
         return True
 
     async def _get_compaction_snapshot(
@@ -330,7 +336,8 @@ class RoostSession(SessionABC):
             rows = await self._rows((_NEWEST, [-1]))
             # Another task may have changed it meanwhile.
             if replacement.items is None:
-                replacement.items = [json.loads(item) for _, item in reversed(rows)]
+                replacement.stored = rows[::-1]
+                replacement.items = [json.loads(item) for _, item in replacement.stored]
         return replacement.items
 
     async def _check_removal(self) -> None:

@@ -130,6 +130,11 @@ LIST = """SELECT id, ns, metadata_type, metadata FROM checkpoints
   WHERE {} ORDER BY id DESC, ns DESC LIMIT ?"""
 
 LATEST = "SELECT ns, max(id), metadata_type, metadata FROM checkpoints GROUP BY ns"
+# A run from the root's latest checkpoint, by its id, is a replay. A subgraph that keeps its state
+# then starts from its last checkpoint before that one, or before its parent.
+BEFORE_THE_ROOTS = """SELECT id, metadata_type, metadata FROM checkpoints WHERE ns = ? AND id < (
+  SELECT coalesce(parent, id) FROM checkpoints WHERE ns = '' ORDER BY id DESC LIMIT 1)
+  ORDER BY id DESC LIMIT 1"""
 # The oldest checkpoint that a DeltaChannel (?3) is rebuilt from: the nearest with a value for it.
 DELTA_ORIGIN = """WITH RECURSIVE line(id) AS (
   SELECT ?2 UNION SELECT c.parent FROM line JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id

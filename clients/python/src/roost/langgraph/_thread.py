@@ -295,12 +295,16 @@ class Thread:
         """Drops only what is older than what it saw, so a run may go on meanwhile."""
         drops: list[Statement] = []
         for ns, latest, *packed in (yield from self._rows(sql.LATEST)):
-            oldest = latest
-            for channel in self._unpack(*packed).get("counters_since_delta_snapshot") or ():
-                origin = yield from self._rows((sql.DELTA_ORIGIN, [ns, latest, channel]))
-                oldest = min([oldest, *(row[0] for row in origin)])
+            kept = [(latest, *packed)]
+            if ns:
+                kept += yield from self._rows((sql.BEFORE_THE_ROOTS, [ns]))
+            oldest = first = kept[-1][0]
+            for kept_id, *metadata in kept:
+                for channel in self._unpack(*metadata).get("counters_since_delta_snapshot") or ():
+                    origin = yield from self._rows((sql.DELTA_ORIGIN, [ns, kept_id, channel]))
+                    oldest = min([oldest, *(row[0] for row in origin)])
             drops += [(drop, [ns, oldest]) for drop in sql.DROP_BEFORE]
-            drops += [(sql.UNLIST_BEFORE, [ns, latest]), (sql.EXPECT_NO_BRANCH, [ns, latest])]
+            drops += [(sql.UNLIST_BEFORE, [ns, first]), (sql.EXPECT_NO_BRANCH, [ns, latest])]
         try:
             if drops:
                 yield from or_empty(self._database.batch([sql.WRITERS, *drops, *sql.SWEEP]), [])
