@@ -168,18 +168,14 @@ async fn set_quota(args: SetQuota, output: Output) -> Result<()> {
     let named = Value::from_iter(changes.into_iter().filter_map(|(name, to)| Some((name, to?))));
     let path = format!("tenants/{tenant}/quota");
     client.call::<Value>(Method::PATCH, &path, named.to_string()).await?;
-    if is_about_storage && !no_recount && limits_storage(&client, &tenant).await? {
-        recount(&client, &tenant, output).await?;
+    if is_about_storage && !no_recount {
+        // Only a recount reads the rules afresh. Any other answer may be from before the change.
+        match recount(&client, &tenant, output).await {
+            Err(error) if error.message.contains("has no quota on storage") => {}
+            counted => counted?,
+        }
     }
     show(&client, &tenant, output).await
-}
-
-/// Not by the tenant's own path, which waits for its ledger.
-async fn limits_storage(client: &Client, tenant: &Tenant) -> Result<bool> {
-    let listing: Value = client.get("tenants").await?;
-    let found = items(&listing["tenants"]).iter().find(|it| it["name"] == tenant.as_str());
-    Ok(found
-        .is_some_and(|it| ["databases", "bytes"].iter().any(|field| !it["quota"][field].is_null())))
 }
 
 async fn recount(client: &Client, tenant: &Tenant, output: Output) -> Result<()> {

@@ -191,6 +191,36 @@ async fn operators_who_set_different_limits_at_once_undo_none_of_each_others() {
 }
 
 #[tokio::test]
+async fn a_new_quota_is_measured_though_a_node_has_not_heard_of_it() {
+    let fleet = Fleet::start(1).await;
+    fleet.db(0, "a.old").create_notes().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let command =
+        format!("tenant quota a --databases 3 --url http://{}", listener.local_addr().unwrap());
+    let stale = "HTTP/1.1 200 OK\r\ncontent-length: 14\r\n\r\n{\"tenants\":[]}";
+    let balance = async |mut client: TcpStream| {
+        let mut node = TcpStream::connect(fleet.address(0)).await?;
+        let (mut request, mut reply) = ([0; 4096], [0; 4096]);
+        loop {
+            tokio::select! {
+                read = client.read(&mut request) => match &request[..read?] {
+                    [] => return std::io::Result::Ok(()),
+                    it if it.starts_with(b"GET /tenants ") => client.write_all(stale.as_bytes()).await?,
+                    it => node.write_all(it).await?,
+                },
+                read = node.read(&mut reply) => client.write_all(&reply[..read?]).await?,
+            }
+        }
+    };
+    let clients = stream::repeat(()).then(async |()| listener.accept().await.unwrap().0);
+    tokio::select! {
+        ran = fleet.operate(&command) => drop(ran.ok()),
+        () = clients.for_each_concurrent(None, async |client| drop(balance(client).await)) => {}
+    }
+    assert_eq!(fleet.get(0, "/tenants/a").await.json()["stored"]["databases"], 1);
+}
+
+#[tokio::test]
 async fn a_proxys_refusal_of_a_repeat_leaves_the_first_copy_in_doubt() {
     let fleet = Fleet::start(1).await;
     fleet.db(0, "a").create_notes().await;
