@@ -91,7 +91,7 @@ impl Default for Limits {
             reply_bytes: 32 * MIB,
             memory_bytes: 256 * MIB,
             snapshot_bytes_per_database: 256 * MIB,
-            stored_sql_bytes: 256 * KIB,
+            stored_sql_bytes: 512 * KIB,
 
             statement_time: Duration::from_secs(10),
             queued_statement_time: Duration::from_secs(15),

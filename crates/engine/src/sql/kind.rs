@@ -69,6 +69,17 @@ pub fn begins_read_only(mut begin: &str) -> bool {
     last_word.eq_ignore_ascii_case("READONLY")
 }
 
+/// What follows a leading `BEGIN READONLY`. That is how libSQL's Rust client says the same, and SQLite cannot parse it.
+pub fn after_begin_readonly(sql: &str) -> Option<&str> {
+    let (begin, rest) = sql.trim_ascii_start().split_at_checked("BEGIN".len())?;
+    let rest = rest.strip_prefix(|c: char| c.is_ascii_whitespace())?;
+    let (readonly, rest) = rest.trim_ascii_start().split_at_checked("READONLY".len())?;
+    let rest = rest.trim_ascii_start();
+    let is_whole = rest.is_empty() || rest.starts_with([';', '\0']);
+    (begin.eq_ignore_ascii_case("BEGIN") && readonly.eq_ignore_ascii_case("READONLY") && is_whole)
+        .then_some(rest)
+}
+
 /// Whether a text that has failed was meant to leave a transaction open. SQLite cannot say, since
 /// it may have given up before the BEGIN, so this goes by each statement's first word.
 pub fn would_begin(mut sql: &str) -> bool {

@@ -5,7 +5,7 @@ use std::ffi::c_int;
 use roost_hrana::{Effect, Error, NamedArg, RowError, Rows, TooLarge, Value, ValueRef};
 
 use super::errors::may_leave_a_trace;
-use super::kind::begins_read_only;
+use super::kind::{after_begin_readonly, begins_read_only};
 use super::sandbox::{HIDDEN_OPTIMIZE, StandIn};
 use super::{Kind, PARSE_ERROR, settings};
 use crate::BadRequest;
@@ -95,6 +95,9 @@ pub fn compile_first<'c, 's>(
     connection: &'c Connection,
     sql: &'s str,
 ) -> Result<(Statement<'c>, &'s str), Failure> {
+    if let Some(rest) = after_begin_readonly(sql) {
+        return Ok((compile_first(connection, "BEGIN TRANSACTION READONLY")?.0, rest));
+    }
     connection.context().sandbox.forget_asked();
     connection.context().sandbox.compiling = true;
     let compiled = connection.compile(sql);

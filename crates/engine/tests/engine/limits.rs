@@ -235,6 +235,16 @@ async fn stored_sql_is_bounded() {
     assert_eq!(outcomes, ["", "SQL_EXISTS", "SQL_STORE_TOO_LARGE", "", ""]);
 }
 
+/// Unasked, it keeps 30 texts of under 5,000 UTF-16 units, and stores a new one before it closes an old.
+#[tokio::test(start_paused = true)]
+async fn a_stream_has_room_for_all_that_the_javascript_client_stores() {
+    let mut client = TestDatabase::new().client();
+    let store = |id| json!({"type": "store_sql", "sql_id": id, "sql": "語".repeat(4999)});
+    let results = client.send(&Vec::from_iter((0..31).map(store))).await;
+    assert!(results.iter().all(|result| crate::harness::outcome(result).is_empty()));
+    assert_eq!(client.sql("SELECT 1").await, "1");
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_length_of_a_statement_is_bounded_but_not_that_of_a_script() {
     let mut client =

@@ -290,6 +290,19 @@ async fn a_read_only_transaction_refuses_writes_until_it_ends() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_rust_clients_read_only_transaction_is_one_too() {
+    let mut client = TestDatabase::with_table().await.client();
+    for begin in ["BEGIN READONLY", " begin\nreadonly ; -- why"] {
+        let outcomes = client.all(&[begin, "DELETE FROM t", "COMMIT"]).await;
+        assert_eq!(outcomes, ["", "SQLITE_READONLY", ""]);
+    }
+    let script = json!({"type": "sequence", "sql": "SELECT 1; BEGIN READONLY; DELETE FROM t"});
+    assert_eq!(crate::harness::outcome(&client.send(&[script]).await[0]), "SQLITE_READONLY");
+    let outcomes = client.all(&["COMMIT", "BEGIN READONLY; COMMIT"]).await;
+    assert_eq!(outcomes, ["", "SQL_MANY_STATEMENTS"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_that_failed_is_a_write_if_another_copy_of_it_could_commit() {
     const FAILS: &str = "SELECT * FROM missing";
     let batch = |steps: &[&str]| {
