@@ -48,6 +48,7 @@ const PATCHES: &[&str] = &[
     "patches/view-columns.patch",
     "patches/overlooked-failures.patch",
     "patches/virtual-keys.patch",
+    "patches/compile-no-snapshot.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

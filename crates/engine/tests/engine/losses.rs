@@ -503,6 +503,26 @@ async fn a_snapshot_has_its_own_schema_though_a_later_one_has_been_committed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_first_write_waits_its_turn_though_compiling_it_connects_a_virtual_table() {
+    for module in ["fts5(x)", "fts4(x)", "rtree(x, west, east)"] {
+        let create = format!("CREATE VIRTUAL TABLE f USING {module}");
+        let trigger =
+            "CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO f(x) VALUES (new.x); END";
+        let db = database(&[&create, trigger], Limits::default()).await;
+        let (mut first, mut second) = (db.client(), db.client());
+        first.all_ok(&["BEGIN", "INSERT INTO t VALUES (2)"]).await;
+        second.all_ok(&["BEGIN"]).await;
+        let commit = async {
+            sleep(Duration::from_secs(1)).await;
+            first.all_ok(&["COMMIT"]).await;
+        };
+        assert_eq!(join(second.sql("INSERT INTO t VALUES (3)"), commit).await.0, "", "{module}");
+        let after = ["COMMIT", "SELECT sum(x) FROM f", "PRAGMA integrity_check"];
+        assert_eq!(second.all(&after).await, ["", "5", "ok"], "{module}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_that_commits_no_page_ends_no_other_transaction() {
     let db = TestDatabase::with_table().await;
     let mut writer = db.client();
