@@ -18,6 +18,7 @@ use roost_format::{
     TermState, TxId, keys,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
+use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::ownership::{begin_epoch, predecessor};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
@@ -309,7 +310,7 @@ impl Remains {
                 fence_without_record(cluster, why, lost).await.map_err(|it| unfenced(lost, &it))
             };
             join_all(unrecorded.iter().map(&fence)).await.into_iter().collect::<Result<(), _>>()?;
-            term.tasks.sleep(config.lease).await;
+            term.tasks.sleep(READ_LEASE_OUTLASTED).await;
         }
         Ok(())
     }

@@ -861,6 +861,16 @@ fn a_marker_that_the_bucket_denies_for_a_while_lets_no_repeat_through() {
     });
 }
 
+#[test]
+fn a_database_whose_terms_record_is_lost_can_be_deleted_however_long_a_lease_is() {
+    play(1, Config { lease: seconds(60), ..config() }, async |stage| {
+        stage.write(0, ROW).await;
+        let term = stage.bucket.keys(keys::TERMS).remove(0);
+        replace_the_node(&stage, || stage.bucket.tamper(&term, REMOVE)).await;
+        stage.delete(0).await.unwrap();
+    });
+}
+
 /// The deletion has filled the ring's first round with seals, and the sealer reads them all.
 #[test]
 fn a_term_that_was_fenced_without_its_record_is_soon_sealed_once_that_is_put_back() {
