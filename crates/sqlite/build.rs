@@ -49,6 +49,7 @@ const PATCHES: &[&str] = &[
     "patches/overlooked-failures.patch",
     "patches/virtual-keys.patch",
     "patches/compile-no-snapshot.patch",
+    "patches/whole-vacuum.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -12,6 +12,7 @@ use roost_engine::{ImportError, Limits, Spool};
 use roost_format::{PAGE_BYTES, empty_database};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Ledger, Use};
+use rusqlite::config::DbConfig;
 use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB};
 use serde_json::json;
@@ -798,4 +799,55 @@ async fn a_vector_table_that_was_renamed_without_its_inner_tables_can_go_back() 
     import_within(Limits { allows_vectors: true, ..Limits::default() }, pages_of(&client.db))
         .await
         .unwrap();
+}
+
+fn texts_in(file: &[u8], query: &str) -> Vec<String> {
+    let mut stock = stock();
+    stock.deserialize_read_exact(MAIN_DB, file, file.len(), true).unwrap();
+    let mut statement = stock.prepare(query).unwrap();
+    statement.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
+}
+
+fn with_edited_schema(edit: &str) -> Vec<u8> {
+    file(&format!(
+        "PRAGMA page_size = 1024; CREATE TABLE t (x); INSERT INTO t VALUES ('kept'); \
+         CREATE UNIQUE INDEX i ON t (x); CREATE VIEW v AS SELECT x FROM t; \
+         CREATE TRIGGER g AFTER DELETE ON t BEGIN SELECT 1; END; \
+         CREATE VIRTUAL TABLE f USING fts5(x); \
+         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET {edit}"
+    ))
+}
+
+#[tokio::test]
+async fn a_rewrite_keeps_every_object_in_whatever_case_its_row_is_written() {
+    for edit in ["sql = 'create' || substr(sql, 7)", "type = upper(type)"] {
+        let given = with_edited_schema(edit);
+        let imported = import(given.clone()).await.unwrap();
+        let names = "SELECT name FROM sqlite_schema ORDER BY name";
+        assert_eq!(texts_in(&imported, names), texts_in(&given, names), "{edit}");
+        assert_eq!(texts_in(&imported, "SELECT x FROM v"), ["kept"], "{edit}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_is_refused_if_its_rewrite_would_leave_an_object_out() {
+    for name in ["i", "v", "g"] {
+        let given = with_edited_schema(&format!("type = CAST(type AS BLOB) WHERE name = '{name}'"));
+        assert_refused(given, "part of the schema cannot be copied").await;
+    }
+}
+
+/// That format ignores `DESC`, so its indexes do not fit a file of the present one.
+#[tokio::test]
+async fn a_rewrite_keeps_the_rowids_of_a_file_in_the_legacy_format() {
+    let mut old = stock();
+    old.set_db_config(DbConfig::SQLITE_DBCONFIG_LEGACY_FILE_FORMAT, true).unwrap();
+    let script = "PRAGMA page_size = 1024; CREATE TABLE t (x); CREATE INDEX i ON t (x DESC); \
+        INSERT INTO t VALUES ('a'), ('b'), ('c'); DELETE FROM t WHERE x = 'a'; \
+        ALTER TABLE t ADD COLUMN y DEFAULT '!'";
+    old.execute_batch(script).unwrap();
+    let imported = import(old.serialize(MAIN_DB).unwrap().to_vec()).await.unwrap();
+    let query = "SELECT rowid || x || y FROM t ORDER BY x DESC";
+    assert_eq!(texts_in(&imported, query), ["3c!", "2b!"]);
+    assert_eq!(texts_in(&imported, "PRAGMA integrity_check"), ["ok"]);
 }
