@@ -50,6 +50,7 @@ const PATCHES: &[&str] = &[
     "patches/virtual-keys.patch",
     "patches/compile-no-snapshot.patch",
     "patches/whole-vacuum.patch",
+    "patches/oversized-binds.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -1054,3 +1054,43 @@ async fn the_key_of_a_virtual_table_looks_the_same_whether_or_not_it_has_been_re
         assert_eq!(answers, [key, "", key], "{pragma}");
     }
 }
+
+/// Each row's list for its term takes 5 KB, so sixteen cannot be merged, which the seventeenth asks for.
+#[tokio::test(start_paused = true)]
+async fn a_list_that_is_too_long_to_store_takes_no_row_out_of_a_search_index() {
+    let command = |it| format!("INSERT INTO f(f) VALUES ('{it}')");
+    let (optimize, merge, rebuild) =
+        (command("optimize"), command("merge=999,2"), command("rebuild"));
+    let modules = ["fts3(x)", "fts4(x)", "fts4(x, prefix=1)"];
+    // With no other term, the list is in its segment's root.
+    for (module, others) in modules.into_iter().flat_map(|it| [(it, ""), (it, "a z ")]) {
+        let insert =
+            &*format!("INSERT INTO f VALUES ('{others}' || replace(hex(zeroblob(2500)), 0, '0 '))");
+        let other = "INSERT INTO t SELECT max(x) + 1 FROM t";
+        for steps in [
+            &[insert][..],
+            &[&optimize],
+            &[&merge],
+            &[&rebuild],
+            &["SELECT optimize(f) FROM f LIMIT 1"],
+            &["BEGIN", insert, "COMMIT"],
+            &["BEGIN", insert, other, "COMMIT"],
+            &["BEGIN", insert, "SAVEPOINT s", "COMMIT"],
+            &["BEGIN", other, &optimize, "COMMIT"],
+            &["BEGIN", other, &merge, "COMMIT"],
+            &["BEGIN", other, &rebuild, "COMMIT"],
+            &["BEGIN", other, "SELECT optimize(f) FROM f LIMIT 1", "COMMIT"],
+        ] {
+            let limits = Limits { value_bytes: 64 << 10, ..Limits::default() };
+            let db = TestDatabase::with_table().await.fail_over_to(limits);
+            let mut client = db.client();
+            client.all_ok(&[&format!("CREATE VIRTUAL TABLE f USING {module}")]).await;
+            client.all_ok(&[insert; 16]).await;
+            let told = client.all(steps).await;
+            let checks = ["SELECT count(*) FROM f WHERE f MATCH '0'", "PRAGMA integrity_check"];
+            let case = format!("{module} {steps:?} {told:?}");
+            assert_eq!(db.client().all(&checks).await, ["16", "ok"], "{case}");
+            assert!(told.iter().any(|it| it == "SQLITE_TOOBIG"), "{case}");
+        }
+    }
+}

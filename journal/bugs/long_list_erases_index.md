@@ -1,0 +1,19 @@
+# long_list_erases_index: acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB
+
+**Status:** fixed. **Kind:** lost data, wrong answer.
+
+**Found by** a tester of SQL.
+
+**How it showed.** Seventeen rows of 2.2 MB, nearly all one word, went into an FTS3 or FTS4 table. A search then found one of them, or called the database malformed, and its export could not be imported. No fault is needed.
+
+**Cause.** Those modules keep all of a term's occurrences in a segment as one value, and Roost allows a value 16 MiB where stock SQLite allows 1 GB. A bind that is too large leaves its parameter NULL, and they do not look at its result.
+So a merge wrote a NULL, and deleted the segments that it had read.
+
+**Fix.** With `oversized-binds.patch` a statement fails with `SQLITE_TOOBIG` if it uses a parameter that could not be bound for its size, in whatever module. The write is then undone, as for a row that is too large.
+
+**Test.** `a_list_that_is_too_long_to_store_takes_no_row_out_of_a_search_index` in the engine's `sqlite.rs`, which failed before the fix. It has each command that merges, in and out of a transaction.
+
+**Cost.** One more patch. Such a table can still be read, but refuses each write that needs that merge. That takes about 16 million occurrences of one term or indexed prefix. FTS5 has no such limit, and its rows can be copied there.
+An index that was damaged before the fix stays so, and `integrity_check` shows it.
+
+**What failed.** Lifting the limit for the module's own writes was rejected by reading: `VACUUM` could not copy such a row, and a root that large could not be read.
