@@ -8,7 +8,9 @@
 
 **Fix.** That question is gone. The command asks for the recount, which reads the rules from the bucket and says if there is nothing to measure.
 
-**Test.** `a_new_quota_is_measured_though_a_node_has_not_heard_of_it`, in `client_commands.rs`.
+If the node died after the change, the command also passed on the recount's error as its own: exit 5, "not executed", with the quota in force. It now exits 1, and says that the quota is set.
+
+**Test.** `a_new_quota_is_measured_though_a_node_has_not_heard_of_it` and `a_quota_that_was_set_is_not_called_unexecuted_if_its_recount_fails`, in `client_commands.rs`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ use roost_format::{DatabaseName, Tenant};
 use serde_json::{Value, json};
 
 use crate::client::{Client, Connection};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::output::Output;
 use crate::status::{items, word};
 use crate::table::{Cell, columns, number, table, text};
@@ -168,14 +168,17 @@ async fn set_quota(args: SetQuota, output: Output) -> Result<()> {
     let named = Value::from_iter(changes.into_iter().filter_map(|(name, to)| Some((name, to?))));
     let path = format!("tenants/{tenant}/quota");
     client.call::<Value>(Method::PATCH, &path, named.to_string()).await?;
+    let is_set = |rest: &str, error: Error| {
+        Error::failed(format_args!("the quota is set, but {rest}: {}", error.message))
+    };
     if is_about_storage && !no_recount {
         // Only a recount reads the rules afresh. Any other answer may be from before the change.
         match recount(&client, &tenant, output).await {
             Err(error) if error.message.contains("has no quota on storage") => {}
-            counted => counted?,
+            counted => counted.map_err(|it| is_set("`roost tenant recount` is still due", it))?,
         }
     }
-    show(&client, &tenant, output).await
+    show(&client, &tenant, output).await.map_err(|it| is_set("cannot be shown", it))
 }
 
 async fn recount(client: &Client, tenant: &Tenant, output: Output) -> Result<()> {

@@ -87,7 +87,12 @@ impl SigningKey {
         let mut header = Header::new(Algorithm::EdDSA);
         header.kid = Some(self.id.to_string());
         let key = EncodingKey::from_ed_der(&self.pkcs8);
-        jsonwebtoken::encode(&header, claims, &key).expect("the key was checked when it was read")
+        // Or a thief could work out the ids of tokens that are yet to be made, and revoke those.
+        let mut nonce = [0; 12];
+        aws_lc_rs::rand::fill(&mut nonce).expect("the system has randomness");
+        let mut claims = serde_json::json!(claims);
+        claims["jti"] = STANDARD.encode(nonce).into();
+        jsonwebtoken::encode(&header, &claims, &key).expect("the key was checked when it was read")
     }
 }
 

@@ -88,6 +88,13 @@ mod tests {
     use crate::token::{Mode, Scope, SigningKey};
 
     #[test]
+    fn a_tokens_id_cannot_be_told_from_its_claims() {
+        let json = serde_json::json!({ "admin": true, "access": "rw", "exp": 10 });
+        let (key, claims) = (SigningKey::generate(), Claims::from_json(json).unwrap());
+        assert_ne!(id_of(&key.sign(&claims)), id_of(&key.sign(&claims)));
+    }
+
+    #[test]
     fn a_remembered_token_still_expires_and_still_goes_with_its_key() {
         let key = SigningKey::generate();
         let verifier =

@@ -190,34 +190,50 @@ async fn operators_who_set_different_limits_at_once_undo_none_of_each_others() {
     assert_eq!(fleet.get(0, "/tenants").await.json()["tenants"][0]["quota"], quota);
 }
 
-#[tokio::test]
-async fn a_new_quota_is_measured_though_a_node_has_not_heard_of_it() {
-    let fleet = Fleet::start(1).await;
-    fleet.db(0, "a.old").create_notes().await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let command =
-        format!("tenant quota a --databases 3 --url http://{}", listener.local_addr().unwrap());
-    let stale = "HTTP/1.1 200 OK\r\ncontent-length: 14\r\n\r\n{\"tenants\":[]}";
-    let balance = async |mut client: TcpStream| {
-        let mut node = TcpStream::connect(fleet.address(0)).await?;
+/// Answers by itself the requests that begin with `start`.
+async fn answering_proxy(fleet: &Fleet, start: &'static str, status: u16, body: &str) -> String {
+    let (listener, node) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), fleet.address(0));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let answer = format!("HTTP/1.1 {status} \r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let serve = async move |mut client: TcpStream| {
+        let mut node = TcpStream::connect(node).await?;
         let (mut request, mut reply) = ([0; 4096], [0; 4096]);
         loop {
             tokio::select! {
                 read = client.read(&mut request) => match &request[..read?] {
                     [] => return std::io::Result::Ok(()),
-                    it if it.starts_with(b"GET /tenants ") => client.write_all(stale.as_bytes()).await?,
+                    it if it.starts_with(start.as_bytes()) => client.write_all(answer.as_bytes()).await?,
                     it => node.write_all(it).await?,
                 },
                 read = node.read(&mut reply) => client.write_all(&reply[..read?]).await?,
             }
         }
     };
-    let clients = stream::repeat(()).then(async |()| listener.accept().await.unwrap().0);
-    tokio::select! {
-        ran = fleet.operate(&command) => drop(ran.ok()),
-        () = clients.for_each_concurrent(None, async |client| drop(balance(client).await)) => {}
-    }
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let serve = serve.clone();
+            tokio::spawn(async move { serve(client).await });
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_new_quota_is_measured_though_a_node_has_not_heard_of_it() {
+    let fleet = Fleet::start(1).await;
+    fleet.db(0, "a.old").create_notes().await;
+    let url = answering_proxy(&fleet, "GET /tenants ", 200, r#"{"tenants":[]}"#).await;
+    fleet.operate(&format!("tenant quota a --databases 3 --url {url}")).await.ok();
     assert_eq!(fleet.get(0, "/tenants/a").await.json()["stored"]["databases"], 1);
+}
+
+#[tokio::test]
+async fn a_quota_that_was_set_is_not_called_unexecuted_if_its_recount_fails() {
+    let fleet = Fleet::start(1).await;
+    let refusal = r#"{"code":"RETRY","message":"no"}"#;
+    let url = answering_proxy(&fleet, "POST /tenants/a/recount", 503, refusal).await;
+    let command = format!("tenant quota a --databases 3 --patience 2s --url {url}");
+    fleet.operate(&command).await.fails(1, "the quota is set");
 }
 
 #[tokio::test]
