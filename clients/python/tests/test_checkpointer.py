@@ -7,6 +7,7 @@ import inspect
 import itertools
 import operator
 import os
+import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 from pathlib import Path
 from typing import Annotated, Any, TypedDict, cast
@@ -1002,3 +1003,50 @@ def test_a_subgraph_keeps_its_state_when_a_pruned_thread_goes_on_from_its_latest
     if as_node:
         graph.update_state(thread(name), {"said": "two"} if as_node == START else None, as_node)
     assert graph.invoke(None, graph.get_state(thread(name)).config)["reply"] == ["one", "two"]
+
+
+@pytest.mark.filterwarnings("ignore:.*v3")
+@pytest.mark.parametrize("kind", ["v2", "v3", "v3, sync"])
+@pytest.mark.parametrize("is_overtaken", [False, True])
+async def test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_failure(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    kind: str,
+    is_overtaken: bool,
+) -> None:
+    def asking(client: roost.Client) -> Any:
+        builder = StateGraph(Turns).add_edge(START, "ask")
+        builder.add_node("ask", lambda _: {"log": [interrupt("look?"), interrupt("delete?")]})
+        return builder.compile(RoostSaver(client))
+
+    async def answer_and_close(graph: Any, *args: Any) -> None:
+        if kind == "v2":
+            async with contextlib.aclosing(graph.astream_events(*args, version="v2")) as events:
+                async for event in events:
+                    if "__interrupt__" in event["data"].get("chunk", ()):
+                        await asyncio.sleep(0.05)
+                        return
+        elif kind == "v3":
+            async with await graph.astream_events(*args, version="v3") as events:
+                async for event in events:
+                    if event["params"].get("interrupts"):
+                        return
+        else:
+            with graph.stream_events(*args, version="v3") as events:
+                next(event for event in events if event["params"].get("interrupts"))
+
+    def delay() -> None:
+        if len(proxy.seen) == 1 and is_overtaken:
+            graph.invoke({"log": []}, thread(name))
+        elif len(proxy.seen) > 1:
+            time.sleep(0.3)
+            answered.append(None)
+
+    graph, answered = asking(client), list[None]()
+    [asked] = graph.invoke({"log": []}, thread(name))["__interrupt__"]
+    proxy.after_each = delay
+    with pytest.raises(roost.Conflict) if is_overtaken else contextlib.nullcontext():
+        await answer_and_close(asking(proxied), Command(resume={asked.id: "yes"}), thread(name))
+    assert len(answered) == len(proxy.seen) - 1 > 0

@@ -11,8 +11,12 @@ the error in place of its next output or its end.
 LangGraph neither tells a saver which run a call is of, nor calls it when a run ends. So this wraps
 a graph's `stream` and `astream`, through which every run goes. Nothing else marks a run as failed,
 so the graphs of other savers behave as before.
+
+A stream of events that is closed early cancels its run, which then does not wait for its saves, or
+closes it and drops what that raises. So a run that is cancelled waits here, and `abort` is wrapped.
 """
 
+import asyncio
 import contextlib
 import functools
 import sys
@@ -27,12 +31,23 @@ from langgraph.utils.config import ensure_config  # type: ignore[attr-defined]
 # Subgraphs inherit it. LangGraph leaves keys with this prefix out of what it stores and shows.
 _KEY = "__pregel_roost_run"
 _END = object()
+# Far more turns of the event loop than LangGraph takes from the end of one save to the next.
+_QUIET_TURNS = 50
 
 
 class _Run:
     """One call of a root graph, with all its subgraphs."""
 
-    failure: Exception | None = None
+    def __init__(self) -> None:
+        self.failure: Exception | None = None
+        self.saves = 0
+        """How many are under way in the event loop."""
+
+    async def finish_saves(self) -> None:
+        quiet = 0
+        while quiet < _QUIET_TURNS:
+            quiet = 0 if self.saves else quiet + 1
+            await asyncio.sleep(0.005 if self.saves else 0)
 
     def check(self) -> None:
         if self.failure is not None:
@@ -60,6 +75,18 @@ def in_run(config: RunnableConfig | None) -> Iterator[None]:
         raise
 
 
+@contextlib.contextmanager
+def saving(config: RunnableConfig) -> Iterator[None]:
+    """Surrounds an async save."""
+    run = run_of(config) or _Run()
+    run.saves += 1
+    try:
+        with in_run(config):
+            yield
+    finally:
+        run.saves -= 1
+
+
 def require_watched(config: RunnableConfig) -> None:
     if _KEY not in config["configurable"]:
         raise RuntimeError(
@@ -84,18 +111,55 @@ def watch_runs() -> None:
     async def awatched(
         self: Any, input: Any, config: Any = None, **options: Any
     ) -> AsyncIterator[Any]:
+        is_root = run_of(ensure_config(self.config, config)) is None
         with _watching(self, config) as (run, config):
             chunks: Any = astream(self, input, config, **options)
-            async with contextlib.aclosing(chunks):
-                with _hidden_from_the_loop():
-                    step = anext(chunks, _END)
-                while (chunk := await step) is not _END:
+            try:
+                async with contextlib.aclosing(chunks):
+                    with _hidden_from_the_loop():
+                        step = anext(chunks, _END)
+                    while (chunk := await step) is not _END:
+                        run.check()
+                        yield chunk
+                        step = anext(chunks, _END)
+            except asyncio.CancelledError:
+                if is_root:
+                    await run.finish_saves()
                     run.check()
-                    yield chunk
-                    step = anext(chunks, _END)
+                raise
 
     Pregel.stream = watched  # type: ignore[method-assign]
     Pregel.astream = awatched  # type: ignore[method-assign]
+    _watch_aborts()
+
+
+def _watch_aborts() -> None:
+    try:
+        from langgraph.stream import AsyncGraphRunStream, GraphRunStream
+    except ImportError:
+        # LangGraph 1.3 says that they are about to go.
+        return
+    abort, aabort = GraphRunStream.abort, AsyncGraphRunStream.abort
+
+    def run_behind(chunks: Any) -> _Run:
+        frame = getattr(chunks, "gi_frame", None) or getattr(chunks, "ag_frame", None)
+        run = frame.f_locals.get("run") if frame else None
+        return run if isinstance(run, _Run) else _Run()
+
+    @functools.wraps(abort)
+    def watched(self: Any) -> None:
+        run = run_behind(getattr(self, "_graph_iter", None))
+        abort(self)
+        run.check()
+
+    @functools.wraps(aabort)
+    async def awatched(self: Any) -> None:
+        run = run_behind(getattr(self, "_graph_aiter", None))
+        await aabort(self)
+        run.check()
+
+    GraphRunStream.abort = watched  # type: ignore[method-assign]
+    AsyncGraphRunStream.abort = awatched  # type: ignore[method-assign]
 
 
 @contextlib.contextmanager

@@ -21,7 +21,7 @@ from .._plan import Plan
 from .._sync import Client
 from ._delta import Ancestry
 from ._pieces import Hints
-from ._run import in_run, watch_runs
+from ._run import in_run, saving, watch_runs
 from ._thread import Thread
 from ._update import watch_updates
 
@@ -133,7 +133,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        with in_run(config):
+        with saving(config):
             plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
             return await self._databases.arun(plan)
 
@@ -155,7 +155,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        with in_run(config):
+        with saving(config):
             plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
             await self._databases.arun(plan)
 

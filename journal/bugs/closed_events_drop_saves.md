@@ -1,0 +1,18 @@
+# closed_events_drop_saves: closing a stream of LangGraph events neither waited for its last saves nor raised their failure
+
+**Status:** fixed. **Kind:** lost data. **Found by** a tester of the clients and connectors, in an attack on [an earlier fix](subgraph_save_dropped.md).
+
+**How it showed.** A worker answered the first of two questions through `astream_events`, was shown the second, and closed the stream. With a save of 300 ms, its next answer went to the first question.
+If another worker had overtaken it, the close raised nothing.
+
+**Cause.** That close cancels the task that drives the run. If the run is already waiting for its saves, it is that wait which is cancelled. And a cancelled run's failure was not looked at.
+Version 3 of those streams closes the run instead, and drops whatever that raises.
+
+**Fix.** A run that is cancelled waits until no save is under way and none has begun for fifty turns of the event loop, and then raises their failure if there is one. So does `abort` on a stream of version 3.
+
+**Test.** `test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_failure`, in `clients/python/tests/test_checkpointer.py`.
+
+**Cost.** A cancellation waits for saves, as LangGraph's own does at any other moment; a second one ends that wait. Two more of LangGraph's methods are wrapped.
+A subclass of the saver that waits for something of its own before it passes a save on is not waited for meanwhile.
+
+**What failed.** Nothing.
