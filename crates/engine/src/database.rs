@@ -18,6 +18,18 @@ use crate::{Closed, Cut, ExecuteError, Executed, Offload, PageSource, Request, v
 /// Dropping it closes it.
 pub struct Database(pub(crate) Arc<Shared>);
 
+/// A reply that has not left the node. Its stream's idle time begins when this is dropped.
+pub struct Withheld<'a>(&'a Shared, RequestId);
+
+impl Drop for Withheld<'_> {
+    fn drop(&mut self) {
+        let now = self.0.engine.env.now();
+        if let Some(latest) = self.0.state.lock().streams.latest(self.1) {
+            (latest.withheld, latest.ended) = (latest.withheld.saturating_sub(1), now);
+        }
+    }
+}
+
 /// What a database's requests and connections share.
 pub(crate) struct Shared {
     pub engine: Arc<Common>,
@@ -160,6 +172,13 @@ impl Database {
     pub fn answer_again(&self, request: &Request, key: u128) -> Option<Executed> {
         let (id, now) = (RequestId { key, body_hash: request.body_hash }, self.0.engine.env.now());
         self.0.state.lock().streams.answer_again(id, now).map(Executed::from)
+    }
+
+    /// For a request that has its reply. `None` if its stream holds nothing that idleness could end.
+    pub fn withhold(&self, request: &Request, key: u128) -> Option<Withheld<'_>> {
+        let id = RequestId { key, body_hash: request.body_hash };
+        self.0.state.lock().streams.latest(id)?.withheld += 1;
+        Some(Withheld(&self.0, id))
     }
 
     /// Publishes a transaction that changes nothing, as [`Write::publish`](crate::Write::publish)

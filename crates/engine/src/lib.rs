@@ -29,7 +29,7 @@ mod stream;
 mod vfs;
 
 pub use caller::{Admitted, Caller, Signer, Subject};
-pub use database::Database;
+pub use database::{Database, Withheld};
 pub use engine::{Engine, Request};
 pub use error::{BadRequest, Closed, ExecuteError};
 pub use import::{ImportError, Imported};

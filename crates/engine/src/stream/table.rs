@@ -47,6 +47,8 @@ pub struct Latest {
     pub request: RequestId,
     pub answer: Answer,
     pub ended: Duration,
+    /// How many copies of the answer have yet to be sent. Until then its client cannot go on.
+    pub withheld: usize,
 }
 
 pub struct Held {
@@ -70,7 +72,8 @@ impl Held {
     }
 
     fn idle_for(&self, now: Duration) -> Option<Duration> {
-        self.connection.is_some().then(|| now.saturating_sub(self.latest.ended))
+        let since = if self.latest.withheld > 0 { now } else { self.latest.ended };
+        self.connection.is_some().then(|| now.saturating_sub(since))
     }
 
     fn has_expired(&self, now: Duration, limits: &Limits) -> bool {
@@ -135,9 +138,14 @@ impl Streams {
     /// For a repeat of a held stream's latest request. Its client may only now get the baton, so
     /// the stream's idle time begins anew.
     pub fn answer_again(&mut self, request: RequestId, now: Duration) -> Option<Answer> {
-        let latest = &mut self.held.values_mut().find(|it| it.latest.request == request)?.latest;
+        let latest = self.latest(request)?;
         latest.ended = now;
         Some(latest.answer.clone())
+    }
+
+    /// If the request is a held stream's latest.
+    pub fn latest(&mut self, request: RequestId) -> Option<&mut Latest> {
+        self.held.values_mut().map(|held| &mut held.latest).find(|it| it.request == request)
     }
 
     /// With no answer, one of the request's repeats runs in its place.

@@ -110,7 +110,7 @@ impl Ticket {
         state.streams.land(self.request, Some(&answer));
         let engine = &self.shared.engine;
         let now = engine.env.now();
-        let latest = Latest { request: self.request, answer, ended: now };
+        let latest = Latest { request: self.request, answer, ended: now, withheld: 0 };
         let before = self.resumed.and_then(|id| state.streams.remove(id));
 
         if let Destination::Stream { id, sequence, ended_transaction } = destination {

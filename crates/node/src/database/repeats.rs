@@ -171,6 +171,13 @@ pub(super) async fn bind_reused_key(
     database.bind_key(term, record.expect("it is final"), by, deadline).await.map(drop)
 }
 
+/// A client that sets no key may still send a COMMIT twice, and should get the same reply. So its
+/// step stands in for one.
+pub(super) fn key_of(sql: &Sql, request: &Request) -> RequestKey {
+    let stand_in = request.transaction_step().filter(|_| !sql.key_is_clients);
+    stand_in.map_or(sql.key, |(step, _)| Step::key(step))
+}
+
 /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
 /// no turn, so retries add nothing to the queue for CPU.
 pub(super) async fn recall(
@@ -189,9 +196,7 @@ pub(super) async fn recall(
         Box::pin(read_old_records(term, database, request.holder())).await?;
     }
     let may_commit = database.unread_layers().is_empty();
-    // A client that sets no key may still send a COMMIT twice, and should get the same reply.
-    let stand_in = step.filter(|_| !sql.key_is_clients);
-    let key = stand_in.map_or(sql.key, Step::key);
+    let key = key_of(sql, request);
     let held = (
         hold(term, database, key).await?,
         match step {
@@ -204,7 +209,7 @@ pub(super) async fn recall(
     match key_use(term, request.holder(), |key| database.look_up(key), key, hash).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return repeat(database, record),
-        KeyUse::AnotherRequest if stand_in.is_some() => return Err(baton_reused()),
+        KeyUse::AnotherRequest if key != sql.key => return Err(baton_reused()),
         KeyUse::AnotherRequest => {
             if refusal_binds_key(sql) {
                 let by = (sql.caller, request.holder());

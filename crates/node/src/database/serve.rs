@@ -17,7 +17,7 @@ use roost_protocol::scheduler::tuning::cpu::{
 use roost_protocol::scheduler::{Account, End};
 
 use super::open::{OpenDatabase, Runner, Ungated};
-use super::repeats::{Recalled, recall};
+use super::repeats::{Recalled, key_of, recall};
 use super::table::{Absent, IfUnused};
 use super::{Service, Term, admin, foreign_keys, marker};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
@@ -157,6 +157,8 @@ async fn run(
         };
         (Arc::clone(&in_use), ungated)
     };
+    let _withheld =
+        database.engine.withhold(&request, u128::from_le_bytes(key_of(sql, &request).0));
     drop(request);
     let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
     let (outcome, needs) = match ungated {

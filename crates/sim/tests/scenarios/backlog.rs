@@ -3,7 +3,8 @@
 use futures::future::{join, join_all};
 use roost_node::Request;
 use roost_sim::clients::Manner;
-use roost_sim::world::Machine;
+use roost_sim::world::{BucketFault, Machine};
+use serde_json::{Value, json};
 
 use crate::stage::{ROUND_TRIP, ROW, config, name, pipeline, play, seconds};
 
@@ -95,5 +96,37 @@ fn a_tenant_whose_waiting_writers_want_every_stack_leaves_some_for_its_neighbour
             stage.clients.write(&name(0), ROW, Manner::once_via(Machine(0))).await.unwrap();
         };
         join(join_all((0..400).map(wait_for_the_turn)), neighbour).await;
+    });
+}
+
+#[test]
+fn a_transaction_is_not_idle_while_its_reply_waits_for_the_bucket() {
+    play(1, config(), async |stage| {
+        let send = async |baton: &Value, sql: &[&str]| {
+            let execute = |sql| json!({ "type": "execute", "stmt": { "sql": sql } });
+            let body =
+                json!({ "baton": baton, "requests": Vec::from_iter(sql.iter().map(execute)) });
+            let reply = stage.request(Machine(0), pipeline(0, body.to_string())).await.unwrap();
+            serde_json::from_slice::<Value>(&reply).unwrap()
+        };
+        let insert = "INSERT INTO t VALUES (1)";
+        stage.run(0, &["CREATE TABLE t(x)"]).await;
+        let stall = stage.bucket.inject(None, BucketFault::Stall);
+        let write_after = async |trips| {
+            stage.sim.sleep(ROUND_TRIP * trips).await;
+            stage.run(0, &[insert]).await;
+        };
+        let transaction = async {
+            stage.sim.sleep(ROUND_TRIP).await;
+            let begun = send(&Value::Null, &["BEGIN IMMEDIATE", insert]).await;
+            stage.sim.sleep(seconds(1)).await;
+            let ended = send(&begun["baton"], &["COMMIT"]).await;
+            assert_eq!(ended["results"][0]["type"], "ok", "{ended}");
+        };
+        let recover = async {
+            stage.sim.sleep(seconds(6)).await;
+            drop(stall);
+        };
+        join(join(write_after(0), write_after(2)), join(transaction, recover)).await;
     });
 }
