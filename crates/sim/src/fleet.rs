@@ -91,6 +91,11 @@ impl Fleet {
 
     /// Does nothing if a node runs there already.
     pub fn start(&self, machine: Machine) -> Host {
+        self.start_with(machine, self.config.clone())
+    }
+
+    /// The same, for a node that is unlike the others.
+    pub fn start_with(&self, machine: Machine, config: Config) -> Host {
         if let Some(host) = self.host(machine) {
             return host;
         }
@@ -99,7 +104,7 @@ impl Fleet {
         let process = self.sim.new_process(&name);
         let host = Host::new(&self.sim, process);
         self.running.lock().insert(machine, host.clone());
-        let config = Config { address: name.clone(), name, ..self.config.clone() };
+        let config = Config { address: name.clone(), name, ..config };
         let (world, network) = (self.world(machine, &host), self.network.clone());
         let main = async move {
             let node = Node::start(config, world).await.expect("the fleet's record is intact");

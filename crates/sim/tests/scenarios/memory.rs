@@ -147,6 +147,28 @@ fn a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes() {
     });
 }
 
+/// A known issue: the replies are within the share of their first node, and far over that of the next.
+#[test]
+#[should_panic(expected = "the successor takes no write")]
+fn a_database_with_many_kept_replies_takes_writes_on_a_smaller_node() {
+    play_seeds(1, 1, config(), async |stage| {
+        for key in 0..100 {
+            let request = begin("t", 0, &[CREATE, LARGE_REPLY]);
+            let keyed = Request { idempotency_key: Some(key.to_string()), ..request };
+            stage.request(NODE, keyed).await.unwrap();
+        }
+        stage.sim.sleep(seconds(10)).await;
+        stage.crash(NODE);
+        let smaller = Machine(1);
+        stage.start_with(smaller, Config { memory_bytes: 256 << 20, ..cramped() });
+        stage.sim.sleep(seconds(10)).await;
+        assert_eq!(stage.count_rows(smaller, 0).await, "100");
+        stage.sim.sleep(seconds(20)).await;
+        let write = stage.unless_refused(smaller, begin("t", 0, &["INSERT INTO t VALUES (2)"]));
+        assert!(write.await.is_some(), "the successor takes no write");
+    });
+}
+
 /// Returns once the guest is refused for all that the database keeps.
 async fn fill_with_a_guests_replies(stage: &Stage) {
     for key in 0.. {
