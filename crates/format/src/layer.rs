@@ -47,7 +47,7 @@ pub struct LayerRef {
     pub idempotency_bytes: u32,
     pub newest_idempotency_record: Option<Age>,
     /// It is one range of a file that was too large to hold in memory. It lies beneath all layers
-    /// that are not, and is never merged: it goes when all its pages have been changed.
+    /// that are not, and is merged only once most of its pages have been changed or given back.
     pub is_slice: bool,
     index_hash: u64,
     /// The number of its last part, and the size of each before that.

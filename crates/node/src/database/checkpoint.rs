@@ -73,6 +73,12 @@ pub(super) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool 
             return true;
         }
     }
+    // How much that leaves of each layer is known only at a checkpoint.
+    let has_shrunk = database.engine.page_count_and_txid().0 < record.page_count;
+    let layer_bytes = base.image.layers.iter().map(|layer| layer.stored_bytes());
+    if has_shrunk && layer_bytes.sum::<u64>() > MAX_RELEASE_MERGE_BYTES {
+        return true;
+    }
     let blocks = database.idempotency_blocks(base.first_inline_block..u32::MAX);
     let new_bytes = changed_bytes + stored_bytes(&record.pages, &blocks);
     if changed_bytes == 0 || new_bytes <= MAX_INLINE_BYTES as u64 {
@@ -147,7 +153,9 @@ pub(super) async fn checkpoint(
     if then != Then::HandOver || Spill::is_needed(&record, &service.config) {
         layers.retain(|stock| stock.live_bytes(record.age) > 0);
         spilled = record.spill();
-        if is_under_quota && sheds_expired_replies(&layers, record.age, merge_budget) {
+        if sheds_returned_pages(&layers, &record, merge_budget)
+            || is_under_quota && sheds_expired_replies(&layers, record.age, merge_budget)
+        {
             spilled.get_or_insert_default();
         }
     }
@@ -294,15 +302,25 @@ struct Stock {
 }
 
 impl Stock {
+    fn bytes_at(&self, positions: impl Iterator<Item = usize>) -> u64 {
+        let places = positions.map(|position| self.layer.index.place(position..position + 1));
+        places.map(|place| place.end - place.start).sum()
+    }
+
+    /// Of its pages beyond the end of a database of this size.
+    fn bytes_beyond(&self, page_count: u32) -> u64 {
+        let index = &self.layer.index;
+        self.bytes_at((0..index.page_count()).filter(|&at| index.page_at(at).0 > page_count))
+    }
+
     fn live_bytes(&self, age: Age) -> u64 {
-        let Layer { index, reference, .. } = &*self.layer;
-        let places = self.live.iter().map(|&position| index.place(position..position + 1));
+        let reference = &self.layer.reference;
         let idempotency_records = if has_live_idempotency_records(reference, age) {
             reference.idempotency_bytes
         } else {
             0
         };
-        places.map(|place| place.end - place.start).sum::<u64>() + u64::from(idempotency_records)
+        self.bytes_at(self.live.iter().copied()) + u64::from(idempotency_records)
     }
 }
 
@@ -326,7 +344,7 @@ fn stored_bytes(pages: &[(PageNo, PackedPage)], idempotency_records: &[Idempoten
         as u64
 }
 
-/// The sizes of the layers above an import's slices.
+/// The sizes of the layers above the first of an import's slices that is mostly live.
 fn mergeable(layers: &[Stock], age: Age, is_under_quota: bool) -> Vec<LayerSize> {
     let reply_bytes = |layer: &LayerRef| {
         let weighed = if is_under_quota { hoarded_bytes(layer, age) * HOARD_WEIGHT } else { 0 };
@@ -337,7 +355,10 @@ fn mergeable(layers: &[Stock], age: Age, is_under_quota: bool) -> Vec<LayerSize>
         live_bytes: stock.live_bytes(age),
         has_idempotency_records: has_live_idempotency_records(&stock.layer.reference, age),
     };
-    layers.iter().take_while(|stock| !stock.layer.reference.is_slice).map(size).collect()
+    let may_merge = |stock: &&Stock| {
+        !stock.layer.reference.is_slice || stock.layer.stored_bytes() > 2 * stock.live_bytes(age)
+    };
+    layers.iter().take_while(may_merge).map(size).collect()
 }
 
 /// A layer's replies, if they have expired and are more than would fit in a record.
@@ -362,6 +383,15 @@ fn replies_left_after(layers: &[Stock], age: Age, budget: u64) -> u64 {
     let merge = Merge::plan(0, &mergeable(layers, age, true), budget);
     let left = layers.iter().enumerate().filter(|&(rank, _)| !merge.absorbs(rank));
     left.map(|(_, stock)| hoarded_bytes(&stock.layer.reference, age)).sum()
+}
+
+/// Whether a merge would drop more of the pages that the database has given back than it rewrites.
+/// No quota counts those, and a database that has shrunk may never need another layer.
+fn sheds_returned_pages(layers: &[Stock], record: &DatabaseRecord, budget: u64) -> bool {
+    let merge = Merge::plan(0, &mergeable(layers, record.age, false), budget);
+    let absorbed = layers.iter().enumerate().filter(|&(rank, _)| merge.absorbs(rank));
+    let returned: u64 = absorbed.map(|(_, stock)| stock.bytes_beyond(record.page_count)).sum();
+    returned > merge.bytes.max(MAX_INLINE_BYTES as u64)
 }
 
 /// Whether a merge is worth making for the expired replies that it would drop, which no quota counts.

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_format::{Epoch, LayerId, keys};
+use roost_format::{Epoch, LayerId, PAGE_BYTES, keys};
 use roost_node::{Account, Config};
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Requests};
 
 use crate::damage::replace_the_node;
-use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
+use crate::stage::{ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy};
 
 const SMALL: Effect = Effect::Blob { bytes: 300_000 };
 /// Its layer absorbs that of the small one.
@@ -221,4 +221,55 @@ fn deferred_searches_take_no_layers_from_beside_a_record_that_is_set_back() {
         stage.sim.sleep(ROUNDS * 3).await;
         assert!(copies(&stage, &["layers/"]) == before, "{:?}", stage.bucket.keys("layers/"));
     });
+}
+
+fn filling(kept_bytes: usize, gone_bytes: usize) -> [String; 2] {
+    [("kept", kept_bytes), ("gone", gone_bytes)]
+        .map(|(table, bytes)| format!("CREATE TABLE {table} AS SELECT randomblob({bytes}) AS x"))
+}
+
+/// The `shrinking` changes too few pages to need a layer.
+async fn expect_at_most(stage: &Stage, shrinking: &[&str], bytes: usize) {
+    stage.until_asleep(0).await;
+    stage.run(0, shrinking).await;
+    stage.until_asleep(0).await;
+    assert!(stage.audit.record(&name(0)).unwrap().page_count as usize * PAGE_BYTES <= bytes);
+    stage.sim.sleep(seconds(30)).await;
+    let layers = stage.bucket.keys("layers/").into_iter();
+    let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+    assert!(stored_bytes <= bytes, "{stored_bytes}");
+    stage.run(0, &["SELECT hex(substr(x, -1)) FROM kept"]).await;
+}
+
+#[test]
+fn the_pages_that_a_database_gives_back_leave_the_bucket() {
+    play_seeds(1, 1, sleepy(), async |stage| {
+        let [kept, gone] = filling(100_000, 2_000_000);
+        stage.run(0, &[&kept, &gone]).await;
+        expect_at_most(&stage, &["DROP TABLE gone", "VACUUM"], 500_000).await;
+    });
+}
+
+/// Only an imported file can shrink without having all its pages written again.
+fn shrink_an_import(slice_bytes: usize, kept_bytes: usize, gone_bytes: usize) {
+    play_seeds(1, 1, Config { slice_bytes, ..sleepy() }, move |stage| async move {
+        let file = {
+            let mut stock = rusqlite::Connection::open_in_memory().unwrap();
+            let [kept, gone] = filling(kept_bytes, gone_bytes);
+            stock.execute_batch(&format!("PRAGMA auto_vacuum = FULL; {kept}; {gone}")).unwrap();
+            stock.serialize(rusqlite::MAIN_DB).unwrap().to_vec().into()
+        };
+        stage.import(Account::own(&name(0)), "k", &file).await.unwrap();
+        expect_at_most(&stage, &["DROP TABLE gone"], kept_bytes + 400_000).await;
+    });
+}
+
+#[test]
+fn so_do_those_in_a_slice_of_an_import() {
+    shrink_an_import(2 << 20, 100_000, 5_000_000);
+}
+
+#[test]
+fn so_do_those_beside_more_pages_than_a_release_may_merge() {
+    shrink_an_import(32 << 20, 9_000_000, 12_000_000);
 }
