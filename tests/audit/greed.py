@@ -284,6 +284,9 @@ def main():
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--tenants", type=int, help="among which the greedy clients are divided")
     parser.add_argument("--seconds", type=float, default=20)
+    # `--kill` gains a failover under the attack, and `--rest` a figure of the memory that is given back after it. Off because each lengthens the run,
+    # and the first needs several nodes. Turn them on after changing how memory is shared. The gains were not measured, and no journal entry covers
+    # them.
     parser.add_argument("--kill", action="store_true", help="then kill a node, and go on for as long again")
     parser.add_argument("--rest", type=float, default=0, help="seconds without load before the last figure")
     parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")

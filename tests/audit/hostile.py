@@ -209,7 +209,11 @@ def judge(entries):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
+    # Gains the attacks that a usual run leaves out; what they add was not measured. Off for the time that they take. Turn it on after changing the
+    # sandbox. See journal/hostile-audit.md.
     parser.add_argument("--long", action="store_true", help="every attack, in about six minutes")
+    # Gains a test of quarantine on real processes; there is no figure to measure. Off because it needs that build. Turn it on after changing
+    # quarantine. See journal/hostile-audit.md.
     parser.add_argument(
         "--crashes", action="store_true", help="try quarantine too; needs a build with deliberate crashes"
     )

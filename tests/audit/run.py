@@ -143,6 +143,8 @@ def judge(entries):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
+    # Gains time: an early version took 57 s in place of 3 min 45 s (journal/audit.md). Off because it leaves out most scenes. Turn it on for CI or a
+    # quick look.
     parser.add_argument("--short", action="store_true", help="six scenes in two minutes, not sixteen in five minutes")
     parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
     parser.add_argument("--out", type=Path, default=ROOT / "out/audit", help="for the record and the nodes' logs")

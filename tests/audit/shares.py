@@ -162,6 +162,8 @@ def main():
     parser.add_argument("--list", action="store_true", help="only name the scenes that match")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--memory-mb", type=int, help="of each node, in place of the scene's")
+    # Gains nodes whose CPU the clients cannot take. Off because it needs cores to spare. Turn it on when a wait may be the machine's fault. The gain
+    # was not measured, and no journal entry covers it.
     parser.add_argument("--pin", action="store_true", help="keep three cores for the nodes, one each")
     parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
     parser.add_argument("--out", type=Path, default=ROOT / "out/shares", help="for the records and the nodes' logs")

@@ -14,6 +14,8 @@ fleet.start(0, "--keys", fleet.dir / "roost.pub", "--memory-mb", LIMIT_MB)
 assert fleet.sql(0, "a", "CREATE TABLE t(x)", headers=writer)[0] == 200
 
 filler, clients = frame(99, 0, 0, bytes(16_000)), []
+# Gains the case of imports; there is no figure to measure. Off because a run plays one case. Turn it on after changing how bodies are read. See
+# journal/bugs/pinned_buffers.md.
 if sys.argv[2:] == ["body"]:
     upload, first = head("PUT", "/db/a/file", writer), Connection(fleet.ports[0])
     first.send(b"".join(first.request(upload, ends=False) for _ in range(4)))  # These take the turns.

@@ -39,9 +39,22 @@ pub const MAX_KEY_BYTES: usize = 128;
 /// this many may wait for their 429s over HTTP/2. HTTP/1 has one request at a time.
 const MAX_REFUSED_HEADS: usize = 512;
 
+// Gains a write that can be sent again and applies once. What a key costs by itself was not
+// measured. Off because only the client knows which requests are copies of one. Send it with every
+// write that you may retry, as the Python client does. No journal entry covers it as a whole;
+// journal/security.md says whose a key is.
 pub static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+// Gains that no copy which a proxy holds back can outlive its key; there is no figure to measure.
+// Off because it needs a client whose clock is right. If yours is, send it with every key. See
+// journal/bugs/copy_outlives_key.md.
 static ROOST_NOT_AFTER: HeaderName = HeaderName::from_static("roost-not-after");
+// `strict` gains reads that trust no clock. Off because each then waits for a write to the bucket;
+// that wait was not measured by itself. Send it if the nodes' clocks may stop, or differ in rate by
+// a tenth. No journal entry covers the choice; journal/model.md checks both kinds of read.
 static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
+// Gains a hint that saves a hop: with every request sent to its owner, one cost 225 µs of CPU in
+// place of 276 (one run, on a patched node). Off because it is of no use behind a load balancer.
+// Send it from a client that can reach each node. See journal/cpu-per-request.md.
 static ROOST_ROUTE: HeaderName = HeaderName::from_static("roost-route");
 
 /// Exactly this, with no charset, or the JavaScript client drops an error's code.

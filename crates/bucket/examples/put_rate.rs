@@ -44,6 +44,8 @@ struct Options {
     bytes: usize,
     #[arg(long, default_value_t = 30)]
     seconds: u32,
+    // Gains a load like a log's, whose slots are reused: 40 s at 400 MB/s left 4,272 MB on disk.
+    // Off so that PUTs are timed alone. Turn it on for large objects. See journal/test-bucket.md.
     /// Delete the objects, a second's worth at a time, once they are this old
     #[arg(long)]
     lifetime_s: Option<u32>,

@@ -15,18 +15,28 @@ pub struct Args {
     /// The address to serve on; port 0 picks a free one
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
+    // Gains more ports for callers. Off because a small fleet has enough. Turn it on for a large
+    // fleet on one machine. The gain was not measured, and no journal entry covers it.
     /// More addresses. A large fleet on one machine runs out of ports if it all dials one
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',')]
     pub also_listen: Vec<SocketAddr>,
     /// The directory that holds the objects
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
+    // With `--member`, gains more bandwidth than one machine has: `peak` moves 350 MB/s. Off
+    // because one machine is enough for most runs. Requests are relayed, and a PUT's median was 106
+    // ms where the set latency's is 100. Turn it on for a fleet on many machines. See
+    // journal/real-machines.md.
     /// Spread one bucket over these machines. Give them all the same list and the same settings
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve, requires = "member")]
     pub members: Vec<SocketAddr>,
     /// This machine's place in --members, from 0
     #[arg(long, value_name = "I", requires = "members")]
     pub member: Option<usize>,
+    // This and the limits and faults below gain a bucket that is as slow and unreliable as a real
+    // one: with `cloud` a PUT took 103 ms at p50, against 1.5 with none. What each fault finds was
+    // not measured. Off so that a test meets only what it names. Turn them on to measure waits, or
+    // to test a fault. See journal/test-bucket.md.
     /// How long a request takes
     #[arg(long, value_enum, default_value_t = Latency::None)]
     pub latency: Latency,

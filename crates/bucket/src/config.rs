@@ -26,6 +26,10 @@ pub struct BucketConfig {
     pub reads_per_s: Option<f64>,
     /// One request's speed, in millions of bytes a second.
     pub stream_mb_s: Option<f64>,
+    // This and the last three fractions are off even in workloads. They gain tests of a narrow link
+    // and of writes whose outcome is in doubt; what each finds was not measured. Off because they
+    // are no part of an ordinary day. Turn them on in a fault test. See "What the faults mean" in
+    // journal/test-bucket.md.
     /// The speed of all requests together, shared evenly among those in flight.
     pub total_mb_s: Option<f64>,
     /// Requests that hang for a while.

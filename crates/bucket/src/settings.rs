@@ -4,6 +4,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::store::Condition;
 
+// Each gains a test of `roost doctor`, or of a node's start: with 1% of races broken, the doctor
+// caught 60 runs of 60, where it had caught 25. The others have no figure to measure. Off because
+// they make the bucket unfit, or hide that it is. Turn them on only in such a test. See
+// journal/doctor.md.
 /// The three settings are only reported: no object really expires, and no version is kept or locked.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Settings {

@@ -36,6 +36,9 @@ pub struct Place {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Without a fleet")]
 pub struct Direct {
+    // Gains an answer with no node running. Its speed was not measured against a node's. Off
+    // because it needs the bucket's credentials, where a node needs only a token. Turn it on when
+    // the fleet is down. See journal/reading-without-a-node.md.
     /// Read this bucket, and ask no node. ROOST_BUCKET does not imply it
     #[arg(long, value_name = "URL")]
     bucket: Option<Location>,

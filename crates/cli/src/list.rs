@@ -28,6 +28,10 @@ pub struct Args {
     /// Go on from this name, the last that an earlier listing printed
     #[arg(long, value_name = "NAME")]
     after: Option<DatabaseName>,
+    // Saves a read for each name: with `--bucket` it printed 3,000,000 names in 13 s, from a
+    // stand-in for S3 on loopback. The same listing without it was not measured. Off because
+    // deleted databases then look like the others. Turn it on for a large fleet, if that does not
+    // matter. See journal/reading-without-a-node.md.
     /// With the deleted ones, which saves the reads
     #[arg(long)]
     deleted: bool,

@@ -58,6 +58,9 @@ pub struct SetQuota {
     tenant: Tenant,
     #[command(flatten)]
     limits: Limits,
+    // Saves the recount, which took 3 to 4 s for 3,200 databases that were awake; one of millions
+    // was not measured. Off because a first quota would miss the databases that exist. Turn it on
+    // to change a limit whose databases are counted already. See journal/tenants.md.
     /// Do not measure the databases that exist, because an earlier quota has counted them
     #[arg(long)]
     no_recount: bool,
@@ -68,6 +71,10 @@ pub struct SetQuota {
 #[derive(clap::Args)]
 #[group(required = true)]
 struct Limits {
+    // Each of these three gains a hard limit on a tenant, beside the fair share that it always has.
+    // Off because no limit suits every tenant, and counting costs time: under a quota on storage a
+    // creation took 473 ms at p50, against 362. Turn them on for tenants that you bill or do not
+    // trust. See journal/tenants.md.
     /// The most databases, or none
     #[arg(long, value_name = "N")]
     databases: Option<Limit<u64>>,

@@ -38,12 +38,20 @@ pub struct Args {
     db: Option<DatabaseName>,
     #[command(flatten)]
     place: Place,
+    // Saves building each database's file, and by docs/commands.md half of the reading. Off because
+    // it leaves out SQLite's `integrity_check`. Turn it on for frequent checks, or where no disk
+    // can hold the largest database. No journal entry covers it, and none records a measurement of
+    // the gain.
     /// Check the checksums only, which reads half as much and needs no disk
     #[arg(long)]
     quick: bool,
     /// How many databases to check at once
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1024))]
     jobs: u16,
+    // Gains a check that passes again after a known loss; there is no figure to measure. Off
+    // because such wakes are the sign of a record that is missing or too old. Turn it on, with the
+    // number that `verify` asks for, once you have accepted that loss. See
+    // journal/bugs/damaged_cannot_be_deleted.md.
     /// Accept that this many wakes are counted by no database's record, as after one was given up
     #[arg(long, value_name = "N", default_value_t = 0)]
     lost_wakes: u64,

@@ -59,6 +59,8 @@ pub struct Limits {
     /// Streams that keep a connection between requests, for a transaction or for TEMP objects.
     pub held_streams_per_database: usize,
 
+    // Gains vector search, whose speed was not measured. Off for the reason below; `--sqlite-vec`
+    // turns it on, for SQL and files that are trusted. See journal/security-audit.md.
     /// Whether SQL may use `sqlite-vec`, whose C code lets a hostile query crash the process or read its memory.
     pub allows_vectors: bool,
 }

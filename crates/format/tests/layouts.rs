@@ -216,6 +216,9 @@ fn no_layout_changes_unnoticed() {
     for (key, bytes) in specimens() {
         writeln!(found, "{key}:{bytes:x}").unwrap();
     }
+    // Saves writing the stored layouts by hand; there is no figure to measure. Off because the test
+    // then passes whatever has changed. Turn it on once, after adding a specimen or raising the
+    // version. See journal/bugs/older_build_overwrites.md.
     if std::env::var_os("RENEW_LAYOUTS").is_some() {
         std::fs::write(STORED, &found).unwrap();
     }

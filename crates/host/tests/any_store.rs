@@ -25,6 +25,9 @@ struct Store {
 
 impl Store {
     async fn new() -> Self {
+        // Gains a test against another store than ours; there is no figure to measure. Off because
+        // one must be running. Turn it on after changing the bucket's client, as
+        // tests/stores/run.py does. See journal/host.md.
         if let Ok(url) = env::var("ROOST_TEST_BUCKET") {
             let url = format!("{url}/test-{:016x}", rand::random::<u64>());
             return Self { url, endpoint: env::var("ROOST_TEST_ENDPOINT").ok(), _own: None };

@@ -246,6 +246,9 @@ mod tests {
         assert_holds(SIZE, &[]);
     }
 
+    // This and the crate's other ignored tests gain larger searches, of up to 34,702,352 states.
+    // Off because they take 7 to 177 s each. Turn them on with `--ignored` after changing the
+    // protocol, as `scripts/test models` does. See journal/model.md.
     #[test]
     #[ignore = "slow"]
     fn the_real_log_conforms_in_longer_runs() {

@@ -24,6 +24,9 @@ static ALLOCATOR: roost_engine::Recycler = roost_engine::Recycler;
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    // Gains that no node outlives a parent that was killed. Off because a service's input is closed
+    // from the start. Turn it on in a program that starts nodes, as `roost dev` and the tests do.
+    // The gain was not measured, and no journal entry covers it.
     /// Exit when standard input closes, which it does however the parent process ends.
     #[arg(long, global = true, hide = true)]
     exit_with_stdin: bool,

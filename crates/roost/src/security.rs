@@ -18,19 +18,33 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 #[group(id = "security")]
 #[command(next_help_heading = "Security")]
 pub struct Args {
+    // Gains access control, for 47 µs of CPU at a token's first use and 1.2 µs after that. Off
+    // because only the operator can make the keys; without them a node stays on loopback. Turn it
+    // on for any fleet that others can reach. See journal/security.md.
     /// The public keys whose tokens are accepted, from `roost token keygen`; changes to the file
     /// apply within two seconds
     #[arg(long, env = "ROOST_KEYS", value_name = "FILE")]
     keys: Option<PathBuf>,
+    // Gains a bound on how long a token lasts, even if its issuer makes a mistake. Off because no
+    // one bound suits every issuer. Turn it on once you know the longest life that yours need. The
+    // gain was not measured, and no journal entry covers it.
     /// Refuse tokens that were made to last longer than this, as in 24h
     #[arg(long, env = "ROOST_MAX_TOKEN_LIFE", value_name = "TIME", requires = "keys")]
     max_token_life: Option<humantime::Duration>,
+    // With `--tls-key`, gains encryption of clients' tokens and data. Off because it needs your
+    // certificate. Turn it on unless a proxy on a trusted network ends TLS. Its CPU was not
+    // measured (journal/security.md). An idle connection takes 40 KiB with it and 25 without
+    // (journal/bugs/suspected_connections.md).
     /// Serve clients over TLS with this certificate chain, in PEM; it is read again when it changes
     #[arg(long, env = "ROOST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The certificate's private key, in PEM
     #[arg(long, env = "ROOST_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    // Gains a fleet on several machines with no keys to set up. Off because whoever reaches a node
+    // can then read and write every database. Turn it on only for a trial on a network that you
+    // trust. The gain was not measured, and no journal entry covers it. journal/security.md has
+    // what tokens cost.
     /// Listen beyond loopback without keys, so that anyone who can connect may do everything
     #[arg(long, env = "ROOST_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,

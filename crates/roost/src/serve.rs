@@ -87,10 +87,17 @@ pub struct Args {
     /// Whether to pass databases to peers that have less load. Failovers and drains do not depend on it
     #[arg(long, env = "ROOST_REBALANCE", value_name = "on|off", default_value = "on", action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     rebalance: bool,
+    // Gains vector search (`vec0` tables), whose speed was not measured. Off because plain SQL
+    // crashed nodes through its 10,000 lines of C, and only the faults that we saw are patched.
+    // Turn it on if you trust all who can send SQL or import a file. See journal/security-audit.md
+    // and journal/bugs/vec_crash.md.
     /// Let SQL use sqlite-vec. Only for SQL that you trust: a hostile query can crash the node or
     /// read its memory
     #[arg(long, env = "ROOST_SQLITE_VEC", value_parser = BoolishValueParser::new())]
     sqlite_vec: bool,
+    // Gains a node that starts on such a bucket; there is no figure to measure. Off because that
+    // node acknowledges writes which the bucket will delete. Turn it on only to export databases,
+    // if the rule cannot be removed. See journal/bugs/starts_under_expiry.md.
     /// Start although a lifecycle rule of the bucket expires or archives the fleet's objects, which
     /// loses data. It is for getting databases out of such a bucket
     #[arg(long, env = "ROOST_ALLOW_EXPIRY", value_parser = BoolishValueParser::new())]

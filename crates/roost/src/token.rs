@@ -50,6 +50,9 @@ pub enum Local {
     Decode {
         #[arg(env = "ROOST_TOKEN", hide_env_values = true)]
         token: String,
+        // Gains a check that the fleet would accept the token. Off because reading one needs no
+        // keys. Turn it on to learn why a token is refused. The gain was not measured, and no
+        // journal entry covers it.
         /// The fleet's public keys
         #[arg(long, env = "ROOST_KEYS", value_name = "FILE")]
         keys: Option<PathBuf>,
@@ -60,9 +63,15 @@ pub enum Local {
 pub struct Create {
     #[command(flatten)]
     scope: ScopeArgs,
+    // Gains a token that can change nothing if it leaks; there is no figure to measure. Off because
+    // most clients write. Turn it on for any that only read. See "Read-only" in
+    // journal/security.md.
     /// It may change nothing
     #[arg(long)]
     read_only: bool,
+    // Gains a token that cannot delete or replace a whole database, though it can still drop
+    // tables. Off because an application's back end needs those operations. Turn it on for an
+    // agent's token. The gain was not measured, and no journal entry covers it.
     /// It may run any SQL, but not delete, import or fork. Give this kind to an agent
     #[arg(long, conflicts_with_all = ["admin", "metrics"])]
     sql_only: bool,
@@ -72,6 +81,10 @@ pub struct Create {
     /// How long it is good for, as in 15m, 12h or 30d
     #[arg(long, env = "ROOST_EXPIRES_IN", value_name = "TIME", default_value = "1h")]
     expires_in: humantime::Duration,
+    // Gains streams and idempotency keys that other subjects cannot reach; there is no figure to
+    // measure. Off because a random default would change at each renewal, and a repeat would then
+    // apply twice. Turn it on if several parties share a database. See "Whose baton, whose key" in
+    // journal/security.md.
     /// Who it is for. Subjects share no streams and no idempotency keys, so keep it when you renew
     #[arg(long, env = "ROOST_SUBJECT", value_name = "NAME")]
     subject: Option<String>,

@@ -20,6 +20,9 @@ enum Command {
         /// By default, one for each core.
         #[arg(long)]
         threads: Option<usize>,
+        // Gains a view of what the seeds miss: it was by such counts that three paths were found to
+        // be reached once in 200 seeds. Off because it is long. Turn it on after changing the mix
+        // of faults. See "Rare paths" in journal/simulator.md.
         /// Also prints how often each path was reached, and by how many seeds.
         #[arg(long)]
         paths: bool,
@@ -40,12 +43,21 @@ enum Command {
 
 #[derive(clap::Args, Clone, Copy)]
 struct Kind {
+    // Gains a comparison with stock SQLite through faults. What it adds was not measured: the two
+    // recorded campaigns of 2,000 seeds had no failure. Off because it replaces the usual clients.
+    // Turn it on after changing the engine. See journal/simulator.md.
     /// In place of the usual clients, one that holds random SQL against stock SQLite.
     #[arg(long)]
     sql: bool,
+    // Gains a check of P5 during a fault, which a storm cannot demand: 3 of 6,000 seeds failed in a
+    // campaign in which 7,000 storms passed. Off because it replaces the storm. Turn it on after
+    // changing failover or health. See journal/lasting-faults.md.
     /// In place of a storm of faults, one trouble that lasts, and during which service must go on.
     #[arg(long, conflicts_with = "sql")]
     lasting: bool,
+    // Gains proof that a check can fail. Off because each break is a real bug. Turn it on through
+    // `scripts/breaks`, after changing a check. journal/simulator.md has how many seeds caught
+    // each.
     /// Switches on a deliberate bug, which some seed should catch. Needs the feature `breaks`.
     #[arg(long = "break", value_name = "NAME", value_parser = parse_break)]
     broken: Option<Break>,

@@ -34,11 +34,18 @@ class AsyncClient:
         token: Token | None = None,
         ca: FilePath | None = None,
         deadline_s: float = DEFAULT_DEADLINE_S,
+        # Saves the fleet a hop: 225 µs of CPU a request in place of 276, measured once on a patched
+        # node and not with this client. Off because it needs every node's URL. Turn it on if you
+        # can reach the nodes without a load balancer. See journal/cpu-per-request.md.
         direct: bool = False,
     ) -> None:
         self._fleet = Fleet(urls, token, deadline_s, direct)
         self._http = PerProcess(lambda: httpx.AsyncClient(verify=trust(ca), limits=POOL))
 
+    # `strict` gains reads that trust no clock. Off because each then waits for a write to the
+    # bucket; that wait was not measured by itself. Turn it on if the nodes' clocks may stop, or
+    # differ in rate by a tenth. No journal entry covers the choice; journal/model.md checks both
+    # kinds of read.
     def database(self, name: str, *, strict: bool = False) -> "AsyncDatabase":
         """Costs nothing. With `strict`, reads trust no clock, and wait for the bucket instead."""
         return AsyncDatabase(self, Operations(self._fleet, name, strict))
@@ -98,6 +105,9 @@ class AsyncDatabase:
         """Runs all or none, in one request. It adds the BEGIN and the COMMIT."""
         return await self._client._run(self._operations.batch(statements))
 
+    # `read_only` gains a transaction that cannot write, and takes no write lock; the gain was not
+    # measured. Off because most transactions write. Turn it on for several reads of one state. See
+    # "Read-only" in journal/security.md.
     @contextlib.asynccontextmanager
     async def transaction(self, *, read_only: bool = False) -> AsyncIterator["AsyncTransaction"]:
         """Commits when the block ends, or rolls back if it raises. A failover loses it."""

@@ -188,6 +188,10 @@ class RoostSession(SessionABC):
         client: Client | AsyncClient,
         *,
         prefix: str = "session.",
+        # `strict` gains reads that trust no clock. Off because each then waits for a write to the
+        # bucket; that wait was not measured by itself. Turn it on if the nodes' clocks may stop, or
+        # differ in rate by a tenth. No journal entry covers the choice; journal/model.md checks
+        # both kinds of read.
         strict: bool = False,
         session_settings: SessionSettings | dict[str, Any] | None = None,
     ) -> None:

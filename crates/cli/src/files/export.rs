@@ -39,6 +39,9 @@ pub struct Args {
     connection: Connection,
     #[command(flatten)]
     direct: Direct,
+    // Gains a file from a database that is otherwise refused; there is no figure to measure. Off
+    // because that file may lack acknowledged commits. Turn it on once you know that the lost
+    // object cannot be put back. See journal/bugs/needless_segment_removed.md.
     /// With --bucket: if the database's record is known to be an older copy, or its log has lost a segment, export the latest state that is left
     #[arg(long)]
     allow_older: bool,

@@ -29,6 +29,9 @@ pub struct Args {
     db: DatabaseName,
     /// A SQLite file that nothing is writing to
     file: PathBuf,
+    // Gains an import that asks nothing. Off because a mistyped name would replace a database for
+    // good. Turn it on in a script that runs on a terminal. The gain was not measured, and no
+    // journal entry covers it.
     /// Do not ask before replacing a database. It asks only on a terminal
     #[arg(long, short)]
     yes: bool,

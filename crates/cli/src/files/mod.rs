@@ -37,6 +37,8 @@ Example:
 pub struct Delete {
     /// The database
     db: DatabaseName,
+    // Gains a deletion that asks nothing. Off because a deletion cannot be undone. Turn it on in a
+    // script that runs on a terminal. The gain was not measured, and no journal entry covers it.
     /// Do not ask first. It asks only on a terminal
     #[arg(long, short)]
     yes: bool,

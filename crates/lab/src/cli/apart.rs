@@ -104,6 +104,10 @@ pub struct Check {
     /// The histories of all parts of the load
     #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
     history: Vec<PathBuf>,
+    // This, `--faults`, `--watched`, `--test-bucket` and `--timeline` each give the check something
+    // that `run` has by itself: a read-back, the faults, the fleet's changes, or a bucket that is
+    // calm for the read-back. There is no figure to measure. Off because only you know where they
+    // are. Give all that your run has. See journal/real-machines.md.
     /// Nodes to read back through, started on empty disks after the load. Without them the
     /// history must hold its read-back already, as one that `run` kept does
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve)]

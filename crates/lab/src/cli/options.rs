@@ -14,9 +14,15 @@ use crate::workload::Workload;
 pub struct WorkloadArgs {
     /// The workload's file
     workload: PathBuf,
+    // Gains a run that fits a small machine; the saving was not measured. Off because the bucket's
+    // limits do not shrink, so a tenth of `restart.toml` passed where the whole failed. Turn it on
+    // for a first look. See journal/bugs/restart_claims_late.md.
     /// Shrink counts and rates by this factor, for a small machine
     #[arg(long, value_name = "FACTOR")]
     scale: Option<f64>,
+    // Gains an overload that really is three times what this machine can do. Off because that rate
+    // must be measured first, with tests/faults/capacity.py. Turn it on for every workload with
+    // `[overload]`. journal/overload-in-the-lab.md has the reason, and the rates that were found.
     /// Fit a workload with [overload] to a fleet that reaches this many commits a second unharmed
     #[arg(long, value_name = "COMMITS_PER_S")]
     capacity: Option<f64>,
@@ -29,6 +35,9 @@ pub struct WorkloadArgs {
     /// Time the load for this long, leaving out the faults that would come later
     #[arg(long, value_name = "SECONDS")]
     duration_s: Option<f64>,
+    // Gains overlaps of faults that nobody thought of: the first 500 broke P5 in 2 runs of 5. Off
+    // because it replaces the faults that the workload's marks are for. Turn it on, with new seeds,
+    // after changing failover. See journal/lab-faults.md and journal/bugs.md.
     /// Draw this many faults from the seed, in place of the workload's
     #[arg(long, value_name = "N")]
     random_faults: Option<usize>,
@@ -83,6 +92,9 @@ pub struct ReportArgs {
     /// Where the report goes
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
+    // Gains a verdict on the promises alone. Off because a slower build would then pass. Turn it on
+    // where the machine is busy, or the run is scaled. The gain was not measured, and no journal
+    // entry covers it.
     /// Let a missed mark pass; broken promises and unanswered requests still fail
     #[arg(long)]
     pub ignore_marks: bool,

@@ -40,6 +40,9 @@ pub struct Args {
     /// Where the bucket and the nodes keep their data until the run ends [default: the report's directory]
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
+    // Gains a history that can be checked again or doctored. Off because it is large, and a sound
+    // run seldom needs it. Turn it on when working on the check. The gain was not measured, and no
+    // journal entry covers it.
     /// Save the history even if it shows no violation
     #[arg(long)]
     keep_history: bool,

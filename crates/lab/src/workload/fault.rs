@@ -19,6 +19,9 @@ pub struct Fault {
     /// In place of `nodes`: whichever node owns this group's first database when the fault begins.
     pub owner_of: Option<String>,
     pub for_s: Option<f64>,
+    // This and `old_disk_s` gain a test that nothing rests on a node's disk; what they find was not
+    // measured. Off because a plain restart keeps its disk. Turn one on to play a machine that is
+    // replaced, or restored from a snapshot. No journal entry covers them.
     #[serde(default)]
     pub wipe: bool,
     /// The node comes back with its disk as it was this long before the fault.

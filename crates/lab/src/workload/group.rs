@@ -13,10 +13,16 @@ const MAX_NAME_BYTES: usize = 64;
 #[serde(deny_unknown_fields)]
 pub struct Group {
     pub name: String,
+    // Gains a fleet with keys, and a share for this group's tenant. Off so that other workloads
+    // need no tokens. Turn it on to test tenants against each other. The gain was not measured, and
+    // no journal entry covers it.
     pub tenant: Option<String>,
     pub stored: u32,
     pub active: u32,
     pub size_kb: Sizes,
+    // Gains a hot spot, by choosing names that are all at home on one node. Off because real names
+    // spread evenly. Turn it on to test rebalancing, or one node's overload. The gain was not
+    // measured, and no journal entry covers it.
     pub on_node: Option<usize>,
     #[serde(default)]
     pub wakes_per_s: f64,

@@ -44,6 +44,9 @@ pub struct Workload {
     pub runaways: Vec<RunawayGroup>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    // Gains figures of goodput, and leave for requests to go unanswered; there is no gain to
+    // measure. Off because that leave would hide a failure in any other run. Turn it on only for a
+    // spike of three times the capacity. See journal/overload-in-the-lab.md.
     pub overload: Option<Overload>,
     /// Marks by the name of the report's field.
     #[serde(default)]

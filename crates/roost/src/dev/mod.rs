@@ -40,9 +40,15 @@ pub struct Args {
     /// Where the bucket and the logs are kept between runs
     #[arg(long, env = "ROOST_DATA", value_name = "DIR", default_value = ".roost")]
     data: PathBuf,
+    // Gains waits like a real bucket's: with `cloud` a PUT took 103 ms at p50, against 1.5 with
+    // none. Off so that development and tests are quick. Turn it on to see how an application will
+    // feel in production. See journal/test-bucket.md.
     /// How slowly the bucket answers
     #[arg(long, env = "ROOST_LATENCY", default_value = "none", value_parser = ["none", "cloud", "harsh"])]
     latency: String,
+    // Gains the same checks of tokens as `serve --keys`, at 1.2 µs for a token that is known. Off
+    // so that a first try needs no set-up. Turn it on to test an application's tokens. See
+    // journal/security.md.
     /// Take only tokens signed by these public keys, from `roost token keygen`
     #[arg(long, env = "ROOST_KEYS", value_name = "FILE")]
     keys: Option<PathBuf>,

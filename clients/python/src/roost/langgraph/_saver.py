@@ -45,6 +45,10 @@ class RoostSaver(BaseCheckpointSaver[str]):
         client: Client | AsyncClient,
         *,
         prefix: str = "thread.",
+        # `strict` gains reads that trust no clock. Off because each then waits for a write to the
+        # bucket; that wait was not measured by itself. Turn it on if the nodes' clocks may stop, or
+        # differ in rate by a tenth. No journal entry covers the choice; journal/model.md checks
+        # both kinds of read.
         strict: bool = False,
         serde: SerializerProtocol | None = None,
     ) -> None:

@@ -136,6 +136,9 @@ impl Fleet {
 
     /// The test bucket, unless `ROOST_TEST_BUCKET` and `ROOST_TEST_ENDPOINT` name another store.
     fn store_settings(&self, node_name: &str) -> Vec<(String, String)> {
+        // Gains a test against another store than ours; there is no figure to measure. Off because
+        // one must be running. Turn it on after changing the bucket's client, as
+        // tests/stores/run.py does. See journal/host.md.
         let Ok(url) = env::var("ROOST_TEST_BUCKET") else {
             let settings = [
                 ("ROOST_BUCKET", "s3://roost/test"),
