@@ -350,7 +350,11 @@ mod tests {
     #[test]
     fn erasing_leaves_other_runs_in_place_and_takes_no_byte_that_is_garbled_or_cut_short() {
         let most = TermId(u64::MAX);
-        let label = Label::Pack(PackId { term: most, writer: most, number: u64::MAX });
+        erase_whole_and_damaged(Label::Seal);
+        erase_whole_and_damaged(Label::Pack(PackId { term: most, writer: most, number: u64::MAX }));
+    }
+
+    fn erase_whole_and_damaged(label: Label) {
         let bundle = encode(label, [record("a", 1), record("a", 2), record("b", 1)].iter());
         let erase_a = |bundle: &Bytes| erase(bundle, |run| run.name.as_str() == "a", |_| false);
         let (blanked, erased) = erase_a(&bundle).unwrap();

@@ -20,7 +20,7 @@ const RACERS: usize = 8;
 struct Store {
     url: String,
     endpoint: Option<String>,
-    _own: Option<(Server, TempDir)>,
+    own: Option<(Server, TempDir)>,
 }
 
 impl Store {
@@ -30,7 +30,7 @@ impl Store {
         // tests/stores/run.py does. See journal/host.md.
         if let Ok(url) = env::var("ROOST_TEST_BUCKET") {
             let url = format!("{url}/test-{:016x}", rand::random::<u64>());
-            return Self { url, endpoint: env::var("ROOST_TEST_ENDPOINT").ok(), _own: None };
+            return Self { url, endpoint: env::var("ROOST_TEST_ENDPOINT").ok(), own: None };
         }
         let (any_port, data) = ("127.0.0.1:0".parse().unwrap(), tempfile::tempdir().unwrap());
         let server =
@@ -38,7 +38,7 @@ impl Store {
         Self {
             url: "s3://roost".into(),
             endpoint: Some(server.endpoint()),
-            _own: Some((server, data)),
+            own: Some((server, data)),
         }
     }
 
@@ -195,5 +195,8 @@ async fn the_store_copies_an_object_only_while_it_has_the_version_that_is_named(
     assert!(matches!(sealed.await, Put::Won(_)));
     assert!(!copy(&version).await);
     assert_eq!(aside().await.unwrap(), "segment");
-    assert!(!matches!(bucket.copy(LANE, "log/2", &version, "log/2.aside").await, Ok(true)));
+
+    // Another store may test the condition first, and so say that a missing source fails it.
+    let of_nothing = bucket.copy(LANE, "log/2", &version, "log/2.aside").await;
+    assert!(of_nothing.is_err() || (store.own.is_none() && matches!(of_nothing, Ok(false))));
 }
