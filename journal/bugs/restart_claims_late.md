@@ -1,6 +1,6 @@
 # restart_claims_late: after a whole fleet's restart, a few databases missed the 20 s
 
-**Status:** made rarer, and open: one run in six had a few that were late, before a third fix that gains under half a second. **Kind:** broken promise (P5).
+**Status:** made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin. **Kind:** broken promise (P5).
 
 **How it showed.** In `tests/faults/restart.toml`, 12 to 24 of 60,000 databases were late by up to 1.3 s, in three runs of three. None was at `9353c57`.
 After the first fix below, 0 to 3 were. Those were first asked for a write 17 s after the kill, and waited just over 3 s for it.
@@ -37,13 +37,27 @@ And while they wait for over 1.25 s its log slows further, to two segments a sec
 
 That was chosen in a model, which ran the real `Rate` for each of 24 nodes against the lab's latencies and limits. Databases were late in 21 of 100 seeds before, and in 2 after, and the last claims came 0.37 s sooner.
 With 80 nodes they came 1.1 s sooner, and **some were still late on every seed.** Ten real nodes with 25,000 databases were restarted five times, on six cores of a busy machine. Three times they ran out of CPU, and thousands were late,
-as in a run of `001e154`. The other two ended about 0.2 s sooner than its mean, which is within the noise. So **real nodes have not confirmed the gain.**
+as in a run of `001e154`. The other two ended about 0.2 s sooner than its mean, which is within the noise. That confirmed nothing.
+
+So it was timed at full size: `roost-lab run tests/faults/restart.toml` in the `quick` profile, in turns on a quiet machine of 32 cores. The second pair, on a fresh machine, differs by that fix alone.
+These are all the runs. Every violation was a late database, and no request went unanswered.
+
+| | late databases | longest waits, s | failed attempts in the 19th second after the kill | requests that got 503, % |
+|---|---|---|---|---|
+| `001e154`, before | 0, **23** and 0 | 10.9, 15.9 and 10.6 | 513, 605 and 410 | 0.84, 1.43 and 1.42 |
+| `c121529a`, after | 0, 0 and 0 | 10.2, 11.7 and 9.2 | 313, 262 and 185 | 1.28, 1.44 and 1.49 |
+| `7c969075`, before | 0, 0 and **1** | 12.3, 11.0 and 11.6 | 496, 507 and 593 | 1.09, 1.30 and 1.33 |
+| `54a52c9a`, after | 0, 0 and 0 | 11.4, 11.0 and 10.2 | 268, 145 and 348 | 1.40, 1.34 and 1.36 |
+
+**It stays, for a small gain.** What is left of the backlog near the deadline is about half, and every run after had less than any run before. The backlog falls by about 800 attempts in each second then, so that is about 0.3 s, as the model said.
+The other columns prove less. Two late runs against none could be chance, and the longest waits overlap: in the second pair the median after lies within the range before.
+Attempts still failed in the 20th second in five of the six runs after, so the bug stays open.
 
 **Test.** `in_a_restart_a_long_queue_of_claims_gives_up_least_to_a_503_and_its_log_most`, in `protocol`, is for the third.
 `a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_does_not_need`, in the simulator, and
 `the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. They test the mechanisms. The 20 s are `tests/repro/fault_workload.py`, which needs a large machine, and is expected to fail now and then.
 
-**Cost.** None seen for the first two. With the third, commits on a node that has just started wait up to a quarter of a second longer while its claims queue, and in the model a restart meets 2.9% of 503s in place of 2.4.
+**Cost.** None seen for the first two. With the third, commits on a node that has just started wait up to a quarter of a second longer while its claims queue, and in the model a restart meets 2.9% of 503s in place of 2.4. The real runs above met slightly more too.
 
 **What failed.**
 
