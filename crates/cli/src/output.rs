@@ -50,8 +50,8 @@ impl Output {
     }
 
     /// Whether there is a person to ask.
-    pub fn is_attended(self) -> bool {
-        !self.json && stdin().is_terminal() && stderr().is_terminal()
+    pub fn is_attended() -> bool {
+        stdin().is_terminal() && stderr().is_terminal()
     }
 
     pub fn confirm(self, question: impl Display) -> Result<()> {

@@ -72,16 +72,23 @@ async fn confirm_loss(
     verb: &str,
     output: Output,
 ) -> Result<()> {
-    if !output.is_attended() {
+    if !Output::is_attended() {
         return Ok(());
     }
-    match client.get::<Value>(&format!("db/{db}")).await {
+    let Some(state) = what_would_be_lost(client.get(&format!("db/{db}")).await)? else {
+        return Ok(());
+    };
+    output.confirm(format!("{verb} {db} ({state}) at {}? It cannot be undone.", client.url()))
+}
+
+fn what_would_be_lost(found: Result<Value>) -> Result<Option<String>> {
+    match found {
         Ok(found) => {
             let size = indicatif::HumanBytes(found["size_bytes"].as_u64().unwrap_or_default());
-            output
-                .confirm(format!("{verb} {db} ({size}) at {}? It cannot be undone.", client.url()))
+            Ok(Some(size.to_string()))
         }
-        Err(error) if error.exit == Exit::NoSuchDatabase => Ok(()),
+        Err(error) if error.exit == Exit::NoSuchDatabase => Ok(None),
+        Err(error) if error.exit == Exit::Damaged => Ok(Some("damaged".into())),
         Err(error) => Err(error),
     }
 }
@@ -102,4 +109,15 @@ fn log_beside(file: &Path) -> Option<PathBuf> {
         first.is_ok_and(|first| first != [0])
     };
     ["-wal", "-journal"].map(beside).into_iter().find(is_in_use)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_operator_is_asked_about_a_damaged_database_too() {
+        let damaged = crate::error::Error::new(Exit::Damaged, "its record is missing");
+        assert_eq!(what_would_be_lost(Err(damaged)).unwrap().as_deref(), Some("damaged"));
+    }
 }
