@@ -51,6 +51,7 @@ const PATCHES: &[&str] = &[
     "patches/compile-no-snapshot.patch",
     "patches/whole-vacuum.patch",
     "patches/oversized-binds.patch",
+    "patches/exact-names.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -127,6 +127,7 @@ fn examine(
     let Database(empty) = &engine.open(name, Epoch(0), TxId(0), TxId(0), 0, Arc::new(NoPages));
     let context = Context::new(View::new(empty.clone(), TxId(0)));
     spools::with_connection(context, usual, files, |file| {
+        sql::run_own(file, "PRAGMA importing = ON")?;
         // A client too can have rows that break a CHECK, and this way no CHECK is evaluated.
         sql::run_own(file, "PRAGMA ignore_check_constraints = ON")?;
         sql::run_own(file, "PRAGMA cell_size_check = ON")?;
@@ -136,7 +137,6 @@ fn examine(
         if file.context().pace.statement_spent() > usual.statement_time {
             return Err(ImportError::too_slow());
         }
-        sql::run_own(file, "PRAGMA importing = ON")?;
         // No sound file has more rows than bytes, nor more indexes than pages.
         file.allow_time_for_each_of(header.database_bytes() * u64::from(header.page_count));
         schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, usual)?;

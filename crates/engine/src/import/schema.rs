@@ -19,8 +19,15 @@ use crate::Limits;
 use crate::sql::{self, Kind};
 use crate::vfs::{Connection, SqliteError};
 
-/// SQLite has held the names and types against the statements, as far as their first NUL.
-const KIND_AND_OWNER: &str = "lower(format('%s', type)), lower(format('%s', tbl_name))";
+/// A row that a DROP or an ALTER could miss. SQLite has held the names and types against the statements,
+/// but only as far as their first NUL, and not for an index that a constraint has made.
+const MISSPELT: &str = "SELECT name FROM sqlite_schema \
+    WHERE (type, name, tbl_name) IS NOT (format('%s', type), format('%s', name), format('%s', tbl_name)) \
+    OR sql IS NULL AND NOT (type = 'index' \
+        AND rtrim(name, '0123456789') = 'sqlite_autoindex_' || tbl_name || '_' \
+        AND tbl_name IN (SELECT name FROM sqlite_schema WHERE type = 'table')) \
+    LIMIT 1";
+const KIND_AND_OWNER: &str = "format('%s', type), lower(format('%s', tbl_name))";
 /// SQLite's own tables and indexes are left to the integrity check, if they are as SQLite makes them.
 const IS_JUDGED: &str = "sql IS NOT NULL AND NOT (name GLOB 'sqlite_s*' AND \
     replace(replace(lower(sql), ', ', ','), ' (', '(') IN (\
@@ -62,6 +69,10 @@ pub(super) fn replay(
                 ImportError::BadFile(format!("its schema is not allowed, at {name:?}: {why}"))
             }))
         })??;
+    }
+    if let Some([name]) = rows(file, MISSPELT)?.first() {
+        let why = format!("its schema's row for {name:?} is not as SQLite would write it");
+        return Err(ImportError::BadFile(why));
     }
     Ok(())
 }

@@ -481,7 +481,7 @@ impl<'a> Runner<'a> {
             writes &= !matches!(failure, Failure::Invalid(_));
             self.note_contention(&failure);
             let error = sql::explain(connection, failure);
-            writes &= error.code != sql::PARSE_ERROR;
+            writes &= has_compiled || error.code != sql::PARSE_ERROR;
             // That one is left to `pass_over`. Its kind may be that of an R-tree's own statements.
             writes &= has_compiled || error.code != "SQLITE_ERROR";
             error

@@ -145,6 +145,16 @@ async fn nor_does_one_whose_script_stops_short_of_an_inner_savepoint() {
     assert!(is_bound || rows == "0", "the late copy commits");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_write_whose_data_has_a_syntax_error_binds_its_key() {
+    let db = TestDatabase::new();
+    let saved = r#"CREATE TABLE saved AS SELECT '"syntax error": x' AS query"#;
+    db.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts5(x)", saved]).await;
+    let txid = db.opened.txid();
+    db.client().sql("DELETE FROM f WHERE f MATCH (SELECT query FROM saved)").await;
+    assert!(db.opened.txid() > txid);
+}
+
 /// SQLite calls each of these a read, and none finds anything to do at first.
 #[tokio::test(start_paused = true)]
 async fn a_request_that_optimizes_binds_its_key() {

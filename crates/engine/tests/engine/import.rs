@@ -819,22 +819,34 @@ fn with_edited_schema(edit: &str) -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn a_rewrite_keeps_every_object_in_whatever_case_its_row_is_written() {
-    for edit in ["sql = 'create' || substr(sql, 7)", "type = upper(type)"] {
-        let given = with_edited_schema(edit);
-        let imported = import(given.clone()).await.unwrap();
-        let names = "SELECT name FROM sqlite_schema ORDER BY name";
-        assert_eq!(texts_in(&imported, names), texts_in(&given, names), "{edit}");
-        assert_eq!(texts_in(&imported, "SELECT x FROM v"), ["kept"], "{edit}");
-    }
+async fn a_rewrite_keeps_every_object_in_whatever_case_its_statement_is_written() {
+    let given = with_edited_schema("sql = 'create' || substr(sql, 7)");
+    let imported = import(given.clone()).await.unwrap();
+    let names = "SELECT name FROM sqlite_schema ORDER BY name";
+    assert_eq!(texts_in(&imported, names), texts_in(&given, names));
+    assert_eq!(texts_in(&imported, "SELECT x FROM v"), ["kept"]);
 }
 
 #[tokio::test]
-async fn a_file_is_refused_if_its_rewrite_would_leave_an_object_out() {
-    for name in ["i", "v", "g"] {
-        let given = with_edited_schema(&format!("type = CAST(type AS BLOB) WHERE name = '{name}'"));
-        assert_refused(given, "part of the schema cannot be copied").await;
+async fn a_file_is_refused_if_a_drop_or_a_rewrite_could_miss_a_row_of_its_schema() {
+    let made = "CREATE TABLE t (x UNIQUE); CREATE INDEX i ON t (x); CREATE VIEW v AS SELECT 1; \
+        CREATE TRIGGER g AFTER INSERT ON T BEGIN SELECT 1; END; CREATE TABLE u (x)";
+    import(file(made)).await.unwrap();
+    let edited = |edit: &str, name| {
+        let edit = format!("UPDATE sqlite_schema SET {edit} WHERE name = '{name}'");
+        file(&format!("{made}; PRAGMA writable_schema = ON; {edit}"))
+    };
+    for name in ["u", "i", "v", "g", "sqlite_autoindex_t_1"] {
+        for column in ["type", "name", "tbl_name"] {
+            for value in ["upper(@)", "CAST(@ AS BLOB)", "@ || char(0)"] {
+                let edit = format!("{column} = {}", value.replace('@', column));
+                if (name, edit.as_str()) != ("g", "tbl_name = upper(tbl_name)") {
+                    assert_refused(edited(&edit, name), "schema").await;
+                }
+            }
+        }
     }
+    assert_refused(edited("tbl_name = 'u'", "sqlite_autoindex_t_1"), "schema").await;
 }
 
 /// That format ignores `DESC`, so its indexes do not fit a file of the present one.

@@ -1094,3 +1094,14 @@ async fn a_list_that_is_too_long_to_store_takes_no_row_out_of_a_search_index() {
         }
     }
 }
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it passes for an inner table")]
+async fn external_content_can_be_written_whatever_it_is_called() {
+    let mut client = TestDatabase::new().client();
+    let search = "CREATE VIRTUAL TABLE docs USING fts5(body, content=docs_content)";
+    client.all_ok(&["CREATE TABLE docs_content(body)", search]).await;
+    let outcome = client.sql("INSERT INTO docs_content VALUES ('a')").await;
+    assert_eq!(outcome, "", "it passes for an inner table");
+}
