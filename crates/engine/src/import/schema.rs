@@ -20,12 +20,14 @@ use crate::sql::{self, Kind};
 use crate::vfs::{Connection, SqliteError};
 
 /// A row that a DROP or an ALTER could miss. SQLite has held the names and types against the statements,
-/// but only as far as their first NUL, and not for an index that a constraint has made.
+/// but only as far as their first NUL, and not for an index that a constraint has made. And it has
+/// passed over a second row of one name, if that says `IF NOT EXISTS`.
 const MISSPELT: &str = "SELECT name FROM sqlite_schema \
     WHERE (type, name, tbl_name) IS NOT (format('%s', type), format('%s', name), format('%s', tbl_name)) \
     OR sql IS NULL AND NOT (type = 'index' \
         AND rtrim(name, '0123456789') = 'sqlite_autoindex_' || tbl_name || '_' \
         AND tbl_name IN (SELECT name FROM sqlite_schema WHERE type = 'table')) \
+    UNION ALL SELECT name FROM sqlite_schema GROUP BY lower(name), type = 'trigger' HAVING count(*) > 1 \
     LIMIT 1";
 const KIND_AND_OWNER: &str = "format('%s', type), lower(format('%s', tbl_name))";
 /// SQLite's own tables and indexes are left to the integrity check, if they are as SQLite makes them.

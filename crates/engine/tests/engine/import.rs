@@ -849,6 +849,22 @@ async fn a_file_is_refused_if_a_drop_or_a_rewrite_could_miss_a_row_of_its_schema
     assert_refused(edited("tbl_name = 'u'", "sqlite_autoindex_t_1"), "schema").await;
 }
 
+/// No check would see its root page, and it would come to life once its namesake is dropped.
+#[tokio::test]
+async fn a_file_is_refused_if_a_row_of_its_schema_hides_behind_a_namesake() {
+    let made = "CREATE TABLE T (x); CREATE INDEX I ON T (x); \
+        CREATE TRIGGER T AFTER INSERT ON T BEGIN SELECT 1; END; CREATE TABLE u (x)";
+    import(file(made)).await.unwrap();
+    for row in [
+        "'table', 't', 't', 9, 'CREATE TABLE IF NOT EXISTS t (x)'",
+        "'index', 'i', 'u', 9, 'CREATE INDEX IF NOT EXISTS i ON u (x)'",
+    ] {
+        let forge =
+            format!("PRAGMA writable_schema = ON; INSERT INTO sqlite_schema VALUES ({row})");
+        assert_refused(file(&format!("{made}; {forge}")), "schema").await;
+    }
+}
+
 /// That format ignores `DESC`, so its indexes do not fit a file of the present one.
 #[tokio::test]
 async fn a_rewrite_keeps_the_rowids_of_a_file_in_the_legacy_format() {
