@@ -856,8 +856,8 @@ async fn a_file_is_refused_if_a_row_of_its_schema_hides_behind_a_namesake() {
         CREATE TRIGGER T AFTER INSERT ON T BEGIN SELECT 1; END; CREATE TABLE u (x)";
     import(file(made)).await.unwrap();
     for row in [
-        "'table', 't', 't', 9, 'CREATE TABLE IF NOT EXISTS t (x)'",
-        "'index', 'i', 'u', 9, 'CREATE INDEX IF NOT EXISTS i ON u (x)'",
+        "'table', 't', 't', 2, 'CREATE TABLE IF NOT EXISTS t (x)'",
+        "'index', 'i', 'u', 2, 'CREATE INDEX IF NOT EXISTS i ON u (x)'",
     ] {
         let forge =
             format!("PRAGMA writable_schema = ON; INSERT INTO sqlite_schema VALUES ({row})");
