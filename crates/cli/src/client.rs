@@ -271,7 +271,7 @@ impl Client {
     }
 
     /// For a request that takes as long as a database is large. It is given up only if `progress` stands still,
-    /// and not while a node that has all of a file is alive: its check may take any time.
+    /// and not while a node that has all of the request is alive: its check or its copy may take any time.
     pub async fn send_long<T: DeserializeOwned>(
         &self,
         request: RequestBuilder,
@@ -285,8 +285,7 @@ impl Client {
                 Err(_) if progress.position() == position => {}
                 Err(_) => (position, moved) = (progress.position(), Instant::now()),
             }
-            let is_all_sent = progress.length() == Some(position);
-            if is_all_sent && moved.elapsed() >= COPY_TIME && self.is_alive().await {
+            if is_all_sent(progress) && moved.elapsed() >= COPY_TIME && self.is_alive().await {
                 moved = Instant::now();
             }
         }
@@ -389,9 +388,24 @@ fn patience(text: &str) -> std::result::Result<Duration, String> {
     }
 }
 
+/// A fork has nothing to send, so its progress has no length.
+fn is_all_sent(progress: &ProgressBar) -> bool {
+    progress.length().is_none_or(|length| length == progress.position())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_fork_waits_for_a_living_node_as_an_import_that_has_been_sent_does() {
+        let progress = ProgressBar::hidden();
+        assert!(is_all_sent(&progress));
+        progress.set_length(1);
+        assert!(!is_all_sent(&progress));
+        progress.inc(1);
+        assert!(is_all_sent(&progress));
+    }
 
     /// The first attempt's reply is lost, and the second succeeds. Each takes so many minutes.
     async fn repeat(minutes: [u64; 2]) -> Result<()> {
