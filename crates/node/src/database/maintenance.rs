@@ -15,7 +15,7 @@ use super::handover::{QUIESCING, hand_over};
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::{memory, quota};
 use crate::storage::store::Store;
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
 const ROUND: Duration = Duration::from_millis(500);
 /// How much of its budget a node that is filling up spends on it.
@@ -23,17 +23,18 @@ const MOVES_OF_SHARE: f64 = 0.35;
 
 pub(crate) async fn maintain(term: Arc<Term>) {
     loop {
-        let next_round = term.tasks.now() + ROUND;
-        let jobs = plan(&term).into_iter().map(|(database, job)| begin(&term, database, job));
+        let planned = term.tasks.now();
+        let jobs =
+            plan(&term).into_iter().map(|(database, job)| begin(&term, database, job, planned));
         // A round's plan is stale by the next, but its first checkpoint must get its turn however late.
         let begin_all = jobs.collect::<FuturesUnordered<_>>().count();
         term.tasks.within(ROUND * 3, begin_all).await;
-        term.tasks.sleep(next_round - term.tasks.now()).await;
+        term.tasks.sleep(planned + ROUND - term.tasks.now()).await;
     }
 }
 
 /// A job has its turn before it takes any memory, or closes its database.
-async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
+async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job, planned: Instant) {
     let room = match job {
         // A handover first waits for its peer, and for room only after that.
         Job::MoveTo(_) => None,
@@ -49,7 +50,8 @@ async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
             Job::Sleep if !has_large_merge_due(&owner, &lock) => {
                 let release = async { checkpoint(&owner, &lock, Then::Release).await.is_ok() };
                 if !lock.must_end(owner.tasks.now()) {
-                    owner.databases.vacate(&lock, release).await;
+                    let is_wanted = || is_wanted_again(&owner, &lock, planned);
+                    owner.databases.vacate(&lock, is_wanted, release).await;
                 } else if lock.close_when_quiet(&owner.tasks, QUIESCING).await {
                     owner.databases.evict(&lock, None, release).await;
                 } else {
@@ -62,6 +64,13 @@ async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
         quota::restate_if_over(&owner.service, &lock);
         drop(room);
     });
+}
+
+/// A sleep may wait over a second for its turn, and would then take a new stream's TEMP objects.
+/// But a node that is short of memory cannot wait for a database to go unused for that long.
+fn is_wanted_again(term: &Term, database: &OpenDatabase, planned: Instant) -> bool {
+    let standing = database.standing(term.tasks.now());
+    standing.is_pinned || standing.last_used >= planned && !term.service.memory.is_short()
 }
 
 /// Takes stock of every open database, and returns what is due.

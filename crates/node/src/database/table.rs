@@ -193,10 +193,12 @@ impl Table {
     }
 
     /// Closes a database that is not in use and runs `release`. Requests that come meanwhile wait,
-    /// and then claim it anew. Does nothing if the database is in use.
+    /// and then claim it anew. Does nothing if the database is in use, or `is_wanted`. No request begins
+    /// between that question and the closing.
     pub(super) async fn vacate(
         &self,
         database: &Arc<OpenDatabase>,
+        is_wanted: impl FnOnce() -> bool,
         release: impl Future<Output = bool>,
     ) {
         let done = {
@@ -204,7 +206,7 @@ impl Table {
             let Some(seat) = table.seats.get_mut(&database.name) else { return };
             let unused = matches!(seat, Seat::Held(held)
                 if Arc::ptr_eq(&held.0, database) && Arc::strong_count(held) == 1);
-            if !unused || database.engine.has_open_transactions() {
+            if !unused || database.engine.has_open_transactions() || is_wanted() {
                 return;
             }
             if broken!(ResumeAfterASlowRelease) {

@@ -8,6 +8,7 @@ use roost_node::{Config, Failure, Request};
 use roost_sim::Unanswered;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Climate, Machine};
+use serde_json::{Value, json};
 
 use crate::stage::{
     ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy,
@@ -112,5 +113,29 @@ fn first_commits_past_the_buckets_limit_are_refused_and_then_served() {
         let longest = stage.write_all(300, Manner::DOGGED).await;
         // Each needs a claim and a creation marker, and the log has its part.
         assert!((seconds(30)..seconds(150)).contains(&longest), "{longest:?}");
+    });
+}
+
+#[test]
+fn a_database_that_is_used_while_its_sleep_waits_for_a_write_stays_awake() {
+    let config = Config { bucket_writes_per_s: 10.0, sleep_after: seconds(10), ..config() };
+    play(1, config, async |stage| {
+        let send = async |database, baton: &Value, sql: &str| {
+            let execute = json!({ "type": "execute", "stmt": { "sql": sql } });
+            let body = json!({ "baton": baton, "requests": [execute] }).to_string();
+            let reply = stage.request(NODE, pipeline(database, body)).await.unwrap();
+            let mut reply: Value = serde_json::from_slice(&reply).unwrap();
+            assert_eq!(reply["results"][0]["type"], "ok", "{reply}");
+            reply["baton"].take()
+        };
+        stage.write_all(30, Manner::DOGGED).await;
+        let rest_and_return = async |database| {
+            send(database, &Value::Null, "SELECT 1").await;
+            stage.sim.sleep(seconds(10) + seconds(1) * database as u32 / 15).await;
+            let baton = send(database, &Value::Null, "CREATE TEMP TABLE scratch(x)").await;
+            stage.sim.sleep(seconds(2)).await;
+            send(database, &baton, "SELECT * FROM scratch").await;
+        };
+        join_all((0..30).map(&rest_and_return)).await;
     });
 }
