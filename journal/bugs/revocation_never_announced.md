@@ -8,7 +8,7 @@
 Nor did an announcement hold back keyless lifts and recounts, which read the rules through the same queue.
 And nothing bounded how many of an operator's requests were at the bucket at once. Each makes several, which go ahead of every queue.
 
-**Fix.** A node runs four of one token's changes, lifts and recounts at a time. The rest wait for up to 15 s, are judged again at their turn, and cost the bucket nothing meanwhile.
+**Fix.** A node runs four of one token's changes and lifts at a time, and [four of its recounts](operators_outgrow_the_node.md). The rest wait for up to 15 s, are judged again at their turn, and cost the bucket nothing meanwhile.
 A token's revocation of itself has a queue of its own, for an operator who has only the stolen one. And a revocation that has not ended after 2 s is announced too. Its token's lifts and recounts are then refused.
 
 **Test.** In the simulator's `tenants.rs`, `thousands_of_a_thiefs_requests_crowd_no_revocation_off_the_link` takes 18 s without the bound, and `a_revocation_that_never_gets_as_far_as_a_swap_holds_its_thief_back` fails without the announcement.

@@ -76,9 +76,14 @@ impl Handler {
     ) -> Result<Reply, Problem> {
         self.confirm(access, None).await?;
         let FleetHead { query, key, .. } = head;
+        let (by, tenant) = (access.caller(), access.tenant());
         match route {
-            FleetRoute::List => Ok(json_reply(&self.node.list(&listing::query(query)?).await?)),
-            FleetRoute::Record(name) => Ok(json_reply(&self.node.outline(&name).await?)),
+            FleetRoute::List => {
+                Ok(json_reply(&self.node.list(&listing::query(query)?, by, tenant).await?))
+            }
+            FleetRoute::Record(name) => {
+                Ok(json_reply(&self.node.outline(&name, by, tenant).await?))
+            }
             FleetRoute::Nodes => self.nodes(query).await,
             FleetRoute::Metrics => Ok(self.metrics()),
             FleetRoute::Quarantine => Ok(self.quarantine()),

@@ -129,7 +129,17 @@ impl Node {
         self.0.frontend.describe(account).await
     }
 
-    pub async fn list(&self, query: &ListingQuery) -> Result<Listing, Failure> {
+    pub async fn list(
+        &self,
+        query: &ListingQuery,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<Listing, Failure> {
+        let _turn = self.0.policy.turn_to_inspect(by, tenant).await?;
+        self.list_in_turn(query).await
+    }
+
+    async fn list_in_turn(&self, query: &ListingQuery) -> Result<Listing, Failure> {
         // One that cannot be asked is better listed than hidden.
         let exists =
             |name| async move { !matches!(self.describe(&Account::own(&name)).await, Ok(None)) };
@@ -137,7 +147,13 @@ impl Node {
     }
 
     /// It asks no owner and wakes nothing.
-    pub async fn outline(&self, name: &DatabaseName) -> Result<Outline, Failure> {
+    pub async fn outline(
+        &self,
+        name: &DatabaseName,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<Outline, Failure> {
+        let _turn = self.0.policy.turn_to_inspect(by, tenant).await?;
         let found =
             self.0.tasks.within(self.0.config.patience, inspector::outline(&self.0.store, name));
         found.await.ok_or_else(|| Failure::retry("The bucket did not answer"))?

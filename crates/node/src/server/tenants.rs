@@ -75,7 +75,8 @@ impl Node {
         by: Caller,
         payer: Option<&Tenant>,
     ) -> Result<Option<DatabaseName>, Failure> {
-        self.0.policy.catch_up(by, payer).await?;
+        let _turn = self.0.policy.turn_to_inspect(by, payer).await?;
+        self.0.policy.catch_up().await?;
         let none =
             || Failure::bad_request("BAD_REQUEST", format!("{tenant} has no quota on storage."));
         let quota = self.in_force().storage_quota_of(tenant).ok_or_else(none)?;
@@ -83,7 +84,7 @@ impl Node {
         let own = is_first.then(|| tenant.as_name().clone());
         let prefix = quota.prefix.to_string();
         let query = ListingQuery { prefix, after, limit: RECOUNTED_PER_PAGE, deleted: true };
-        let Listing { mut databases, next } = self.list(&query).await?;
+        let Listing { mut databases, next } = self.list_in_turn(&query).await?;
         databases.extend(own);
         self.0.frontend.recount_page(&quota, databases, is_first, by, payer).await?;
         Ok(next)

@@ -2,7 +2,7 @@
 
 use futures::future::{Either, select};
 use roost_format::{Ring, keys};
-use roost_node::{Config, Inspector, ListingQuery, Node};
+use roost_node::{Caller, Config, Inspector, ListingQuery, Node};
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Machine, Requests};
 
@@ -63,7 +63,8 @@ fn a_listing_from_the_bucket_waits_for_a_log_that_is_slow_to_read() {
 fn a_deletion_that_a_listing_does_not_show_after_its_504_never_applies() {
     play(1, config(), async |stage| {
         stage.run(0, &["CREATE TABLE t (x)"]).await;
-        let list = async |node: Node| node.list(&ListingQuery::default()).await;
+        let list =
+            async |node: Node| node.list(&ListingQuery::default(), Caller::ANY_WRITER, None).await;
         let list = async || stage.call(stage.running()[0], list).await.map(|it| it.databases);
         let late =
             stage.bucket.inject(None, BucketFault::Hang(Requests::WritesUnder(keys::DATABASES)));

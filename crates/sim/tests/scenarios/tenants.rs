@@ -1415,6 +1415,30 @@ fn thousands_of_a_thiefs_requests_crowd_no_revocation_off_the_link() {
     }
 }
 
+/// Each holds what it has read, and no ledger knows of that.
+#[test]
+fn few_of_one_tokens_listings_and_records_are_read_at_once_and_they_hold_up_nothing_else() {
+    play(1, config(), async |stage| {
+        let via = Machine(0);
+        stage.run(0, &[CREATE]).await;
+        let inspect = async |token, is_listing| {
+            let by = stage.operator(token, via);
+            let inspect = async move |node: Node| match is_listing {
+                true => node.list(&Default::default(), by, None).await.map(drop),
+                false => node.outline(&name(0), by, None).await.map(drop),
+            };
+            stage.call(via, inspect).await.unwrap();
+        };
+        let meanwhile = async {
+            let sent = stage.bucket.requests_during(stage.sim.sleep(ROUND_TRIP / 2)).await;
+            assert!(sent.iter().filter(|it| it.key.starts_with(keys::DATABASES)).count() <= 4);
+            let others = join(inspect(2, true), stage.edit_as(1, via, revoke(3)));
+            assert!(stage.timed(others).await.1 < seconds(2));
+        };
+        join(meanwhile, join_all((0..100).map(|it| inspect(1, it % 2 == 0)))).await;
+    });
+}
+
 #[test]
 fn a_token_can_revoke_itself_though_the_list_of_rules_is_full() {
     play_seeds(1, 1, config(), async |stage| {

@@ -26,8 +26,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use roost_engine::{Caller, Engine, Signer};
-use roost_format::{Damage, PolicyRecord, Sender, Stored, Tenant, keys};
+use roost_engine::{Engine, Signer};
+use roost_format::{Damage, PolicyRecord, Sender, Stored, keys};
 use roost_protocol::quarantine::{Crashes, Holds};
 use roost_protocol::rules::InForce;
 use tokio::sync::{Notify, watch};
@@ -59,7 +59,7 @@ pub(crate) struct Policy {
     /// Told of each change of the rules.
     changed: watch::Sender<()>,
     was_confirmed: Notify,
-    running: Semaphores<revoking::Operator>,
+    running: Semaphores<(Sender, revoking::Queue)>,
     pub permits: Permits,
     /// Whether the key that a signer stands for has been taken from this node. Its host has the keys.
     pub was_removed: OnceLock<Box<dyn Fn(Signer) -> bool + Send + Sync>>,
@@ -129,7 +129,7 @@ impl Policy {
     pub fn new(cluster: Arc<Cluster>, engine: Engine, first: FirstRead) -> Arc<Self> {
         let known = Mutex::new(Known { confirmed: first.asked, ..Known::default() });
         let (changed, was_confirmed, permits, was_removed) = Default::default();
-        let running = Semaphores::new(revoking::RUNNING_PER_OPERATOR);
+        let running = Semaphores::new(revoking::RUNNING_PER_QUEUE);
         let policy =
             Self { cluster, engine, known, changed, was_confirmed, running, permits, was_removed };
         policy.learn_crashes(first.record.crashes);
@@ -219,15 +219,10 @@ impl Policy {
     }
 
     /// For an operator's request, which must not miss what the one before it did through another node.
-    pub async fn catch_up(&self, by: Caller, tenant: Option<&Tenant>) -> Result<(), Failure> {
+    pub async fn catch_up(&self) -> Result<(), Failure> {
         let Cluster { tasks, config, store, .. } = &*self.cluster;
-        let read = async {
-            let _turn = self.take_turn(None, by, tenant).await?;
-            self.reconcile(store).await;
-            Ok(())
-        };
-        let read = tasks.within(config.patience, read).await;
-        read.ok_or_else(|| Failure::retry("The bucket did not answer"))?
+        let read = tasks.within(config.patience, self.reconcile(store)).await;
+        read.ok_or_else(|| Failure::retry("The bucket did not answer"))
     }
 
     /// Takes in the bucket's object, and returns what it has.

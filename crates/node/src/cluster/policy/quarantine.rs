@@ -70,7 +70,7 @@ impl Policy {
             })
         };
         let lift = async {
-            let _turn = self.take_turn(None, by, tenant).await?;
+            let _turn = self.turn_to_change(None, by, tenant).await?;
             join(self.consult_peers(by.sender), self.reconcile(&self.cluster.store)).await;
             let chosen = self.known.lock().crashes.lifting(is_chosen);
             self.authorize(by, tenant)?;

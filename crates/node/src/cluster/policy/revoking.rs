@@ -1,8 +1,8 @@
 //! Keeping a stolen token from outrunning its revocation.
 //!
 //! An operator's requests to the bucket wait in no queue, so thousands at once would use up the link and
-//! the bucket's limit. So a node runs only a few of one token's edits, lifts of quarantines and recounts
-//! at a time. The rest wait for their turn, and cost nothing meanwhile.
+//! the bucket's limit. Nor is the memory that they take charged to anyone. So a node runs only a few of one
+//! token's at a time. The rest wait for their turn, and cost nothing meanwhile.
 //!
 //! Every edit of the rules is a compare-and-swap, and an editor with a few under way on every node would
 //! still win nearly all of them. So a revocation that has lost one, or is slow, is announced to every
@@ -33,8 +33,8 @@ use crate::world::Instant;
 pub(super) const BEING_REVOKED: &str = "An operator is revoking this token";
 /// Long enough for an operator to make room, if the thief has filled the list of rules.
 const HEEDED_FOR: Duration = Duration::from_secs(60);
-/// Only one can win a swap, but others can meanwhile ask the peers, or tell them.
-pub(super) const RUNNING_PER_OPERATOR: usize = 4;
+/// Only one edit can win a swap, but others can meanwhile ask the peers, or tell them.
+pub(super) const RUNNING_PER_QUEUE: usize = 4;
 const SLOW: Duration = Duration::from_secs(2);
 /// An edit needs four in which no other writes, and itself writes for about eight.
 const ROUND_TRIPS_BETWEEN_EDITS: u32 = 16;
@@ -58,9 +58,16 @@ impl Revocation {
     }
 }
 
-/// A sender, and whether it is revoking itself. An operator who shares a token with its thief must not
-/// wait behind the thief.
-pub(super) type Operator = (Sender, bool);
+/// Each sender has one of each.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Queue {
+    /// Edits and lifts.
+    Changes,
+    /// An operator who shares a token with its thief must not wait behind the thief.
+    OwnRevocation,
+    /// Listings, records and recounts, which may take seconds each.
+    Inspections,
+}
 
 /// The pending revocations, and when each was last announced.
 #[derive(Default)]
@@ -73,16 +80,38 @@ impl Announced {
 }
 
 impl Policy {
-    /// Comes before an operator's request reads or writes the rules. It leaves the request time to run.
-    pub(super) async fn take_turn(
+    /// Comes before an edit, or with `None` a lift.
+    pub(super) async fn turn_to_change(
         &self,
         edit: Option<&Edit>,
         by: Caller,
         tenant: Option<&Tenant>,
-    ) -> Result<Permit<Operator>, Failure> {
+    ) -> Result<Permit<(Sender, Queue)>, Failure> {
+        let is_its_own = target(edit) == Some(by.sender);
+        let queue = if is_its_own { Queue::OwnRevocation } else { Queue::Changes };
+        self.take_turn(queue, edit, by, tenant).await
+    }
+
+    /// The turn lasts until the result is dropped.
+    pub async fn turn_to_inspect(
+        &self,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<impl Sized + use<>, Failure> {
+        self.take_turn(Queue::Inspections, None, by, tenant).await
+    }
+
+    /// It gives up while the request would still have had time to run.
+    async fn take_turn(
+        &self,
+        queue: Queue,
+        edit: Option<&Edit>,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<Permit<(Sender, Queue)>, Failure> {
         self.give_way(edit, by.sender)?;
         let Cluster { tasks, config, .. } = &*self.cluster;
-        let turn = self.running.acquire((by.sender, target(edit) == Some(by.sender)));
+        let turn = self.running.acquire((by.sender, queue));
         let turn = tasks.within(config.patience / 4 * 3, turn).await;
         self.authorize(by, tenant)?;
         self.give_way(edit, by.sender)?;

@@ -76,7 +76,7 @@ impl Policy {
     ) -> Result<(), Failure> {
         let Cluster { tasks, config, .. } = &*self.cluster;
         let (deadline, request) = (tasks.now() + config.patience, Request::new(key, edit));
-        let _turn = self.take_turn(Some(edit), by, tenant).await?;
+        let _turn = self.turn_to_change(Some(edit), by, tenant).await?;
         let work = async {
             // `policy` may be an older one that someone has put back. An edit of that would be
             // undone by any peer or copy with a later revision.
