@@ -1,6 +1,6 @@
 # Bugs, one by one
 
-Each file says how a bug showed, what caused it, how it was fixed, which test shows it, what the fix cost, and what was tried against it.
+Each file says who found a bug, how it showed, what caused it, how it was fixed, which test shows it, what the fix cost, and what was tried against it.
 Most are named for their script in [tests/repro](../../tests/repro). When you add a file, add its line here.
 
 ## Open

@@ -1,6 +1,6 @@
 # abandonments_uncounted: the test of abandoned writes no longer showed that any was abandoned
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** `a1df532` made an abandoned statement look like any that runs out of time. The test then dropped its count of them, and passed over every error.
 

@@ -1,6 +1,6 @@
 # applied_import_refused: the repeat of an import that had been applied was told that it was not executed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** The reply to an import was lost, its sender was put in quarantine, and the repeat got 403.
 

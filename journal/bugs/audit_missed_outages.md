@@ -1,6 +1,6 @@
 # audit_missed_outages: the short audit's check of P5 could not fail, and its forgery hid that
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** With every call to one database refused in a real record, an outage of 56 s, `databases_come_back_soon` found nothing.
 

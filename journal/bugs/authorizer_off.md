@@ -1,6 +1,6 @@
 # authorizer_off: a read-only token switched the sandbox off and wrote a file on the node
 
-**Status:** fixed. **Kind:** security, lost data, crash.
+**Status:** fixed. **Kind:** security, lost data, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** A request filled its own memory, added a column with a default to a STRICT TEMP table, and could then `ATTACH` any path.
 

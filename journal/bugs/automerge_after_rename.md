@@ -1,6 +1,6 @@
 # automerge_after_rename: a COMMIT failed after a search table was written to and renamed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** A transaction wrote 5,000 rows to an FTS3 table with `automerge`, and renamed it. Its `COMMIT` failed with "SQL logic error", and it was rolled back.
 

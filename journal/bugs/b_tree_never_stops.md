@@ -1,6 +1,6 @@
 # b_tree_never_stops: a statement with thousands of cursors held its thread for seconds after it was stopped
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** Seventeen sets of statements were run on our SQLite alone, timing the longest gap between two calls of the progress handler. With 63,000 subqueries,
 or a recursive trigger on a table with 300 indexes, it was 1.9 s when they were stopped after 5. Stopping a sort of four million rows took 1 s, as did sorting the keys of a large DELETE.

@@ -1,6 +1,6 @@
 # body_charge: a body was charged for the braces in its values, and not for its arrays
 
-**Status:** fixed. **Kind:** refusal, memory.
+**Status:** fixed. **Kind:** refusal, memory. **Found by** the review of `b536d18`.
 
 **How it showed.** From reading: 8 MB of JSON in one value is refused on an idle node of 1 GiB, and a body of arrays takes several times its charge.
 

@@ -1,6 +1,6 @@
 # borrowed_connection_memory: connections that waiting requests had borrowed were charged to nobody
 
-**Status:** fixed. **Kind:** crash.
+**Status:** fixed. **Kind:** crash. **Found by** the review of `b536d18`.
 
 **How it showed.** Requests made a connection heavy with compiled statements, one that waited for the writer's turn borrowed it, and so on until a node of 1,024
 MB held 1,600.

@@ -1,6 +1,6 @@
 # changes_in_trigger: changes() in a trigger gave the count of an earlier request or another stream
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** A trigger's `UPDATE ...; INSERT ... WHERE changes() = 0` skipped its INSERT on a stream that was kept.
 

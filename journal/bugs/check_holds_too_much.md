@@ -1,6 +1,6 @@
 # check_holds_too_much: an import held at once what SQL had needed only one at a time, and ran out of memory
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** In the engine, with small limits, three exports were refused whose schemas were within their limit: one of 1,200 R-trees, one of a table with 40 indexes on a virtual column that is computed from ten others,
 and one of 150 indexes on a table with a name of 50 KB. None was built at the real limits, which are 32 times as large or more.

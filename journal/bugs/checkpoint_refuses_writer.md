@@ -1,6 +1,6 @@
 # checkpoint_refuses_writer: a calm tenant's writes got 429 while its database was checkpointed
 
-**Status:** fixed. **Kind:** broken promise (P6).
+**Status:** fixed. **Kind:** broken promise (P6). **Found by** the review of `b536d18`.
 
 **How it showed.** A tenant with a sixth of the memory in use wrote 10 KB 50 times a second, and was refused 15 to 111 times of 1,000.
 

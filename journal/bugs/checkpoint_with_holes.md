@@ -1,6 +1,6 @@
 # checkpoint_with_holes: a run that went on through a prune or a deletion saved checkpoints that lacked channels
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** The run was acknowledged, and the channels that it had not written were gone from the thread.
 

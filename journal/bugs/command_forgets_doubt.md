@@ -1,6 +1,6 @@
 # command_forgets_doubt: a command said that it was refused, though its first copy had applied
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [slow_import_repeat](slow_import_repeat.md).
 
 **How it showed.** A deletion's reply was lost, and a proxy answered its repeat with 404. The command exited with 1. By reading, so did the repeat of an import whose file had changed or gone, and `REPLY_DELETED`.
 

@@ -1,6 +1,6 @@
 # commit_repeated_late: a COMMIT that was repeated after ten minutes was told that it had not committed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** Its record had expired, and the repeat got `TRANSACTION_LOST`.
 

@@ -1,6 +1,6 @@
 # commit_starves: a commit of just under 256 KB never entered a busy log
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** Beside 150 small commits a second, one of 235 KB waited for as long as they lasted, and so did reads of its database.
 

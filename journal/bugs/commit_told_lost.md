@@ -1,6 +1,6 @@
 # commit_told_lost: a COMMIT that was sent again under another key was told that it had not committed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** Once the owner had forgotten the stream, or after a failover, the repeat got `TRANSACTION_LOST`.
 

@@ -1,6 +1,6 @@
 # compaction_window: `run_compaction` erased another worker's turn that lay before its own last one
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [manual_compaction](manual_compaction.md).
 
 **How it showed.** Two workers took random turns on one session. In 8 of 400 histories an acknowledged item was in neither the session nor the summary. No two calls had to overlap.
 

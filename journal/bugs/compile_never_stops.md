@@ -1,6 +1,6 @@
 # compile_never_stops: one query was compiled for minutes and could not be stopped
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** A join that wanted an automatic index, with 300,000 terms on that table.
 

@@ -1,6 +1,6 @@
 # connections_taken: a stranger took all of a node's connections
 
-**Status:** fixed. **Kind:** security, hang.
+**Status:** fixed. **Kind:** security, hang. **Found by** the review of `b536d18`.
 
 **How it showed.** Beside 8,212 silent connections, a write got no answer.
 

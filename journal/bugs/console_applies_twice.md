@@ -1,6 +1,6 @@
 # console_applies_twice: the console's SQL ran twice when a connection broke
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** Behind a TCP load balancer that lost one reply, an `INSERT` from the console added two rows, and the page said "1 row changed". A proxy's 502 after a commit was shown with no word of doubt.
 

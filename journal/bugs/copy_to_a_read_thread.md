@@ -1,6 +1,6 @@
 # copy_to_a_read_thread: `copy_thread` refused a target that had only been read
 
-**Status:** fixed. **Kind:** refusal.
+**Status:** fixed. **Kind:** refusal. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** After `get_state` on a new thread, a copy to it got `DATABASE_EXISTS`.
 

@@ -1,6 +1,6 @@
 # damaged_cannot_be_deleted: a damaged database could be neither deleted nor restored
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** With one layer damaged or missing, a deletion and an import both got `DAMAGED` for good. So they did for a damaged pack, term's
 record or database's record.

@@ -1,6 +1,6 @@
 # damaged_ledger: a tenant whose ledger was damaged could never grow or restore a database again
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** A dead node's term record was removed. It had owned a database and its tenant's ledger. The import of that database's backup got `DAMAGED` for good.
 

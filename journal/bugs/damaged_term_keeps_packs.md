@@ -1,6 +1,6 @@
 # damaged_term_keeps_packs: deleted rows stayed in the log of a dead term that could not be swept
 
-**Status:** fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs. **Kind:** deleted data that stays.
+**Status:** fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs. **Kind:** deleted data that stays. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** In the simulator a database was deleted, its node crashed, and the term's record was damaged. The deleted rows were still in a pack after the time by which they should have gone.
 A lost segment did the same, and so did a damaged record of any other database in that log.

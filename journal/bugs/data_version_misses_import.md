@@ -1,6 +1,6 @@
 # data_version_misses_import: data_version stayed the same across an import that changed every row
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** A stream read the pragma, another file with as many commits was imported, and the stream read the same value.
 

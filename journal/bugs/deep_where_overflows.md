@@ -1,6 +1,6 @@
 # deep_where_overflows: a read-only token overflowed a fiber's stack
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** A RIGHT JOIN with a shallow WHERE clause of 1.5 million terms, sent just after a large TEMP table was rolled back.
 

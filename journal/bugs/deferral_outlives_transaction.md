@@ -1,6 +1,6 @@
 # deferral_outlives_transaction: foreign keys stayed deferred after a lost transaction
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [socket_busy_begin](socket_busy_begin.md).
 
 **How it showed.** A transaction set `PRAGMA defer_foreign_keys`, was lost in a failover, and was ended by its COMMIT's refusal. The next transaction's INSERT of an orphan succeeded.
 

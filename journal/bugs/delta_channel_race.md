@@ -1,6 +1,6 @@
 # delta_channel_race: a refused LangGraph run's write showed in another run's `DeltaChannel`
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** A slow run was refused ([two_workers](two_workers.md)), yet its task's result appeared in the middle of the list that the other run had been told of.
 

@@ -1,6 +1,6 @@
 # drizzle_column: `drizzle-kit push` deleted every child row, and printed that all was well
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** To change a column with the `sqlite` dialect it rebuilt the table, with a stream for each statement.
 

@@ -1,6 +1,6 @@
 # epoch_goes_back: a database that was restored twice could get a lower epoch and txid
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md).
 
 **How it showed.** A database's record was lost and its backup imported. When that happened again on a node whose wall clock was behind, `epoch` and `txid` went back.
 

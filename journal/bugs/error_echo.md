@@ -1,6 +1,6 @@
 # error_echo: unread errors that quoted their requests filled a node
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** Requests of 8 MiB got errors of 56 MB, which were charged to nobody.
 

@@ -1,6 +1,6 @@
 # escaped_text_memory: a reply took six times a text before anyone was asked
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** Requests of 200 bytes each held 96 MB, by selecting 16 MB of NULs.
 

@@ -1,6 +1,6 @@
 # export_never_ends: beside a busy node, `export --bucket` and `verify` could read its log for ever
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** With a few reads in a hundred stalling, the export of a database of two pages had not ended after 150 s.
 

@@ -1,6 +1,6 @@
 # failed_batch_applies: a batch was reported as rolled back, and an earlier copy of it then committed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** The batch failed in a SELECT before its INSERT. The client mended the cause and sent it anew, and a delayed first copy committed as well.
 

@@ -1,6 +1,6 @@
 # failed_query_writes: a query of an R-tree with a wrong column ended another stream's transaction
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** Beside an open transaction, `SELECT typo FROM r` was answered after 5 s, and the transaction's `COMMIT` then got `TRANSACTION_LOST`.
 

@@ -1,6 +1,6 @@
 # failed_release: after a RELEASE had failed, the rest of its transaction was committed alone
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** A transaction that was begun by SAVEPOINT passed its size limit at its RELEASE. A second RELEASE then committed only what had come in between.
 

@@ -1,6 +1,6 @@
 # failover_moves_commits_twice: on a narrow link, a database with large recent commits is back too late
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** With a commit of 14 MB in a dead node's log, and a bucket of 1.25 MB/s, the database's next write waited 25 s. Reading the commit takes under 12.
 

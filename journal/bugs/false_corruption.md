@@ -1,6 +1,6 @@
 # false_corruption: integrity_check called a sound FTS5 table corrupt
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** A new stream got a connection on which one stream had searched before another wrote.
 

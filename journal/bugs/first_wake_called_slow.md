@@ -1,6 +1,6 @@
 # first_wake_called_slow: the lab called a failover slow when nobody had asked for the database
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** About one run of random faults in fifteen failed, on a first wake that fell into a stall of the whole bucket just as an earlier fault's 20 s ended. A true failure would have been taken for one more of those.
 

@@ -1,6 +1,6 @@
 # fleet_version_not_raised: an earlier build started on a bucket that held objects which it could not read
 
-**Status:** fixed. **Kind:** availability, in a mixed fleet or after a rollback.
+**Status:** fixed. **Kind:** availability, in a mixed fleet or after a rollback. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** With nodes of `19f6f64` beside a node that had [borrowed commits](failover_moves_commits_twice.md), or in its place, a sound database answered `DAMAGED`, saying to upgrade the node.
 That lasted until a later build made its checkpoint. Nothing was written over or lost.

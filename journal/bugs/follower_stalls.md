@@ -1,6 +1,6 @@
 # follower_stalls: while listings hung, a node stopped reading the rules
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** someone who showed it in the simulator; it is not recorded who.
 
 **How it showed.** In the simulator, a node saw its peer's term end while listings got no answer. It never learned of a suspension that was in `policy`, though it could read that.
 

@@ -1,6 +1,6 @@
 # foreign_crash_file: a crash in one fleet got a sender held in another
 
-**Status:** fixed. **Kind:** false refusal.
+**Status:** fixed. **Kind:** false refusal. **Found by** the review of `b536d18`.
 
 **How it showed.** A node began a new fleet on a data directory that had a `crash` file from an old one. Its first request got 403 `QUARANTINED`.
 

@@ -1,6 +1,6 @@
 # foreign_keys_off: a rebuild of a table deleted every child row, after a pragma that had been forgotten
 
-**Status:** fixed for `DROP TABLE`; open for a `DELETE` or `REPLACE` on a later stream. **Kind:** lost data.
+**Status:** fixed for `DROP TABLE`; open for a `DELETE` or `REPLACE` on a later stream. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** Python's `libsql` sent `PRAGMA foreign_keys=OFF` and closed its stream in one pipeline, and was told OK. The DROP on its next stream cascaded.
 

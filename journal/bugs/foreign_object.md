@@ -1,6 +1,6 @@
 # foreign_object: a stray key stopped a first start, or made `verify` loop
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** An empty key `members/` made a new fleet say that `fleet` was missing. A key `terms/ffff` made `verify` list one page for ever.
 

@@ -1,6 +1,6 @@
 # forged_internal_tables: an import took any table that had one of SQLite's own names
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** Files were imported whose `sqlite_sequence` or `sqlite_stat1` had other columns, had constraints, or was a virtual table. `AUTOINCREMENT` or `ANALYZE` could then fail in that database.
 

@@ -1,6 +1,6 @@
 # forked_client: after a fork, processes shared a connection and took each other's replies
 
-**Status:** fixed. **Kind:** security, wrong answer.
+**Status:** fixed. **Kind:** security, wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** A read of one database returned the rows of another.
 

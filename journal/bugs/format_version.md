@@ -1,6 +1,6 @@
 # format_version: a node on an older build's bucket was ready, and called every database damaged
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** It answered 500 for sound databases, and advised restoring them from a backup.
 

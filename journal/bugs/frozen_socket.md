@@ -1,6 +1,6 @@
 # frozen_socket: a keyed request that waited in a frozen node was applied again
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** A request lay in a frozen node's socket until the record of its repeat had expired, and then ran. A `DELETE` destroyed later writes. `frozen_repeat.py` shows the same with a repeat at 590 s and a pause of a minute.
 

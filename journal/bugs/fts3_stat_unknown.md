@@ -1,6 +1,6 @@
 # fts3_stat_unknown: an FTS3 table failed a sound statement over a table of settings that was not there
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** `SELECT optimize(f) FROM f` failed at its second row with "SQL logic error", on a connection that had not yet written to `f`. And a `COMMIT` failed after a `merge` had been rolled back to a savepoint.
 

@@ -1,6 +1,6 @@
 # fts4_automerge: a full-text table merged its segments by a setting that another stream had rolled back
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** a run of random SQL; it is not recorded whose.
 
 **How it showed.** In 1,150 runs, one stream sent random statements from the hostile grammar, and SQLite ran the same on one connection. Other streams meanwhile read, or wrote and rolled back.
 Once, the table's `_segdir` differed. Searches did not. The other differences that were looked at came from random row ids, the limit on a pattern of `LIKE`,

@@ -1,6 +1,6 @@
 # fts5_counters: a full-text table told how often other streams had searched it
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [pragmas_tell](pragmas_tell.md).
 
 **How it showed.** `SELECT f FROM f`, and the special queries `*id` and `*reads`, gave numbers that grew with every stream's searches.
 

@@ -1,6 +1,6 @@
 # fts5_locale: a text with a locale was indexed as a blob if its stream had changed connections
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [fts5_counters](fts5_counters.md).
 
 **How it showed.** One request put the result of `fts5_locale()` in a table, and the next copied it to a full-text table. On one connection of stock SQLite that gives the text and its locale. Here it could give a blob.
 

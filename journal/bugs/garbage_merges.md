@@ -1,6 +1,6 @@
 # garbage_merges: databases that had shrunk took a node past its memory as they fell asleep
 
-**Status:** fixed. **Kind:** crash.
+**Status:** fixed. **Kind:** crash. **Found by** the review of `b536d18`.
 
 **How it showed.** 24 databases of 20 MB, which had been 45, got one small write each. As they fell asleep their node passed `--memory-mb 512`.
 

@@ -1,6 +1,6 @@
 # garbled_chunks_cached: a garbled reply was kept on the disk, and the disk was blamed
 
-**Status:** fixed. **Kind:** false alarm.
+**Status:** fixed. **Kind:** false alarm. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** After its route had garbled some reads, a node went on without a sound disk, saying that it returned damaged data.
 

@@ -1,6 +1,6 @@
 # gc_intents_full: refused imports stopped every tenant's checkpoints on their node
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** After 4,096 refused imports a calm tenant's deletions, exports, imports and then writes failed.
 

@@ -1,6 +1,6 @@
 # given_up_database: a failover replayed the old commits of a name that had been given up
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** A database's record and marker were removed, as the documents describe, and the name was used again on the same node. When that
 node died, its successor served the old rows in place of new, acknowledged ones.

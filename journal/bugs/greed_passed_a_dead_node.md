@@ -1,6 +1,6 @@
 # greed_passed_a_dead_node: `greed.py` said "holds" with its node frozen
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** The node was stopped with SIGSTOP before the attack had one answer, and the scene passed.
 

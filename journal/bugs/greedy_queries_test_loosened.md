@@ -1,6 +1,6 @@
 # greedy_queries_test_loosened: a test of SQL's memory limit had been loosened, and depended on the machine's memory
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** `a_flood_of_greedy_queries_fails_for_want_of_memory_and_the_node_lives` once required twelve `SQLITE_NOMEM`s. After `325f9d9` one was enough, and 504 was allowed. Its requests also got 429, which it did not allow, on nodes with 24 GiB or less.
 

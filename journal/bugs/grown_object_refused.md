@@ -1,6 +1,6 @@
 # grown_object_refused: an export was refused for an object that ALTER TABLE had made long
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** Two columns were added whose defaults had 300,000 quotes each. The export was refused, for a statement of over 1 MiB. So was one with a view that a column's new name had
 made long, and one with a full-text table that had a long definition and was given a long name.

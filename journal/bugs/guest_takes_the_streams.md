@@ -1,6 +1,6 @@
 # guest_takes_the_streams: a guest's idle streams got other tenants' transactions refused
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise. **Found by** the review of `b536d18`.
 
 **How it showed.** A guest held all of a database's 128 streams with TEMP tables, and the owner's only BEGIN got 429.
 

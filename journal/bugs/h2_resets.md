@@ -1,6 +1,6 @@
 # h2_resets: one connection with no token filled a node with unread resets
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** A client sent malformed HTTP/2 requests and read nothing. The node reached three times `--memory-mb`.
 

@@ -1,6 +1,6 @@
 # half_failing_route: a node that lost six reads in ten kept its databases, and they waited for a minute
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** With 60% of one node's reads swallowed, 5 to 10 of its 24 databases took no write for over 20 s.
 

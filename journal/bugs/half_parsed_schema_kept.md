@@ -1,6 +1,6 @@
 # half_parsed_schema_kept: a sound database was called corrupt for the rest of a transaction
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** A transaction changed the schema, wrote to an R-tree and rolled back to a savepoint. Its next statement was stopped, or ran out of memory, while it parsed the schema again.
 The statements after it failed with "malformed database schema" until the transaction ended. Eight of some 8,700 random scripts with failed allocations and interrupts did so, on our SQLite alone. Nothing was lost.

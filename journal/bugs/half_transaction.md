@@ -1,6 +1,6 @@
 # half_transaction: after `ON CONFLICT ROLLBACK`, the rest of a Python transaction committed statement by statement
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** A block handled a constraint's error and went on. Its earlier statements were gone, and its later ones stayed.
 

@@ -1,6 +1,6 @@
 # heads_refused_at_once: a request with no memory for its head got 429 without the usual delay
 
-**Status:** fixed. **Kind:** wasted work under overload.
+**Status:** fixed. **Kind:** wasted work under overload. **Found by** a run of `tests/audit/greed.py`.
 
 **How it showed.** In `greed.py everything`, whose clients retry at once, up to 3,441 refusals in a run came in under a second. One run had 25,962 refusals in all, which were not timed. The calm tenant was answered within 0.9 s in each.
 

@@ -1,6 +1,6 @@
 # heap_disclosure: `concat()` in a UTF-16 database returned other tenants' rows
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** a run of random SQL; it is not recorded whose.
 
 **How it showed.** A random history gave two different texts for `concat(zeroblob(3), 7)`, in the node and in an unpatched SQLite. In an imported UTF-16 database,
 `SELECT concat(zeroblob(200000))` then returned 100 KB of what another database had just been sent. It needs a token that may import, or any token for a database that is in UTF-16.

@@ -1,6 +1,6 @@
 # hoarder_cannot_be_read: a sleeping database with large kept replies was refused even a read
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** In the simulator, with a tenant that is nearly at its share: of two sleepers with the same rows, the one that had kept seven large replies got 429 for a `SELECT`. Replies expire only while their database is awake, so waiting did not shrink them.
 

@@ -1,6 +1,6 @@
 # idle_drop_applies: a DROP ... IF EXISTS that found nothing bound no key, and a late copy dropped what was made since
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [open_batch_applies](open_batch_applies.md).
 
 **How it showed.** In the engine, by running random requests on several states of one database. A batch failed before its `DROP TABLE IF EXISTS`, and cost no write; where the table existed, the same batch dropped it. So did a `DROP TRIGGER IF EXISTS` that succeeded.
 

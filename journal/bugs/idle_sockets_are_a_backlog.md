@@ -1,6 +1,6 @@
 # idle_sockets_are_a_backlog: a node took more of a tenant's WebSockets than it would run requests for
 
-**Status:** fixed. **Kind:** availability, of that tenant alone.
+**Status:** fixed. **Kind:** availability, of that tenant alone. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** One tenant opened 2,500 sockets to a node of 512 MB. All of its requests then got `OVERLOADED`, though next to none was under way. With 1,000 all were answered.
 

@@ -1,6 +1,6 @@
 # idle_sockets_fill_the_node: the idle WebSockets of twenty tenants got another refused
 
-**Status:** fixed; open for a tenant whose sockets take most of its share, on a node that sockets have filled. **Kind:** broken promise (P6).
+**Status:** fixed; open for a tenant whose sockets take most of its share, on a node that sockets have filled. **Kind:** broken promise (P6). **Found by** an attack on the fix of [idle_sockets_are_a_backlog](idle_sockets_are_a_backlog.md).
 
 **How it showed.** Twenty tenants opened 4,552 sockets to a node of 512 MiB, and sent nothing more. A calm tenant's write of ten bytes then waited 8 s, and got 429.
 

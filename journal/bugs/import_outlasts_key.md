@@ -1,6 +1,6 @@
 # import_outlasts_key: a slow copy of an import applied again, and erased later writes
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [copy_outlives_key](copy_outlives_key.md).
 
 **How it showed.** In the simulator, one copy of an import was acknowledged while another, which had arrived in time, uploaded for 15 minutes. That one then replaced the database again. A long check of the file would do the same.
 

@@ -1,6 +1,6 @@
 # import_schema_memory: an import of 1 MB took a node far past its memory
 
-**Status:** fixed. **Kind:** crash.
+**Status:** fixed. **Kind:** crash. **Found by** the review of `b536d18`.
 
 **How it showed.** A file with 2,000 triggers on one wide table took a node of 512 MB to 1,900.
 

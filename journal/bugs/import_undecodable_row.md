@@ -1,6 +1,6 @@
 # import_undecodable_row: a file with a row that cannot be decoded was imported
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [backup_refused](backup_refused.md).
 
 **How it showed.** Of 12,000 files with one bit flipped, 295 were imported and then failed `PRAGMA integrity_check`.
 

@@ -1,6 +1,6 @@
 # imports_starve: many imports at once took half a minute, and got each other refused
 
-**Status:** fixed. **Kind:** broken promise (a transfer's buffers "only save time").
+**Status:** fixed. **Kind:** broken promise (a transfer's buffers "only save time"). **Found by** a run of `tests/audit/greed.py`.
 
 **How it showed.** In `tests/audit/greed.py files`, three tenants import 32 files of 40 MB on a node of 1 GiB. None was served in the scene's 20 s. In a longer run the first was after 25 s, and eleven were refused, most of them after all their work.
 

@@ -1,6 +1,6 @@
 # inner_table_as_parent: a foreign key to an inner table corrupted a full-text index, and made exports that were refused
 
-**Status:** fixed. **Kind:** lost data, wrong answer.
+**Status:** fixed. **Kind:** lost data, wrong answer. **Found by** an attack on the fix of [backup_refused](backup_refused.md).
 
 **How it showed.** After `CREATE TABLE c (x REFERENCES f_data)`, a transaction wrote to the FTS5 table `f`, ran another statement and committed. Searches then missed its rows, and
 the export failed the integrity check. So it did after a `DELETE` that a key to `f_content` had refused. With a mismatched key to `r_parent`, the R-tree could not be opened, nor its export imported.

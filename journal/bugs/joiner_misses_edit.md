@@ -1,6 +1,6 @@
 # joiner_misses_edit: a node that was starting during a revocation admitted the token for 5 s
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** On real nodes that were killed and restarted while senders were stopped, one of 77 senders committed 19 rows after its revocation had returned.
 A suspension that came 0.1 s after a node's start then reached that node 4.9 s after it was ready.

@@ -1,6 +1,6 @@
 # keyed_write_dropped_at_owner: a keyed write was dropped when its client hung up on the owner itself
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** A client whose timeout was shorter than its statement never got it done through the owner, and did through any other node.
 

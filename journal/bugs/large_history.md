@@ -1,6 +1,6 @@
 # large_history: a history of over 32 MiB was acknowledged and could never be read
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** Every later `get_items` or `get_state` failed with `RESPONSE_TOO_LARGE`.
 

@@ -1,6 +1,6 @@
 # large_messages_hang: a node that only large messages did not reach kept its databases
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** In the audit's `large-messages-between-peers-hang`, databases once waited just over 20 s. In the simulator, where small messages pass a large one that is held, a call of 2 KB was never answered.
 

@@ -1,6 +1,6 @@
 # largest_requests: on a small node, a value of 15 MiB got 429 however often it was sent
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** In the scene `largest-requests` of `tests/audit/shares.py`, on idle nodes.
 

@@ -1,6 +1,6 @@
 # late_import_misses_its_key: a slow copy of an import that arrived just in time applied again
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** [an attack on revocation and refusals](../attack-on-the-sandbox-and-revocation.md).
 
 **How it showed.** In the simulator, a copy of an import arrived eight minutes after the first had applied, and uploaded for six more. Its tenant was over its share for a while, so the owner refused
 [the questions about its key](import_outlasts_key.md). By the first answer the record had expired, and the copy erased later writes.

@@ -1,6 +1,6 @@
 # late_layer: a very late copy of a layer's write brought deleted rows back for good
 
-**Status:** fixed; open in its time, for a write that lands between two searches. **Kind:** deleted data that stays.
+**Status:** fixed; open in its time, for a write that lands between two searches. **Kind:** deleted data that stays. **Found by** the review of `b536d18`.
 
 **How it showed.** A copy of a write landed seven and a half minutes late, after its database had been deleted, and nothing ever removed it.
 So it was with a late segment, pack or overflow object of a swept term, and with a late layer of a database that lives on.

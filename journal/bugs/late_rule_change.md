@@ -1,6 +1,6 @@
 # late_rule_change: a late copy of `roost tenant resume` undid a later suspension
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** Behind a proxy that held copies back for a few seconds, three operators each found their last order undone within 90 s. The same went for any change of a rule.
 A quota that had been refused for its prefix was set later, and a repeated `quarantine lift --all` forgave a newer crash.

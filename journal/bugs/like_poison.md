@@ -1,6 +1,6 @@
 # like_poison: one tenant's pragma changed what LIKE matched in every database of the node
 
-**Status:** fixed. **Kind:** security, wrong answer, lost data.
+**Status:** fixed. **Kind:** security, wrong answer, lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** After `PRAGMA case_sensitive_like = ON` in a transaction that had written to an R-tree, `LIKE 'ali%'` missed rows through an index
 everywhere, in DELETEs too.

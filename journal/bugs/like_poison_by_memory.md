@@ -1,6 +1,6 @@
 # like_poison_by_memory: a failed allocation changed what LIKE matched in every database of the node
 
-**Status:** fixed. **Kind:** security, wrong answer, lost data.
+**Status:** fixed. **Kind:** security, wrong answer, lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** A request that was within a few bytes of its limit set `case_sensitive_like`, with the effect of [like_poison](like_poison.md).
 

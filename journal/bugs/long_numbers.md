@@ -1,6 +1,6 @@
 # long_numbers: reading long texts as numbers could not be paused or stopped
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** an attack on the fix of [seek_never_stops](seek_never_stops.md).
 
 **How it showed.** With 15 MB of spaces bound to each of 999 arguments, one call of `printf` ran for 7.5 s and one of `char` for 5.6 s, and neither has a place
 to stop. 1,999 additions to that text were stopped after 12.8 s and not 10.

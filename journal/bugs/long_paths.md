@@ -1,6 +1,6 @@
 # long_paths: the URLs of requests that waited were charged to nobody
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** 30,000 requests with URLs of 60 KB waited for their bodies.
 

@@ -1,6 +1,6 @@
 # lost_policy: if `policy` was lost while no node ran, every revoked token worked again
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** the review of `b536d18`.
 
 **How it showed.** With one bit flipped in the object, or the object removed, the next node served with no rules, and wrote those over the evidence.
 

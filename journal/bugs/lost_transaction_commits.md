@@ -1,6 +1,6 @@
 # lost_transaction_commits: the Python client called a transaction lost, and it committed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [forked_client](forked_client.md).
 
 **How it showed.** Of two statements that were sent at once, the second raised `TransactionLost`, and the block then committed the first alone. A statement that came after the commit raised it too.
 A forked process that left the block committed its parent's transaction halfway. And a proxy's 408 was taken to mean that nothing was applied.

@@ -1,6 +1,6 @@
 # lucky_placement_scenarios: two of the simulator's scenarios passed only by the luck of their three seeds
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** a failure of the tests themselves.
 
 **How it showed.** A change of timing made `homes_outlast_a_restart_of_either_node_and_of_the_whole_fleet` and `a_busy_database_moves_in_a_few_round_trips_and_its_next_owner_reads_nothing_afterwards` fail. At `b536d18`, before that change, they fail on 13 and 5 seeds of 100.
 

@@ -1,6 +1,6 @@
 # manual_compaction: `run_compaction` erased a turn that another worker had just added
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** The turn was acknowledged, and was in neither the session nor the summary.
 

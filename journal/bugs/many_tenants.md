@@ -1,6 +1,6 @@
 # many_tenants: beside 180 greedy tenants, a calm one was refused far within its share
 
-**Status:** fixed. **Kind:** broken promise (P6).
+**Status:** fixed. **Kind:** broken promise (P6). **Found by** a run of `tests/audit/greed.py`.
 
 **How it showed.** In `tests/audit/greed.py many_tenants`, on a node of 1 GiB, a tenant that held under 1 MiB was refused 128 KiB, in five runs of five. An equal share is over 3 MiB. One run of half the length, and one on 4 GiB, refused nothing.
 

@@ -1,6 +1,6 @@
 # merge_outgrows_node: every checkpoint of a large database rewrote most of it in memory
 
-**Status:** fixed. **Kind:** crash.
+**Status:** fixed. **Kind:** crash. **Found by** the review of `b536d18`.
 
 **How it showed.** One write of 300 KB to a database of 1.6 GB took a node far past `--memory-mb 1024`.
 

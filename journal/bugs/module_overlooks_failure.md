@@ -1,6 +1,6 @@
 # module_overlooks_failure: a DELETE that was short of memory succeeded, and corrupted a search index
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** In a [random script](../attacks-on-sql.md#faults-through-the-engine) one allocation failed in an `UPDATE` of an FTS5 table. It was acknowledged, the index kept the old terms, and the export was refused.
 A request's own limit on memory does the same to a `DELETE` of a long text in a UTF-16 database: searches go on finding the row. In another script FTS4's `integrity-check` was stopped for its time, and passed a wrong index.

@@ -1,6 +1,6 @@
 # move_loses_temp: a handover gave a stream with TEMP tables an error, though moves promise none
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise. **Found by** the review of `b536d18`.
 
 **How it showed.** Streams that used a TEMP table ten times a second got `STREAM_EXPIRED` when a node joined.
 

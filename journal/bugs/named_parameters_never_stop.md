@@ -1,6 +1,6 @@
 # named_parameters_never_stop: binding thousands of named arguments could not be paused or stopped
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** A statement with 32,766 named parameters took 7.8 s on a busy machine, against 2.7 s with the same arguments by position. Describing it took 5.3 s. In the difference nothing ticks.
 

@@ -1,6 +1,6 @@
 # narrow_link_swallows: a narrow link that also swallows large writes is found out too late
 
-**Status:** open, for links of under about 2 MB/s and for commits that need over about 4 s. **Kind:** hang.
+**Status:** open, for links of under about 2 MB/s and for commits that need over about 4 s. **Kind:** hang. **Found by** an attack on the fix of [trials_fill_the_link](trials_fill_the_link.md).
 
 **How it showed.** In the simulator, a node's route began to swallow writes of over 1 MB. Commits of 2 and 4 MB waited 14 to 21 s if each link had 3 MB/s, 38 s or more at 2 MB/s, 53 s or more at 1, and over 60 s at 0.5.
 

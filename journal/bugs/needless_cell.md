@@ -1,6 +1,6 @@
 # needless_cell: one bit in the label of an old segment stopped all of a dead node's databases
 
-**Status:** fixed. **Kind:** lost data, hang.
+**Status:** fixed. **Kind:** lost data, hang. **Found by** the review of `b536d18`.
 
 **How it showed.** A bit was flipped in a cell that the owner would have used twenty segments later, and the owner was killed. All of its databases answered
 `DAMAGED` for good.

@@ -1,6 +1,6 @@
 # neighbours_refused: beside greedy tenants, a calm tenant's small commits got 429
 
-**Status:** fixed. **Kind:** broken promise (P6).
+**Status:** fixed. **Kind:** broken promise (P6). **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** `workloads/neighbours.toml` refused about five calm commits in a run, even after `checkpoint_refuses_writer` was fixed.
 

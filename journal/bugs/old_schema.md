@@ -1,6 +1,6 @@
 # old_schema: a stream that kept its connection was described and refused by a schema that had been changed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** After another stream's ADD COLUMN, a stream that had only begun a transaction, or had a TEMP table, got the old columns, and a valid INSERT failed.
 

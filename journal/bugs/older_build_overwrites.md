@@ -1,6 +1,6 @@
 # older_build_overwrites: a node of an older build misread newer records, and wrote over them
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** A node of `9353c57` joined a newer fleet, and a tenth of its databases could never be read again.
 

@@ -1,6 +1,6 @@
 # older_policy_undoes_edit: a revocation through a node that had started from an older `policy` was acknowledged and then undone
 
-**Status:** fixed. **Kind:** security, lost data.
+**Status:** fixed. **Kind:** security, lost data. **Found by** an attack on the fix of [policy_denied](policy_denied.md).
 
 **How it showed.** An older copy of the object was put back, and a node started before a running one had mended it. An edit through the new node got a revision that the other had long passed, so that one wrote over it.
 

@@ -1,6 +1,6 @@
 # optimize_binds_no_key: a request that optimized bound no key, although a late copy of it could commit
 
-**Status:** fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused. **Kind:** wrong answer.
+**Status:** fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** `PRAGMA optimize` found nothing to do, and cost no commit. After rows had been added, a copy under the same key wrote statistics, which change the order of rows.
 So could the copy of a `SELECT` that had been skipped, or had named a table that was not there yet.

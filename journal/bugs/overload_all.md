@@ -1,6 +1,6 @@
 # overload_all: at three times its capacity a fleet got little done, and did not recover
 
-**Status:** the collapse is fixed, and the marks on goodput and on the time to recover are still missed. **Kind:** broken promise ("An overload ends when its work is done").
+**Status:** the collapse is fixed, and the marks on goodput and on the time to recover are still missed. **Kind:** broken promise ("An overload ends when its work is done"). **Found by** the review of `b536d18`.
 
 **How it showed.** In `tests/faults/overload-all.toml` goodput was a fifth of capacity, and the fleet had not recovered 90 s after the load fell. No write was lost, and no node was sealed.
 

@@ -1,6 +1,6 @@
 # overload_excused_for_ever: the overload audit excused a node's seal for ever after any fault
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** By reading `overload_seals_nobody`.
 

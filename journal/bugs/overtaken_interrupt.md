@@ -1,6 +1,6 @@
 # overtaken_interrupt: a LangGraph run that ended in an interrupt was acknowledged though another had overtaken it
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [two_workers](two_workers.md).
 
 **How it showed.** Two workers answered the first of a node's two interrupts. Both were shown the second question, and only the later answer was kept. A run was also told of an interrupt on a checkpoint that the thread had left behind.
 

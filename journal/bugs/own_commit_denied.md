@@ -1,6 +1,6 @@
 # own_commit_denied: the Python client said that nothing was applied, after a COMMIT of the caller's own
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** reading the code; it is not recorded who read it.
 
 **How it showed.** By reading, and then on real nodes. A `batch` with a `COMMIT` or a `ROLLBACK` in it applied some statements, and raised the `SqlError` that stands for a batch that was rolled back. And a `COMMIT` inside a `transaction` block whose reply was lost raised `TransactionLost`, which tells the caller to run the block again.
 

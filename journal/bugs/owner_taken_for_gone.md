@@ -1,6 +1,6 @@
 # owner_taken_for_gone: a database whose log could not be read was replaced behind a living owner
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** As in [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md), with one more fault: a firewall refused connections to the frozen owner, or its term's record was lost too.
 The database was deleted, and the owner thawed and acknowledged a write to it.

@@ -1,6 +1,6 @@
 # padding_fills_the_link: a tenant's large requests got a sound node sealed, if its link to its peers was full
 
-**Status:** fixed. **Kind:** other promise.
+**Status:** fixed. **Kind:** other promise. **Found by** an attack on the fix of [large_messages_hang](large_messages_hang.md).
 
 **How it showed.** Seven real nodes, of which one had 20 Mbit/s to its peers. A tenant sent it requests of 1 MB through the six others. In 30 s it sent back 32 MB of pongs, and was sealed as cut off.
 With no padding it was not.

@@ -1,6 +1,6 @@
 # paused_with_unpaid_memory: requests waited for a thread with megabytes that nobody had paid for
 
-**Status:** fixed. **Kind:** crash.
+**Status:** fixed. **Kind:** crash. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** On a node of 512 MB, 80 small queries took it to 954. Each had 250 columns whose declared type was 20,000 control characters, and wanted no rows. 240 calls of `randomblob(16000000)` took it to 583.
 

@@ -1,6 +1,6 @@
 # peer_room: one tenant's large requests got a healthy node sealed
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** A tenant sent 33 slow requests of 16 MB, and smaller ones to fill the gaps, to a node of 16 GiB. Other tenants' requests waited, and its peers sealed the node.
 

@@ -1,6 +1,6 @@
 # pending_writes_lost: a LangGraph run's acknowledged answer or update was lost to another worker's
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [two_workers](two_workers.md).
 
 **How it showed.** In three ways, under each durability. Two workers answered one of two parallel interrupts, or each sent a `Command(update=...)`: both were shown their own value, and only the first was stored.
 A run saved its next checkpoint without an update that had been acknowledged since its read. And an update was stored with a checkpoint that another run had left behind.

@@ -1,6 +1,6 @@
 # pinned_buffers: a byte that HTTP/2 kept held on to the whole buffer that it was read into
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** an attack on the fix of [unfinished_heads](unfinished_heads.md).
 
 **How it showed.** An attack on the first fix of [unfinished_heads](unfinished_heads.md) put filler between small frames. With entries for the table of headers, 600 connections took a node of 512 MB to 460 MiB. With one-byte pieces of imports that waited for a turn, three took it to 549.
 

@@ -1,6 +1,6 @@
 # policy_denied: a node that could not read `policy` as it started admitted revoked tokens
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** the review of `b536d18`.
 
 **How it showed.** The store denied the object to one starting node. It served a revoked token beside a peer that knew better, and a revocation made through it was stored as revision 1 and then overwritten.
 

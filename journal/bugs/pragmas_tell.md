@@ -1,6 +1,6 @@
 # pragmas_tell: another stream's read changed what module_list showed and what optimize committed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** After one stream's SELECT, another's `PRAGMA optimize` analysed a table that it otherwise skipped, and `module_list` had more names.
 

@@ -1,6 +1,6 @@
 # promises_cut_down: docs/guarantees.md stated less than P5 and P6 promise
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** P6 spoke only of SQL, and left out that a tenant within its share is not refused. P5's 20 s began again with any further fault.
 

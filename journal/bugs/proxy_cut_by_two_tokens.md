@@ -1,6 +1,6 @@
 # proxy_cut_by_two_tokens: the holder of two tenants' tokens could get a proxy's connection cut
 
-**Status:** fixed. **Kind:** one tenant harms another.
+**Status:** fixed. **Kind:** one tenant harms another. **Found by** an attack on the fix of [streams_cut](streams_cut.md).
 
 **How it showed.** A tenant was the first to use a proxy's connection. It then filled the node with connections of its own, and used a second tenant's token on each. The proxy's was the oldest of those, and was cut.
 

@@ -1,6 +1,6 @@
 # proxy_taken_for_a_node: our clients believed answers that a proxy had made up or cut short
 
-**Status:** fixed. **Kind:** lost data, wrong answer.
+**Status:** fixed. **Kind:** lost data, wrong answer. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
 
 **How it showed.** The Python client took any 200 for success. So a proxy's own page acknowledged an import, a fork or a deletion, and `export_file` put that page in the place of a backup. So it did with half an export, if the proxy stated no length.
 A command exited with 1, which means "refused", after a proxy's 504 that had a `code` and a `message`, after a 524, and after a reply that ended early. Each may follow a commit. A proxy's 404 in that shape also settled an earlier attempt's doubt.

@@ -1,6 +1,6 @@
 # prune_after_restore: a prune emptied a LangGraph thread that had just been restored
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [two_workers](two_workers.md).
 
 **How it showed.** A backup was imported, or an older thread was copied in, between a prune's read and its deletion. Every checkpoint went, and the prune succeeded.
 

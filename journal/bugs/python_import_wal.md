@@ -1,6 +1,6 @@
 # python_import_wal: `import_file` left out the rows in a `-wal` file
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** The import succeeded with none of three committed rows.
 

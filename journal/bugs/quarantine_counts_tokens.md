@@ -1,6 +1,6 @@
 # quarantine_counts_tokens: a tenant with many tokens could end any number of nodes
 
-**Status:** fixed; open for tokens that name one database and no tenant. **Kind:** crash, broken promise (P6).
+**Status:** fixed; open for tokens that name one database and no tenant. **Kind:** crash, broken promise (P6). **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** Five tokens of one tenant each ended a node, where one token is held after at most four. Two agents that crashed an application's request with their own arguments got it held for the application.
 The 257th crash lifted the first. All this takes a crash in SQLite, and none is known today, so the tests use a deliberate one.

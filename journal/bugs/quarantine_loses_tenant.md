@@ -1,6 +1,6 @@
 # quarantine_loses_tenant: tokens that named only a scope were quarantined with the operators
 
-**Status:** fixed. **Kind:** false refusal.
+**Status:** fixed. **Kind:** false refusal. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** Two tokens for one database each crashed a node with one request. That request was then refused to a token for a prefix, which is another tenant.
 

@@ -1,6 +1,6 @@
 # quarantine_trap: a crash that an agent hid in a view got the application's token held everywhere
 
-**Status:** fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways. **Kind:** broken promise (P6).
+**Status:** fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways. **Kind:** broken promise (P6). **Found by** the review of `b536d18`.
 
 **How it showed.** The application ran its ordinary `SELECT` in an agent's database, and that text was held on every database. After a second trap all its SQL was.
 

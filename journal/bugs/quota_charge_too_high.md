@@ -1,6 +1,6 @@
 # quota_charge_too_high: a fault could leave a tenant charged for storage that it had freed
 
-**Status:** fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer. **Kind:** false refusal.
+**Status:** fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer. **Kind:** false refusal. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** A database of 1 MB was emptied, and its node killed at once. After a wake and a sleep the tenant was still charged the megabyte.
 

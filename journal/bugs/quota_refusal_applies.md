@@ -1,6 +1,6 @@
 # quota_refusal_applies: a write or an import that a quota had refused applied later, and erased newer rows
 
-**Status:** fixed. **Kind:** lost data, wrong answer.
+**Status:** fixed. **Kind:** lost data, wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** The first copy lay in a frozen node. The second got 403, and the client made room and went on. When the node thawed, the first copy applied.
 

@@ -1,6 +1,6 @@
 # quota_update_lost: `roost tenant quota` undid a limit that another operator had just set
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** Three commands set three different limits at once. All succeeded, and one limit was left.
 

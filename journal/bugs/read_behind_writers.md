@@ -1,6 +1,6 @@
 # read_behind_writers: a read waited behind 64 waiting writers, and the transaction that waited for it was lost
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise. **Found by** the review of `b536d18`.
 
 **How it showed.** A client held the writer's turn, 70 writers waited for it, and the client then read outside its transaction. The read began only when the transaction had been ended for being idle.
 

@@ -1,6 +1,6 @@
 # recount_share: a tenant's deletions escaped its share of the bucket
 
-**Status:** fixed. **Kind:** fairness between tenants.
+**Status:** fixed. **Kind:** fairness between tenants. **Found by** the review of `b536d18`.
 
 **How it showed.** A tenant with a quota deleted 3,000 unused names, and another tenant's wakes were refused.
 

@@ -1,6 +1,6 @@
 # refill_from_another_task: a wrapper that works in tasks of its own let the SDK clear a session and refill it
 
-**Status:** fixed; open for a cache that writes behind, and for a compaction in another process. **Kind:** lost data.
+**Status:** fixed; open for a cache that writes behind, and for a compaction in another process. **Kind:** lost data. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
 
 **How it showed.** A wrapper between the compaction and the session called it through `asyncio.create_task`, another thread or a queue. The compaction deleted the database, with a turn that another worker had just added.
 So did a subclass whose `clear_session` left its caller's context. Where the clear was refused, the SDK's attempt to undo it could put back a conversation that another worker had cleared.

@@ -1,6 +1,6 @@
 # refused_deletes_stay: deleted layers stayed for good if deletes were refused until their node ended
 
-**Status:** fixed. **Kind:** deleted data that stays.
+**Status:** fixed. **Kind:** deleted data that stays. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** In the simulator, with room for eight GC intents, the bucket refused deletes while more databases than that were deleted. Their node crashed, deletes worked again, and some layers stayed.
 With the real limit it takes thousands of databases.

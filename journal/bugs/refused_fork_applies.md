@@ -1,6 +1,6 @@
 # refused_fork_applies: a fork that had got 409 or 404 took effect later
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** A copy that lay in a frozen node brought back a target that had been deleted since, or copied a source that had been made since.
 

@@ -1,6 +1,6 @@
 # refused_import_stays: the layers of a refused import stayed in the bucket
 
-**Status:** fixed. **Kind:** a quota that leaks.
+**Status:** fixed. **Kind:** a quota that leaks. **Found by** the review of `b536d18`.
 
 **How it showed.** A tenant with a quota of 1 MiB kept 120 MB in the bucket through refused imports and forks.
 

@@ -1,6 +1,6 @@
 # refused_pragma: a pragma took effect although its request was refused
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** `PRAGMA foreign_keys=OFF; SELECT 1` got `SQL_MANY_STATEMENTS`, and the stream's foreign keys were off. So they were after a syntax error behind the pragma.
 

@@ -1,6 +1,6 @@
 # refused_write_creates: a write that its quota refused created the database
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** A tenant with a quota wrote to a name outside it and got 403. The database was listed all the same, and no quota counted it.
 

@@ -1,6 +1,6 @@
 # remembered_replies: the last replies of ended streams filled the ledger, and other tenants were refused
 
-**Status:** fixed. **Kind:** broken promise, crash.
+**Status:** fixed. **Kind:** broken promise, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** A read-only token ended thousands of transactions with replies of half a megabyte, each of which was kept for 30 s.
 

@@ -1,6 +1,6 @@
 # remembered_resets: streams that HTTP/2 had reset took a node past its memory
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** an attack on the fix of [suspected_connections](suspected_connections.md).
 
 **How it showed.** Six connections with no token asked for `/health` 140,000 times a second, ended no stream, and read every answer. A node of 256 MiB reached 319.
 

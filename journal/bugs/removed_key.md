@@ -1,6 +1,6 @@
 # removed_key: a token whose key was removed still finished an import and an export
 
-**Status:** fixed. **Kind:** security, lost data.
+**Status:** fixed. **Kind:** security, lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** An upload that began under a stolen key replaced the database 35 s after the key had been removed.
 

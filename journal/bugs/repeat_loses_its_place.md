@@ -1,6 +1,6 @@
 # repeat_loses_its_place: a writer that timed out went to the back of the queue each time that it was sent again
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** Interactive transactions on a hot database had waited 18 and 24 s after faults. The simulator shows a way to that with no fault: behind a queue of 6 s, a `BEGIN IMMEDIATE` whose client waits 2 s for each attempt never gets the turn. That those runs took this way is likely, and not proven.
 

@@ -1,6 +1,6 @@
 # repeat_told_not_executed: a repeat of a committed write was told that the request was not executed
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** With `RETRY`, `OVERLOADED` and `RATE_LIMITED`, and with a revoked token or a suspended tenant.
 

@@ -1,6 +1,6 @@
 # repeated_begin_waits_behind_writers: a repeated BEGIN waited behind the writers that waited for it, and its transaction was lost
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise. **Found by** the check of the promises.
 
 **How it showed.** The check of the promises once saw a calm transaction on a hot database lost, 30 s after the last fault. The simulator shows a way to that with no fault at all. That it is the way which that run took is likely, and not proven.
 

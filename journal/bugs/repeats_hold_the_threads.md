@@ -1,6 +1,6 @@
 # repeats_hold_the_threads: 1,500 small repeats stopped a healthy node, and got it sealed
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** Other tenants' requests and the peers' pings waited behind them.
 

@@ -1,6 +1,6 @@
 # replaced_behind_a_lost_slot: an owner acknowledged a write to a database that had been deleted
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** someone who showed it in the simulator; it is not recorded who.
 
 **How it showed.** In the simulator, an owner was frozen and sealed while every route garbled its log. Its database answered `DAMAGED`, and was deleted through another node.
 The owner thawed, and acknowledged an INSERT into the old database.

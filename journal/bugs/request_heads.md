@@ -1,6 +1,6 @@
 # request_heads: the headers of requests that waited were charged to nobody
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** Exports that waited for a turn each kept 130 KB of headers, for 2 KB sent.
 

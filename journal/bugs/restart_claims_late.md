@@ -1,6 +1,6 @@
 # restart_claims_late: after a whole fleet's restart, a few databases missed the 20 s
 
-**Status:** made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin. **Kind:** broken promise (P5).
+**Status:** made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin. **Kind:** broken promise (P5). **Found by** the review of `b536d18`.
 
 **How it showed.** In `tests/faults/restart.toml`, 12 to 24 of 60,000 databases were late by up to 1.3 s, in three runs of three. None was at `9353c57`.
 After the first fix below, 0 to 3 were. Those were first asked for a write 17 s after the kill, and waited just over 3 s for it.

@@ -1,6 +1,6 @@
 # retry_collapse: after a short overload, retries kept a busy fleet from getting anything done
 
-**Status:** fixed for a backlog of up to about ten seconds of load, and open beyond that, and for clients that give an attempt about a second. **Kind:** broken promise ("An overload ends when its work is done", and through it P5).
+**Status:** fixed for a backlog of up to about ten seconds of load, and open beyond that, and for clients that give an attempt about a second. **Kind:** broken promise ("An overload ends when its work is done", and through it P5). **Found by** [a run of the lab's fault tests](../fault-tests-after-the-fixes.md).
 
 **How it showed.** [`peak-kill` at full size](../fault-tests-after-the-fixes.md#at-79fc3cf) fell to a quarter of its commits, and stayed there. It is no regression, and the kill did not cause it.
 At `79fc3cf` commits fell five seconds before the kill, and three before any attempt failed. `b536d18` collapsed on the same machine during its warm-up, with 16,652 violations. Just then the kernel took 22 of the 32 cores

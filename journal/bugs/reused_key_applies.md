@@ -1,6 +1,6 @@
 # reused_key_applies: a request was refused for reusing a key, and a copy of it applied a minute later
 
-**Status:** fixed. **Kind:** wrong answer, lost data.
+**Status:** fixed. **Kind:** wrong answer, lost data. **Found by** someone who showed it in the simulator; it is not recorded who.
 
 **How it showed.** In the simulator: a key was used, and 595 s later an `INSERT` with the same key got `IDEMPOTENCY_KEY_REUSED`. A minute after that a copy of the `INSERT` committed. A deletion did the same.
 

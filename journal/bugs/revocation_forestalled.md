@@ -1,6 +1,6 @@
 # revocation_forestalled: a thief revoked its own token first, for a time that had passed
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** [an attack on revocation and refusals](../attack-on-the-sandbox-and-revocation.md).
 
 **How it showed.** On real nodes, an operator revoked its only admin token with that token, while a thief kept changing the rules. Once [its changes got 503](thief_outruns_revocation.md), the thief revoked the token too, with an expiry in 1970.
 It won in four runs of four. The operator was told that the token had been revoked, and so it was, until the next change of the rules dropped that revocation.

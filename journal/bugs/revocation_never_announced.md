@@ -1,6 +1,6 @@
 # revocation_never_announced: a thief with 16,000 changes under way put its revocation off for 99 s
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** [an attack on revocation and refusals](../attack-on-the-sandbox-and-revocation.md).
 
 **How it showed.** On two real nodes of a crowded machine, a revocation took 12 s beside 4,000 of the thief's changes, and 99 s beside 16,000.
 

@@ -1,6 +1,6 @@
 # revoked_admin: a revoked admin token undid its own revocation
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** the review of `b536d18`.
 
 **How it showed.** The holder kept two changes of the rules waiting for their bodies. Once revoked, it sent them: one gave the revocation an expiry in 1970, and the next dropped it.
 

@@ -1,6 +1,6 @@
 # revoked_token_recounts: a recount went on after its token had been revoked
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** [an attack on revocation and refusals](../attack-on-the-sandbox-and-revocation.md).
 
 **How it showed.** In the simulator, a recount waited for a database's record while its token was revoked. It then deleted the tenant's damaged ledger, which might have been repaired, and wrote a new one.
 

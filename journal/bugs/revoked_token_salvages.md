@@ -1,6 +1,6 @@
 # revoked_token_salvages: a token deleted a damaged database ten seconds after its revocation had returned
 
-**Status:** fixed. **Kind:** security, lost data.
+**Status:** fixed. **Kind:** security, lost data. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
 
 **How it showed.** In the simulator, `births/` stalled while a damaged database was being deleted. The token was revoked meanwhile, and the deletion applied when the stall ended. The damage might have been repaired.
 

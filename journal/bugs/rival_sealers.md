@@ -1,6 +1,6 @@
 # rival_sealers: on a narrow bucket every node stepped in to rescue a seal, which then never ended
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** an attack on the fix of [seal_pack_vanishes](seal_pack_vanishes.md).
 
 **How it showed.** In the simulator, six nodes shared 1 MB/s, and one died with over 4 MB in its tail. The seal took 200 s, and at 0.6 MB/s it had not ended after 300.
 Before the fix of [seal_pack_vanishes](seal_pack_vanishes.md) those took 30 and 55 s.

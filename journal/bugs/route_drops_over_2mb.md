@@ -1,6 +1,6 @@
 # route_drops_over_2mb: a node whose route swallowed only large writes found itself well
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** Writes of over 3 MB vanished. A commit of 5 MB never became durable, and its node kept the database. A sealer with that route kept all of a
 dead node's databases down.

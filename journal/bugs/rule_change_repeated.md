@@ -1,6 +1,6 @@
 # rule_change_repeated: a change of the rules applied twice, or applied though it was refused
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** an attack on the fix of [late_rule_change](late_rule_change.md).
 
 **How it showed.** In the simulator, a node died just after it had stored a resumption. Another operator suspended the tenant, and the repeat of the resumption undid that. A lift's repeat forgave a newer crash likewise.
 And one copy of a quota was refused for good while another, which had read later rules, applied.

@@ -1,6 +1,6 @@
 # runaways_near_their_limit: runaways that shared their threads were answered late, or got 504
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** The hostile audit's slowest runaways took 16 to 17.3 s of the 18 allowed, in every run. With a fourth on their node all would have got 504, which
 invites the client to send them again.

@@ -1,6 +1,6 @@
 # scan_and_writer_deadlock: ordinary transactions on a database that had just woken deadlocked
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** Of 24 transactions that each read and deleted 800 KB of cold rows, nearly all ended with 429 or 504. One after another they took 4 s.
 

@@ -1,6 +1,6 @@
 # scan_bound_loosened: a bound on a scan's round trips was raised when a change moved its timing
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** `d3e6090` raised it from 40 to 50.
 

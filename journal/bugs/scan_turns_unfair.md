@@ -1,6 +1,6 @@
 # scan_turns_unfair: one tenant's runaway queries failed every other tenant's cold reads
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** Beside 64 runaway queries, counting the rows of another tenant's database of 4 MB ended with 503 or 504.
 

@@ -1,6 +1,6 @@
 # schema_outlives_rollback: after a failed ALTER TABLE and a rollback, a DELETE emptied another table, and a search index was corrupted
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** A random script wrote to an FTS5 table, sent an `ALTER TABLE` that failed, read the table and rolled back. Its next `INSERT`, on the same connection, corrupted the index, and the export was refused. No fault is needed.
 The cause then suggested worse. A stream with a TEMP table made a table `a` in such a transaction, and rolled back. Another stream made a table `b`. The first stream's `DELETE FROM a` succeeded, and emptied `b`.

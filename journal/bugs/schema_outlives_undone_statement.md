@@ -1,6 +1,6 @@
 # schema_outlives_undone_statement: after a failed ADD COLUMN, an UPDATE of that column overwrote another
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** A stream with a TEMP table sent `BEGIN`, an `ALTER TABLE u ADD y` whose `CHECK` the rows broke, and `COMMIT`. Another stream added a column `z` and filled it. The first stream's `UPDATE u SET y = 1` succeeded, and
 overwrote `z`. No fault is needed. With no second stream, a corrected `ADD y` in the same transaction failed with "duplicate column name".

@@ -1,6 +1,6 @@
 # schema_size_hidden: a request could commit a schema of nearly twice the limit, which no import takes
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** In the engine, with a small limit, large indexes were added until one was refused: the 17th. With `BEGIN; CREATE TABLE u(x); ROLLBACK` behind each, 30 were committed.
 An import refuses a schema that is over the limit, so the export of such a database is no backup.

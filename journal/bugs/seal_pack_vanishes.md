@@ -1,6 +1,6 @@
 # seal_pack_vanishes: a blip as the sealer wrote the last pack held a failover up for a minute
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** The route swallowed the pack's write and its twin within 0.3 s, and was sound afterwards.
 

@@ -1,6 +1,6 @@
 # seal_read_stalls: reads that stopped halfway held a failover up for 40 s
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** The sealer's replies stopped halfway during half a second, with their connections open.
 

@@ -1,6 +1,6 @@
 # search_half_write: a failed write to a full-text table left its deletions in the transaction
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [vec_half_row](vec_half_row.md).
 
 **How it showed.** In a transaction, `INSERT INTO f (f) VALUES ('rebuild')` failed for a content table that lacked a column. After `COMMIT` the index was empty. A failed `REPLACE` or `UPDATE` of one
 row of an FTS4 table deleted that row.

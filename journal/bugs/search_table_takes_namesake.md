@@ -1,6 +1,6 @@
 # search_table_takes_namesake: dropping a full-text table dropped a client's table too
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** A client had a table `f_stat` or `f_docsize`. It made an FTS3 table `f`, or gave one that name, and dropped it. Its own table was gone too.
 And a client's `f_content`, which is read-only while there is a search table `f`, stayed so after `DROP TABLE f` until its stream had a new connection.

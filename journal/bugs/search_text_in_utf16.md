@@ -1,6 +1,6 @@
 # search_text_in_utf16: FTS5 stored another text than it had indexed, and the export was refused
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [backup_refused](backup_refused.md).
 
 **How it showed.** In an imported UTF-16 database, a text ended in half a surrogate pair. After an `UPDATE` of another column of its FTS5 row, the integrity check found a checksum mismatch.
 

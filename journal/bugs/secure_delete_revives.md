@@ -1,6 +1,6 @@
 # secure_delete_revives: FTS5's secure delete brought an older entry back, and the export was refused
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** a run of random SQL; it is not recorded whose.
 
 **How it showed.** A row was updated twice, a merge stopped half-way, and the row was deleted with `secure-delete` on. The index then had a term of its first text, and failed the integrity check.
 Of 1,054 random scripts of such steps, 4 showed it.

@@ -1,6 +1,6 @@
 # seek_holds_thread: a read-only token held the request threads for seconds
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** The seek of [seek_never_stops](seek_never_stops.md), with values too small to be offloaded at once, made a neighbour's writes take 5 s and
 could get the node sealed.

@@ -1,6 +1,6 @@
 # seek_never_stops: one tenant took all the threads for slow SQL with queries that could not be stopped
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** A seek in a key of 200 RTRIM columns, with 2 MB of spaces bound to each, ran for a minute between two ticks. 128 databases took all 256
 threads.

@@ -1,6 +1,6 @@
 # shadow_table_write: a trigger wrote any bytes to the inner tables of FTS or an R-tree
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** the review of `b536d18`.
 
 **How it showed.** FTS3 adopted a table `NAME_stat` that had a trigger, and so fired it from inside a statement of its own.
 

@@ -1,6 +1,6 @@
 # shared_database: a guest can get another tenant of the same database refused
 
-**Status:** fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below. **Kind:** broken promise.
+**Status:** fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below. **Kind:** broken promise. **Found by** someone who showed it in the simulator; it is not recorded who.
 
 **How it showed.** In the simulator a guest left 256 MB of replies in a database, and another tenant's writes to it got 429 until those expired. Or twenty of the guest's streams queued for the writer's turn and then sat idle in their transactions,
 and the other tenant's write ran out of time behind them.

@@ -1,6 +1,6 @@
 # silent_rollback: SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** In a transaction at its size limit, connecting an R-tree spilled one page too many. That happened while compiling, in a `describe`, and in `pragma_table_list`, which swallows the error.
 

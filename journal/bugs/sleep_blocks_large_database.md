@@ -1,6 +1,6 @@
 # sleep_blocks_large_database: a large database answered nothing for 30 s as it fell asleep
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** A write to a database of 2.4 GB, sent just as it was being released, waited for 28 s with no fault anywhere.
 

@@ -1,6 +1,6 @@
 # slow_copy_outlasts_refusal: a fork that was still writing its layers applied after another copy's refusal had expired
 
-**Status:** fixed. **Kind:** wrong answer; lost data for an import.
+**Status:** fixed. **Kind:** wrong answer; lost data for an import. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
 
 **How it showed.** In the simulator, on a bucket that stalled on and off, one copy of a fork took eleven minutes. A second got 409 at its start. The target was then deleted, and the first copy applied.
 

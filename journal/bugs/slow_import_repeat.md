@@ -1,6 +1,6 @@
 # slow_import_repeat: a slow repeat of `roost import` outlived its key, and was applied again
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** The first reply was lost and the second upload took eleven minutes. The import erased every write made since its first copy, and exited with 0.
 

@@ -1,6 +1,6 @@
 # slow_requests_livelock: too many slow requests at once all miss their deadlines, again and again
 
-**Status:** fixed. **Kind:** hang, broken promise ("An overload ends when its work is done", P6).
+**Status:** fixed. **Kind:** hang, broken promise ("An overload ends when its work is done", P6). **Found by** [a run of the lab's fault tests](../fault-tests-after-the-fixes.md).
 
 **How it showed.** `workloads/storm.toml` on 8 cores, where each node has one request thread. Its load passed, but the read-back called 897 of 8,000 databases `Unreadable`.
 That asks for 1,536 databases at once, each with a scan and `PRAGMA integrity_check` of 1 to 50 MB of cold pages, and all the large ones have one home. For three minutes its thread was busy, and the attempts ended with 504.

@@ -1,6 +1,6 @@
 # slowed_statement: a statement that others' SQL had slowed was stopped as a runaway
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [runaways_near_their_limit](runaways_near_their_limit.md).
 
 **How it showed.** In the simulator, a query of six seconds shared one thread with seven runaways, and got `SQLITE_INTERRUPT`, which clients do not retry.
 On a real node with one core, so did a query of 4.7 s beside a flood of small ones. That one now gets 429.

@@ -1,6 +1,6 @@
 # small_blocks_memory: small blocks took eight times what they were charged
 
-**Status:** fixed. **Kind:** crash.
+**Status:** fixed. **Kind:** crash. **Found by** the review of `b536d18`.
 
 **How it showed.** TEMP triggers with long lists of short names took a node past `--memory-mb`.
 

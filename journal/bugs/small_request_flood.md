@@ -1,6 +1,6 @@
 # small_request_flood: one tenant's flood of small requests delayed the others, and got a healthy node sealed
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** 200 HTTP/2 connections each sent 20,000 of `SELECT 1` to a node with one core, and hung up every two seconds. Another tenant waited 4 to 13 s, and sometimes the node was sealed.
 

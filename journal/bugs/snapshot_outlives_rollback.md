@@ -1,6 +1,6 @@
 # snapshot_outlives_rollback: after a failed write to an R-tree, a stream's next read missed others' commits
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the differential test of streams.
 
 **How it showed.** Seed 2170 of `differential_streams.rs` got `SQLITE_BUSY_SNAPSHOT` in a new transaction. A stream with a TEMP table, whose INSERT into an R-tree had failed, answered its next query without a row that had been acknowledged since.
 

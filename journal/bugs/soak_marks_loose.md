@@ -1,6 +1,6 @@
 # soak_marks_loose: `soak.toml` had looser marks than its goals
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** It allowed a commit p99 of 450 ms, a wake p99 of 1,500 and a moved wait of 7,000, where the goals are 200, 700 and 3,000.
 

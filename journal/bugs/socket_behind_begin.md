@@ -1,6 +1,6 @@
 # socket_behind_begin: on a WebSocket, statements behind a `STREAM_EXPIRED` ran before the client could read it
 
-**Status:** fixed. **Kind:** lost data, wrong answer.
+**Status:** fixed. **Kind:** lost data, wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** A client sent a whole transaction at once after its owner had gone. The first call, with the BEGIN, was refused. The rest ran in autocommit, on the permanent tables.
 

@@ -1,6 +1,6 @@
 # socket_busy_begin: statements behind a BEGIN that had failed each committed by themselves
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** A BEGIN IMMEDIATE on a kept connection got `SQLITE_BUSY` inside a 200, and the INSERTs behind it stayed despite their ROLLBACK. A BEGIN that found the reply full did the same.
 

@@ -1,6 +1,6 @@
 # stacks_keep_memory: stacks kept the pages that a deep recursion had touched
 
-**Status:** fixed. **Kind:** crash.
+**Status:** fixed. **Kind:** crash. **Found by** the review of `b536d18`.
 
 **How it showed.** Deep queries, each followed by a request that took its stack and waited, took a node past `--memory-mb` for good.
 

@@ -1,6 +1,6 @@
 # stale_index: SQL could leave an index that disagreed with its table
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [backup_refused](backup_refused.md).
 
 **How it showed.** After `CREATE INDEX i ON t (x || "y")` and `ALTER TABLE t ADD y`, the index held other keys than its rows gave. So did one on
 `json_quote(x)`, once `json('[1]')` was inserted. Neither export could be imported.

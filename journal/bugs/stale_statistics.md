@@ -1,6 +1,6 @@
 # stale_statistics: the plan of a query depended on which pooled connection it got
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [pragmas_tell](pragmas_tell.md).
 
 **How it showed.** After ANALYZE, a query with LIMIT and no ORDER BY still gave the row of the older plan, if a connection from before was in the pool. SQL promises
 no order there, but whether that connection exists depends on other streams' reads, and P6 says that those change no answer.

@@ -1,6 +1,6 @@
 # stale_view: a view that reads no table kept its old rows after it had been replaced
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** A stream that kept its connection, for a TEMP table or a transaction, queried a view of constants. Another stream replaced the view, and was acknowledged.
 The same query went on giving the old constants, even after the first stream had read newer rows. A transaction that had read only such a view had no snapshot.

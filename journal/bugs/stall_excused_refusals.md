@@ -1,6 +1,6 @@
 # stall_excused_refusals: the lab excused a quick refusal because the bucket was stalled
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** By reading `had_no_bucket` in the lab's check of P5.
 

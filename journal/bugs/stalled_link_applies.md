@@ -1,6 +1,6 @@
 # stalled_link_applies: a batch that was sent once and had failed committed later, through the router's first attempt
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** The link to the owner stalled, and the router's second attempt failed in a SELECT. When the link recovered, the first attempt committed.
 

@@ -1,6 +1,6 @@
 # starts_under_expiry: a node served from a bucket that it knew would delete its objects
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** A starting node that found a lifecycle rule over the fleet's objects logged an error, and went on acknowledging writes.
 

@@ -1,6 +1,6 @@
 # stopped_caller_creates: a request that its owner refused for its token had created the database
 
-**Status:** fixed. **Kind:** security.
+**Status:** fixed. **Kind:** security. **Found by** an attack on the fix of [revoked_admin](revoked_admin.md).
 
 **How it showed.** A node that had not yet lost a key forwarded a request for an unused name. The owner, which had, answered 401, and the name had a record all the same.
 

@@ -1,6 +1,6 @@
 # stopped_drop_column: hanging up or timing out during DROP COLUMN ended the node
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** A client that hung up at random moments of a long DROP COLUMN soon caused a segmentation fault.
 

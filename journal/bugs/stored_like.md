@@ -1,6 +1,6 @@
 # stored_like: a write under case_sensitive_like corrupted an index on LIKE
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [backup_refused](backup_refused.md).
 
 **How it showed.** A stream set the pragma and wrote to a table with an index on a `LIKE` expression. The index then failed the integrity check, and the
 export could not be imported. Once that stream parsed the schema again, its statements failed with `SQLITE_CORRUPT`.

@@ -1,6 +1,6 @@
 # stores_beside_load: the tests on other stores ran beside steps that load the machine
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** By reading `scripts/test`. It was not seen to fail.
 

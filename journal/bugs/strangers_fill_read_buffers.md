@@ -1,6 +1,6 @@
 # strangers_fill_read_buffers: a stranger got every tenant's HTTP/1 requests of over 8 KiB cut
 
-**Status:** fixed. **Kind:** security, one client harms all.
+**Status:** fixed. **Kind:** security, one client harms all. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
 
 **How it showed.** Beside 4,096 idle HTTP/2 connections with no token, a node of 512 MB closed four of five connections that brought a request of 20 KB, with no answer. Unfinished heads and refused bodies did the same.
 

@@ -1,6 +1,6 @@
 # stray_transaction: a stopped query left its stream in a transaction that nobody had begun
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** FTS4's `optimize()` ran out of time between its own SAVEPOINT and RELEASE. The stream's later writes were acknowledged, and were rolled back when it closed.
 

@@ -1,6 +1,6 @@
 # streams_cut: a stranger's hoard of streams got an honest proxy cut
 
-**Status:** fixed. **Kind:** fairness between tenants.
+**Status:** fixed. **Kind:** fairness between tenants. **Found by** the review of `b536d18`.
 
 **How it showed.** A stranger left replies unread up to the node's bound on streams. The next connection to open one, a proxy with writes under way, was cut.
 

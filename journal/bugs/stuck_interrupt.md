@@ -1,6 +1,6 @@
 # stuck_interrupt: after a write to an R-tree, one stopped query made every later statement fail
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** A query whose reply was too large, or whose time ran out, left even ROLLBACK failing, while the stream kept the writer's turn.
 

@@ -1,6 +1,6 @@
 # stuck_predecessor: a process that was stuck in a hung disk kept its successor from starting
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** A node that is killed while one of its threads is stuck in the kernel keeps its open files, and so its lock. The next node on that directory ended with `another node is using it`.
 

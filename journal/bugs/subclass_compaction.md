@@ -1,6 +1,6 @@
 # subclass_compaction: a subclass of `RoostSession` lost every turn if its worker died during a compaction
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** The SDK deleted the database, and the worker died before it added the summary.
 

@@ -1,6 +1,6 @@
 # subgraph_memory_hidden: a refused LangGraph run hid what a subgraph remembered of an acknowledged one
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [two_workers](two_workers.md).
 
 **How it showed.** A subgraph had `checkpointer=True`. A slow worker found its namespace empty, another worker finished a turn, and the slow one then saved its own start as the latest. Its run was refused only afterwards, at the root.
 

@@ -1,6 +1,6 @@
 # subgraph_save_dropped: a LangGraph run returned, though its subgraph had failed to save
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [pending_writes_lost](pending_writes_lost.md).
 
 **How it showed.** Two workers answered the first of a subgraph's two questions. Both were shown the second, and only one answer was stored. The other's save had been refused with `Conflict`. Any other error of a save did the same,
 at a breakpoint too, and when a subgraph sent its parent a `Command`. If the node had an `error_handler`, or caught the error itself, the loser went on and hid the winner's answer.

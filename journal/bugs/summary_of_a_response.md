@@ -1,6 +1,6 @@
 # summary_of_a_response: `run_compaction` erased a turn that the summarised response had not seen
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [compaction_window](compaction_window.md).
 
 **How it showed.** Another worker added a turn while a model answered, or afterwards. A requested compaction then replaced the whole history by the summary of that answer's `previous_response_id`.
 

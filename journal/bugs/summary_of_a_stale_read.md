@@ -1,6 +1,6 @@
 # summary_of_a_stale_read: `run_compaction` erased turns that were added before the reads that the session checked
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
 
 **How it showed.** In four ways, each with an acknowledged turn of another worker's in neither the session nor the summary.
 

@@ -1,6 +1,6 @@
 # taint_break_masked: the simulator no longer noticed a tainted connection that was shared
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** a run of `scripts/breaks`.
 
 **How it showed.** `scripts/breaks` said that `taint-is-ignored` was not caught by 5,000 seeds of each kind.
 

@@ -1,6 +1,6 @@
 # temp_lost_silently: a stream lost its TEMP tables untold, and its DELETE emptied a permanent one
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** A stream that lost its connection inside a transaction heard only of the transaction. Outside one, the news was used up by a request with no statement.
 

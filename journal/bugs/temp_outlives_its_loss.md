@@ -1,6 +1,6 @@
 # temp_outlives_its_loss: a DELETE that was meant for a lost TEMP table emptied the permanent one, in two more ways
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [temp_lost_silently](temp_lost_silently.md).
 
 **How it showed.** A stream made a TEMP table in a transaction, which then passed its size limit. If the COMMIT was in the same pipeline as that failure, the DELETE behind it ran on the permanent table.
 And after a failover, a `describe` of a `CREATE TEMP TABLE`, sent with the ROLLBACK, kept the stream from ever hearing that its TEMP tables were gone.

@@ -1,6 +1,6 @@
 # temp_view_keeps_columns: a TEMP view gave one column's values under another's name
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** A stream read a TEMP view of `SELECT * FROM t`, dropped `t(x, y)` and made `t(y, x)`. `SELECT x` from the view then gave the values of `y`. So it did after a TEMP table had hidden `t`.
 With another number of columns the view failed instead. No fault is needed.

@@ -1,6 +1,6 @@
 # tenants_share_keys: two tenants of one database shared idempotency keys
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** The second tenant's write got 200, with the first one's reply, and was never applied.
 

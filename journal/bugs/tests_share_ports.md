@@ -1,6 +1,6 @@
 # tests_share_ports: two tests of quarantine failed together, once
 
-**Status:** fixed. **Kind:** a test that fails now and then.
+**Status:** fixed. **Kind:** a test that fails now and then. **Found by** a failure of the tests themselves.
 
 **How it showed.** In the same second, each was told that its SQL had crashed several nodes.
 

@@ -1,6 +1,6 @@
 # text_in_overflow: a large commit hung for ever if one of its objects began with text and a reply was lost
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** A blob with `<` at the place where its commit is cut, and one lost reply. The commit and every later request of its database waited for good,
 on a node that stayed ready.

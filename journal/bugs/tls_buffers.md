@@ -1,6 +1,6 @@
 # tls_buffers: a stranger filled a node with TLS messages that never ended
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** an attack on the fix of [unfinished_heads](unfinished_heads.md).
 
 **How it showed.** 7,680 connections with no token took a node of 512 MB to 340 MiB just by shaking hands. Each then sent 64,000 bytes of a change of keys, and the node reached 802.
 

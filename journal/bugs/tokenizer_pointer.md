@@ -1,6 +1,6 @@
 # tokenizer_pointer: a read-only token read an address in the node, and made it call one
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** A CHECK that `ADD COLUMN` put on a TEMP table could call `fts3_tokenizer()`.
 

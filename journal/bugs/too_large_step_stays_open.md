@@ -1,6 +1,6 @@
 # too_large_step_stays_open: a step was told that its transaction was rolled back, and that could still commit
 
-**Status:** fixed. **Kind:** wrong answer, brought by the fix of [largest_requests](largest_requests.md).
+**Status:** fixed. **Kind:** wrong answer, brought by the fix of [largest_requests](largest_requests.md). **Found by** an attack on the fix of [largest_requests](largest_requests.md).
 
 **How it showed.** By reading, and then in the engine. A step whose body nearly filled what one request may hold got 413 `TOO_LARGE_FOR_NODE`, which says that its transaction is rolled back. A `COMMIT` with the same baton then committed the earlier steps.
 

@@ -1,6 +1,6 @@
 # transfers_refused_at_once: on a full node, transfers and sockets within their share were refused
 
-**Status:** fixed. **Kind:** broken promise (P6).
+**Status:** fixed. **Kind:** broken promise (P6). **Found by** an attack on the fix of [many_tenants](many_tenants.md).
 
 **How it showed.** While another tenant held all the memory for a second, an import, an export or a fork got 429, and a WebSocket was closed with 1013. A request would have waited.
 

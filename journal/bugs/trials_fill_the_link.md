@@ -1,6 +1,6 @@
 # trials_fill_the_link: a node on a narrow link filled it with its own trials, and gave up its databases
 
-**Status:** fixed. **Kind:** other promise.
+**Status:** fixed. **Kind:** other promise. **Found by** an attack on the fix of [route_drops_over_2mb](route_drops_over_2mb.md).
 
 **How it showed.** In the simulator every node had a sound link of 3 MB/s, and one made two commits of 12 MB. It found itself unwell, and was sealed. Trials of
 [full size](route_drops_over_2mb.md) spread that to links of 1 MB/s, where they were 1.7 GB of the 2 GB that were sent.

@@ -1,6 +1,6 @@
 # two_jobs_untested: nothing tested that a database gets only one job of maintenance in a round
 
-**Status:** fixed. **Kind:** weak test.
+**Status:** fixed. **Kind:** weak test. **Found by** the review of `b536d18`.
 
 **How it showed.** `fff7983` stopped a database from being put to sleep and checkpointed at once, which had made its node give up its term. Its scenario passed without the fix too, and was dropped.
 

@@ -1,6 +1,6 @@
 # two_nodes_broken_link: a fleet of two with a broken link could keep the node that no client reaches
 
-**Status:** fixed; open for a database whose commits take over about 6 s to read. **Kind:** hang.
+**Status:** fixed; open for a database whose commits take over about 6 s to read. **Kind:** hang. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** Two nodes lost their link, and clients reached only one. Half of the time the other sealed it, and nobody was served while the fault lasted. If one node could not dial the other, its clients were refused half of the time.
 

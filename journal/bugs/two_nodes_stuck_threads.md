@@ -1,6 +1,6 @@
 # two_nodes_stuck_threads: in a fleet of two, a node whose request threads were stuck could keep its databases
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** The simulator's lasting faults failed on fleets of two, and were then dealt only to three or more. Played again on two, a write waited for all of the fault's 40 s.
 

@@ -1,6 +1,6 @@
 # two_workers: of two workers' acknowledged turns on one LangGraph thread, one dropped out of its state
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** A slow worker's save became the latest checkpoint, on a branch that lacked the other worker's turn.
 

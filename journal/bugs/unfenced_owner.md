@@ -1,6 +1,6 @@
 # unfenced_owner: a deleted database's old owner went on acknowledging writes
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** an attack on the fix of [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md).
 
 **How it showed.** An owner was frozen and its term's record was removed. Its database was deleted through another node. When the owner thawed, it
 acknowledged an insert into the table that had been deleted.

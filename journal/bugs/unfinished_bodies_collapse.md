@@ -1,6 +1,6 @@
 # unfinished_bodies_collapse: a tenant that sent more large bodies than fit had next to none of them run
 
-**Status:** fixed. **Kind:** availability, collapse under overload.
+**Status:** fixed. **Kind:** availability, collapse under overload. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** One tenant sent bodies of 200 KB to a node of 512 MB, each 0.3 s after its head. With 300 connections 2,233 were answered in 6 s, and with 1,000 only 68. WebSockets did the same.
 

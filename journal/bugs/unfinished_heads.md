@@ -1,6 +1,6 @@
 # unfinished_heads: a stranger filled a node with HTTP/2 heads that never ended
 
-**Status:** fixed. **Kind:** security, crash.
+**Status:** fixed. **Kind:** security, crash. **Found by** the review of `b536d18`.
 
 **How it showed.** 7,680 connections each sent 2 KB of a head, which the library held as over 100 KB.
 

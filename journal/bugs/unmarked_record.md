@@ -1,6 +1,6 @@
 # unmarked_record: a first write was acknowledged before its creation marker had landed
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** The marker's write was delayed, the node died and the record was removed. The database was then served as new, though a write had
 been acknowledged.

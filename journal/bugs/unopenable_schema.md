@@ -1,6 +1,6 @@
 # unopenable_schema: a schema that took over 10 s to parse was committed, and no SQL could run there again
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** A transaction made tables whose foreign keys are slow to parse. Every later request spent 10 s on opening a connection, and got 429.
 

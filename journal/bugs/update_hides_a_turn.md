@@ -1,6 +1,6 @@
 # update_hides_a_turn: a LangGraph update of several steps, or a copy, hid another worker's turn
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** A turn was acknowledged between two steps of a `bulk_update_state`, or after an `update_state` with `as_node="__copy__"` had read the thread. The update succeeded too, and the thread's state no longer had that turn.
 It was found by letting each of four operations overtake each of eleven, after every request, in five kinds of graph. No other pair lost what it would not also lose in some serial order.

@@ -1,6 +1,6 @@
 # uploads_fill_the_disk: one tenant's uploads got another's import refused
 
-**Status:** fixed. **Kind:** broken promise (P6).
+**Status:** fixed. **Kind:** broken promise (P6). **Found by** the review of `b536d18`, among the limits that were already admitted.
 
 **How it showed.** Eight stalled uploads of one tenant filled a node's disk, and another tenant's import got 503 there for as long as they stayed.
 

@@ -1,6 +1,6 @@
 # vec_crash: a vector search that compared a text column with NULL ended the node
 
-**Status:** fixed. **Kind:** crash, wrong answer.
+**Status:** fixed. **Kind:** crash, wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** With `--sqlite-vec`, `m > ?` with a NULL argument followed a null pointer. A number was compared with zero instead, and a NULL in an IN list
 matched zero or the empty text.

@@ -1,6 +1,6 @@
 # vec_filters: a vector table chose the wrong rows for a fraction, a word or an absent key
 
-**Status:** fixed. **Kind:** wrong answer, lost data.
+**Status:** fixed. **Kind:** wrong answer, lost data. **Found by** an attack on the fix of [vec_crash](vec_crash.md).
 
 **How it showed.** Random filters were run on a `vec0` table and on an ordinary one with the same rows. A search with `id IN ('a', 'b')` found nothing at all if
 one of those text keys was absent. `n > -0.5` missed the rows that had 0, `flag = 'true'` found those that were false, and `DELETE ... WHERE id = 'word'` deleted row 0.

@@ -1,6 +1,6 @@
 # vec_half_row: a failed write to a vector table left half a row in its transaction
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** In a transaction, an INSERT of one row failed for the type of a metadata column. After COMMIT the row was there, with zeros from that column on.
 

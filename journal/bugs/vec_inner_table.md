@@ -1,6 +1,6 @@
 # vec_inner_table: SQL could change the inner table that holds vectors, and so make an export that was refused
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an attack on the fix of [backup_refused](backup_refused.md).
 
 **How it showed.** A trigger could be made on `v_vector_chunks00`, and no import accepts a trigger on an inner table.
 

@@ -1,6 +1,6 @@
 # vec_rename: a vec0 table that was renamed failed until it was renamed back
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** `ALTER TABLE v RENAME TO w` succeeded, and then `w` could not be read, written or dropped.
 

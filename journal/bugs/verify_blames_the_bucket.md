@@ -1,6 +1,6 @@
 # verify_blames_the_bucket: one garbled reply made `verify` call a sound layer damaged
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** A proxy flipped one bit of one reply, and `verify` exited with 7.
 

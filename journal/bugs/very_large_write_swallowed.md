@@ -1,6 +1,6 @@
 # very_large_write_swallowed: a route that swallowed only very large writes was found out after more than 20 s
 
-**Status:** fixed. **Kind:** hang.
+**Status:** fixed. **Kind:** hang. **Found by** an attack on the fix of [route_drops_over_2mb](route_drops_over_2mb.md).
 
 **How it showed.** A successor's route swallowed writes of over 8 MB, and its claim was larger. It handed over, and the database took a write 30 s after its
 owner's death.

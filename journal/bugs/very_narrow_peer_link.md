@@ -1,6 +1,6 @@
 # very_narrow_peer_link: large requests can get a sound node sealed, if its link to its peers is very narrow
 
-**Status:** open, for a burst that fills the link for about 8 s at once. **Kind:** other promise.
+**Status:** open, for a burst that fills the link for about 8 s at once. **Kind:** other promise. **Found by** an attack on the fix of [padding_fills_the_link](padding_fills_the_link.md).
 
 **How it showed.** Seven real nodes, of which one had 2 Mbit/s to its peers. Each of the six others passed it slow statements of 61 KB. It was sealed as cut off in five runs of six, and in none of five with no padding.
 A neighbour's writes waited up to 8 s, and none failed. At 8 Mbit/s it was not sealed.

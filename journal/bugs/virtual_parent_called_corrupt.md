@@ -1,6 +1,6 @@
 # virtual_parent_called_corrupt: a foreign key to a virtual table had a sound database called corrupt
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer. **Found by** [an attack on SQL](../attacks-on-sql.md).
 
 **How it showed.** A table referred to the text key of a `vec0` table, or to an `fts5vocab` table. A write to it failed with "foreign key mismatch" on a new connection, but with "database disk image is malformed" on one where
 any stream had used the virtual table. Every later write of that transaction failed in the same way, and so did its `COMMIT`.

@@ -1,6 +1,6 @@
 # waiting_imports_keep_memory: imports that waited for their turns got another tenant refused
 
-**Status:** fixed. **Kind:** broken promise (P6).
+**Status:** fixed. **Kind:** broken promise (P6). **Found by** an attack on the fix of [transfers_refused_at_once](transfers_refused_at_once.md).
 
 **How it showed.** One tenant began 12,000 imports over HTTP/2, on a real node of 512 MiB. Another's small write waited for 8 s and got 429, in two runs of four. In the others it waited for 5 s or more.
 

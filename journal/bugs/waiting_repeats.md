@@ -1,6 +1,6 @@
 # waiting_repeats: 200 small repeats of one write took a node far past its memory
 
-**Status:** fixed. **Kind:** crash.
+**Status:** fixed. **Kind:** crash. **Found by** the review of `b536d18`.
 
 **How it showed.** Each unpacked its own copy of a 13 MB reply, and held it while the bucket was slow.
 

@@ -1,6 +1,6 @@
 # waiting_uploads: imports that waited for a turn held their bodies uncharged
 
-**Status:** fixed. **Kind:** crash.
+**Status:** fixed. **Kind:** crash. **Found by** the review of `b536d18`.
 
 **How it showed.** 1,272 imports had each sent 2 MB, which HTTP/2 took in while they waited.
 

@@ -1,6 +1,6 @@
 # waiting_writers_called_slow: small writes that had waited for their turn got 429 as slow requests
 
-**Status:** fixed. **Kind:** false refusal (D12), brought by the fix of [slow_requests_livelock](slow_requests_livelock.md).
+**Status:** fixed. **Kind:** false refusal (D12), brought by the fix of [slow_requests_livelock](slow_requests_livelock.md). **Found by** the check of the promises.
 
 **How it showed.** In the check of the promises, with `--more-faults` and seed 9504 at `19f6f64`, on crowded cores. A hot database had a backlog after several faults, and its clients gave each attempt 4 s.
 Three small requests got 429 within 2 s, where a crowd must wait until its time runs short. One was a first copy, whose body was the same as another client's.

@@ -1,6 +1,6 @@
 # waits_for_memory: waiting for a share of memory could end a node, stall it, or get a sound file refused
 
-**Status:** fixed. **Kind:** crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md).
+**Status:** fixed. **Kind:** crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md). **Found by** an attack on the fix of [many_tenants](many_tenants.md).
 
 **How it showed, and why.** Each needs a full ledger.
 

@@ -1,6 +1,6 @@
 # wakes_past_the_limit: when more databases wake than the bucket can take, some get 429
 
-**Status:** open. **Kind:** false refusal, in an overload.
+**Status:** open. **Kind:** false refusal, in an overload. **Found by** someone who showed it in the simulator; it is not recorded who.
 
 **How it showed.** In the simulator 300 tenants each asked for one sleeping database at once, of a bucket that takes ten writes a second. Those whose turn had not come within a request's time got 429, though none had asked for more than another.
 A fleet whose memory is full gets there at half the rate, since [each wake then needs a sleep](too_many_small.md).

@@ -1,6 +1,6 @@
 # young_transaction_expires: a transaction of three seconds was ended for being five minutes old
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise. **Found by** the review of `b536d18`.
 
 **How it showed.** A stream sent COMMIT and BEGIN in one request, again and again.
 
