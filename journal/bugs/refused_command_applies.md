@@ -15,5 +15,6 @@ All 200 pairs now end in a `Conflict` that leaves nothing, under each of the thr
 **Cost.** Three more statements in such a save, and no request more. Twenty of those pairs used to succeed both, and now the second is refused. A client from before this leaves no marks.
 
 **What failed.** Checking only the writes left two pairs, in which a subgraph's checkpoint was saved beside the write that was refused.
+The attack on the fix then found that a run left no mark on a checkpoint that it had made itself. It does now: `test_nor_does_a_command_that_is_overtaken_by_the_run_that_made_its_checkpoint`.
 
 **Limits.** A run is many saves. If it is overtaken after one, that one stays, as it does when a node raises or a worker dies. The package's README now says so where it speaks of failures.

@@ -7,8 +7,10 @@ import inspect
 import itertools
 import operator
 import os
+import threading
 import time
 from collections.abc import AsyncGenerator, Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated, Any, TypedDict, cast
 
@@ -1050,3 +1052,27 @@ async def test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_f
     with pytest.raises(roost.Conflict) if is_overtaken else contextlib.nullcontext():
         await answer_and_close(asking(proxied), Command(resume={asked.id: "yes"}), thread(name))
     assert len(answered) == len(proxy.seen) - 1 > 0
+
+
+def test_nor_does_a_command_that_is_overtaken_by_the_run_that_made_its_checkpoint(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    has_begun, may_end = threading.Event(), threading.Event()
+
+    def slow(state: Turns) -> Turns:
+        has_begun.set()
+        may_end.wait()
+        return {"log": ["slow"]}
+
+    def build(client: roost.Client) -> Any:
+        builder = StateGraph(Turns).add_node(slow).add_node("ask", lambda _: interrupt("look?"))
+        return builder.add_edge(START, "slow").add_edge(START, "ask").compile(RoostSaver(client))
+
+    graph = build(client)
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(graph.invoke, {"log": []}, thread(name), durability="sync")
+        has_begun.wait()
+        proxy.after_each = lambda: [step() for step in (may_end.set, first.result)]
+        with pytest.raises(roost.Conflict):
+            build(proxied).invoke(Command(update={"log": ["late"]}), thread(name))
+    assert graph.invoke(None, thread(name))["log"] == ["slow"]

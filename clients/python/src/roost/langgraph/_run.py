@@ -19,6 +19,7 @@ closes it and drops what that raises. So a run that is cancelled waits here, and
 import asyncio
 import contextlib
 import functools
+import secrets
 import sys
 from collections.abc import AsyncIterator, Iterator
 from typing import Any
@@ -39,6 +40,7 @@ class _Run:
     """One call of a root graph, with all its subgraphs."""
 
     def __init__(self) -> None:
+        self.id = secrets.token_hex(8)
         self.failure: Exception | None = None
         self.saves = 0
         """How many are under way in the event loop."""

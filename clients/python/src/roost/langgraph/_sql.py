@@ -88,7 +88,7 @@ EXPECT_NOT_OVERTAKEN = expect(
     " EXISTS(SELECT 1 FROM writers WHERE ns=?1 AND checkpoint=?2 AND task='' AND run=?3)",
 )
 # A run that stops at an interrupt leaves only writes, and its answers replace earlier ones. So each
-# write to a checkpoint that was read leaves a new mark, which begins with its run. Both take a
+# of a run's writes leaves a new mark on its checkpoint, which begins with its run. Both take a
 # namespace, the checkpoint and the run, and the second also the mark that was read.
 _LAST_WRITE = "versions ->> '$.__last_write__'"
 MARK_LAST_WRITE = """UPDATE checkpoints

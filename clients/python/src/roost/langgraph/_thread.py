@@ -28,7 +28,7 @@ from .._plan import Plan
 from .._stream import Stream
 from . import _sql as sql
 from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, join
-from ._run import require_watched
+from ._run import require_watched, run_of
 from ._update import Update, update_of
 
 _PAGE_ROWS = 256
@@ -89,7 +89,7 @@ class Thread:
             expectations.append(_expect_known_results(ns, parent, None))
             if isinstance(parent, _ReadId):
                 expectations.append((sql.PUT_CHILDS_RUN, [ns, parent, parent.run]))
-                expectations += _expect_no_rival_since_read(ns, parent)
+                expectations += _expect_no_rival_since_read(config, ns, parent)
         if expectations and rebuilt:
             expectations.append(_expect_known_writes(config, rebuilt))
         place, update = (self._database.name, ns), update_of(config) or Update()
@@ -150,9 +150,11 @@ class Thread:
             if results:
                 batch.append(_expect_known_results(ns, checkpoint_id, task))
             if isinstance(checkpoint_id, _ReadId):
-                batch += _expect_no_rival_since_read(ns, checkpoint_id)
+                batch += _expect_no_rival_since_read(config, ns, checkpoint_id)
+            elif run := run_of(config):
+                batch.append((sql.MARK_LAST_WRITE, [ns, checkpoint_id, run.id]))
             if isinstance(root := _root_checkpoint(config), _ReadId):
-                batch += _expect_no_rival_since_read("", root)
+                batch += _expect_no_rival_since_read(config, "", root)
             if any(name == INTERRUPT for name, _ in writes):
                 batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
         batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
@@ -390,7 +392,10 @@ def _expect_no_rival_at_root(config: RunnableConfig) -> list[Statement]:
         return []
     if not isinstance(root, _ReadId):
         return [(sql.EXPECT_NONE_LATER, ["", root])]
-    return [(sql.EXPECT_NONE_LATER, ["", root.latest]), *_expect_no_rival_since_read("", root)]
+    return [
+        (sql.EXPECT_NONE_LATER, ["", root.latest]),
+        *_expect_no_rival_since_read(config, "", root),
+    ]
 
 
 def _expect_known_results(ns: str, checkpoint_id: str, task: str | None) -> Statement:
@@ -409,13 +414,14 @@ def _expect_known_writes(config: RunnableConfig, rebuilt: list[str]) -> Statemen
     return sql.EXPECT_KNOWN_WRITES, [_namespace(config), parent, _json(rebuilt), run, count]
 
 
-def _expect_no_rival_since_read(ns: str, checkpoint_id: _ReadId) -> list[Statement]:
+def _expect_no_rival_since_read(config: RunnableConfig, ns: str, read: _ReadId) -> list[Statement]:
     """Refuses an overtaken run at its first write, which may hold its input."""
-    run = [ns, checkpoint_id, checkpoint_id.run]
+    # A subgraph that is tried again has read anew, but is no rival to its earlier attempt.
+    writer = run.id if (run := run_of(config)) else read.run
     return [
-        (sql.EXPECT_NOT_OVERTAKEN, [*run, checkpoint_id.latest]),
-        (sql.EXPECT_LAST_WRITE, [*run, checkpoint_id.last_write]),
-        (sql.MARK_LAST_WRITE, run),
+        (sql.EXPECT_NOT_OVERTAKEN, [ns, read, read.run, read.latest]),
+        (sql.EXPECT_LAST_WRITE, [ns, read, writer, read.last_write]),
+        (sql.MARK_LAST_WRITE, [ns, read, writer]),
     ]
 
 
