@@ -14,3 +14,5 @@ On the next connection `t` was back, and an `UPDATE` of it changed the search in
 **Cost.** One more patch and one more query. Such a file, which only an edit by hand or another writer makes, must be dumped and loaded again before it can be imported. One that was imported earlier is not found out.
 
 **What failed.** Exact names alone. A second row of the same name that says `IF NOT EXISTS` is passed over, with any root page, until the first is dropped. The query now refuses that too.
+The attack on the fix found a third way: a row for the key of a `WITHOUT ROWID` table, which SQLite never writes, and which hid that table's own root page from the check.
+The patch refuses it: `a_file_is_refused_if_a_table_without_rowids_has_another_root_than_its_key`.

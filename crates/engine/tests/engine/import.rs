@@ -865,6 +865,15 @@ async fn a_file_is_refused_if_a_row_of_its_schema_hides_behind_a_namesake() {
     }
 }
 
+/// The check would see only the key's root page, and a DROP would free the table's too.
+#[tokio::test]
+async fn a_file_is_refused_if_a_table_without_rowids_has_another_root_than_its_key() {
+    let forged = "CREATE TABLE v (x); CREATE TABLE w (a PRIMARY KEY) WITHOUT ROWID; \
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET rootpage = 2; \
+        INSERT INTO sqlite_schema VALUES ('index', 'sqlite_autoindex_w_1', 'w', 3, NULL)";
+    assert_refused(file(forged), "schema").await;
+}
+
 /// That format ignores `DESC`, so its indexes do not fit a file of the present one.
 #[tokio::test]
 async fn a_rewrite_keeps_the_rowids_of_a_file_in_the_legacy_format() {
