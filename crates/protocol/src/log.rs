@@ -288,6 +288,11 @@ impl<T> Log<T> {
         self.ring.end(self.watermark.0).0 - self.next_slot.0
     }
 
+    /// The one that has been published.
+    pub fn watermark(&self) -> Slot {
+        self.watermark.0
+    }
+
     pub fn next_slot(&self) -> Slot {
         self.next_slot
     }

@@ -96,6 +96,13 @@ impl Cells {
         }
     }
 
+    /// Whether the slot's cell may hold a segment of the round before, whose version has not yet been
+    /// announced for the round after. A busy log is soon past that, and so makes no more writes.
+    pub fn may_clear(&self, slot: Slot) -> bool {
+        let round = self.ring.cells();
+        slot.0 >= round && slot.0 + round >= self.announced.lock().end.0
+    }
+
     /// Splits the ring's slots from `watermark` on into those that have landed, and the others, each
     /// with the condition on which it was last known to be free.
     pub fn recall(&self, watermark: Slot) -> (Vec<Slot>, BTreeMap<Slot, Condition>) {

@@ -24,6 +24,9 @@ use crate::world::{Condition, Instant, Runtime};
 
 /// How long a watermark may wait for news of the writes that were left in doubt.
 const SETTLING_TIME: Duration = Duration::from_millis(300);
+/// Together about as long as an idle log takes to pass a window of slots.
+const CLEARING_PAUSE: Duration = Duration::from_secs(6);
+const CLEARING_TRIES: usize = 4;
 
 pub(crate) struct Shipper {
     state: Mutex<State>,
@@ -246,8 +249,26 @@ async fn send(wal: Arc<Wal>, segment: Segment) {
     let slot = segment.slot;
     match wal.log.cells.write(&wal.cluster.store, segment).await {
         Fate::Landed => wal.log.handle_landed(slot),
-        Fate::Failed => wal.log.state.lock().log.handle_failed(slot),
+        Fate::Failed => {
+            wal.log.state.lock().log.handle_failed(slot);
+            clear_cell(&wal, slot).await;
+        }
         Fate::Sealed => wal.tasks.end(),
+    }
+}
+
+/// A failed write leaves the segment of the round before, which may hold deleted data, and an idle log
+/// comes round only every seven minutes. So an empty segment takes the slot once no sealer reads that.
+/// To everyone else it is a write that has landed late. It makes nothing durable, and gives no read lease.
+async fn clear_cell(wal: &Wal, slot: Slot) {
+    for _ in 0..CLEARING_TRIES {
+        wal.tasks.sleep(CLEARING_PAUSE).await;
+        let is_needless = slot < wal.log.state.lock().log.watermark();
+        if is_needless && wal.log.cells.may_clear(slot) {
+            let empty =
+                Segment { slot, witnessed: Vec::new(), read_lease_ms: 0, records: Vec::new() };
+            wal.log.cells.write(&wal.cluster.store, empty).await;
+        }
     }
 }
 

@@ -536,3 +536,32 @@ fn a_reader_whose_commits_are_erased_under_it_reads_the_record_again() {
         assert_eq!(read, Ok(0));
     });
 }
+
+/// An idle log comes round only twice in that time.
+#[test]
+fn deleted_data_leaves_a_cell_whose_next_segments_are_refused() {
+    play_seeds(1, 1, wakeful(), async |stage| {
+        tell(&stage, 1).await;
+        delete(&stage).await;
+        let mut cells = stage.bucket.keys(keys::LOGS);
+        cells.retain(|key| has_the_secret(&stage, key));
+        let cell = &*cells.swap_remove(0).leak();
+        let log = stage.bucket.keys(keys::LOGS);
+        let before = &log[log.iter().position(|key| key == cell).unwrap() - 1];
+        let refuse_each_round = async {
+            loop {
+                let (refused, old) = (Requests::WritesUnder(cell), stage.bucket.bytes(before));
+                let fault =
+                    stage.bucket.inject(None, BucketFault::Errors(refused, Refuser::Proxy(503)));
+                while stage.bucket.bytes(before) == old {
+                    stage.sim.sleep(seconds(1)).await;
+                }
+                stage.sim.sleep(seconds(3)).await;
+                drop(fault);
+                stage.sim.sleep(seconds(60)).await;
+            }
+        };
+        stage.sim.within(GONE_WITHIN, refuse_each_round).await;
+        assert_eq!(hiding_places(&stage), [""; 0]);
+    });
+}
