@@ -254,3 +254,23 @@ def test_an_export_with_no_length_is_judged_by_the_size_that_the_node_gave(
     proxied.database(db.name).export_file(file)
     with pytest.raises(roost.NotExecuted):
         proxied.database(db.name).export_file(file)
+
+
+@pytest.mark.parametrize(
+    ("status", "code"),
+    [
+        (500, "DAMAGED"),
+        pytest.param(
+            401,
+            "TOKEN_REVOKED",
+            marks=pytest.mark.xfail(raises=roost.Blocked, strict=True, reason="a known issue"),
+        ),
+    ],
+)
+def test_the_refusal_of_a_proxys_own_repeat_is_not_taken_for_the_first_copys(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database, status: int, code: str
+) -> None:
+    proxy.faults = [Fault(forwards=True, status=status, code=code)]
+    with pytest.raises(roost.OutcomeUnknown):
+        proxied.database(db.name).execute(INSERT)
+    assert db.execute(COUNT).rows == [(1,)]

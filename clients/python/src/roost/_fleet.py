@@ -130,7 +130,9 @@ class Fleet:
                 continue
 
             attempts += 1
-            in_doubt |= failure.verdict is Verdict.IN_DOUBT and call.method != "GET"
+            # A damaged database cannot say whether a proxy's earlier copy has applied.
+            is_unknown = failure.verdict is Verdict.IN_DOUBT or failure.code == "DAMAGED"
+            in_doubt |= is_unknown and call.method != "GET"
             ends_round = attempts % len(self._urls) == 0
             message = f"{failure.message} (from {self._urls[node]}, attempt {attempts})"
             if failure.verdict is Verdict.REJECTED or (
