@@ -1,8 +1,6 @@
 # binding_takes_the_turn: a TEMP table or a failed pragma ended another stream's transaction
 
-**Status:** fixed. **Kind:** broken promise (D3, D16).
-
-**Found by** a tester of SQL. [failed_query_writes](failed_query_writes.md) was one case of it.
+**Status:** fixed. **Kind:** broken promise (D3, D16). **Found by** a tester of SQL. [failed_query_writes](failed_query_writes.md) was one case of it.
 
 **How it showed.** Beside an idle transaction that had written, `CREATE TEMP TABLE` or an `EXPLAIN` of a missing table was answered after 5 s, and that transaction was then lost.
 Beside a busy one, a write to a TEMP table got 429, which took the stream's TEMP objects with it. So did a write to the database from that stream, after two waits and with 504.

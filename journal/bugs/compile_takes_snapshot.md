@@ -1,8 +1,6 @@
 # compile_takes_snapshot: a transaction that had read nothing was told that another had written since it read
 
-**Status:** fixed. **Kind:** false refusal.
-
-**Found by** a tester of SQL.
+**Status:** fixed. **Kind:** false refusal. **Found by** a tester of SQL.
 
 **How it showed.** After a `BEGIN`, an `INSERT` with a trigger into a search table or an R-tree waited behind another writer, and then failed with `SQLITE_BUSY_SNAPSHOT`. It succeeded if any stream had used that table on the same connection before.
 

@@ -14,7 +14,7 @@ At first a sealer that got no listing within a second ended without it, and a ho
 Now a late listing is raced by reads of the first round's labels. And the sealer and the inspector read the labels of the second round's first window, in which any log that came so far has landed. If one of those cells has been removed, they read the rest of that round.
 A hole with no segment after it is [last_segments](last_segments.md).
 
-**Test.** `a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log`, and the four whose names begin with `a_window_of_removed_segments_is_noticed`. One of those is a control, and the others failed before.
+**Test.** `a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log`, and those whose names begin with `a_window_of_removed_segments_is_noticed`. Of the four that were written first, one is a control, and the others failed before.
 
 **Cost.** One listing and up to 32 small reads for the seal of a young log, beside its other requests. If listings hang, such a seal takes a second longer, and then up to eight waves of 64 reads.
 

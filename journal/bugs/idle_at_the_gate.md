@@ -1,8 +1,6 @@
 # idle_at_the_gate: a stall of the bucket ended a transaction as idle while the node held its reply
 
-**Status:** fixed. **Kind:** broken promise (D16).
-
-**Found by** a tester of SQL.
+**Status:** fixed. **Kind:** broken promise (D16). **Found by** a tester of SQL.
 
 **How it showed.** A transaction began on top of a commit that a stall of 6.5 s held up, and another writer waited behind it. Its client got its reply, sent `COMMIT` at once, and was told `TRANSACTION_LOST`.
 

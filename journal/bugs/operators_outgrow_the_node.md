@@ -1,8 +1,6 @@
 # operators_outgrow_the_node: thousands of an admin token's requests took a node to four times its `--memory-mb`
 
-**Status:** fixed. **Kind:** crash, security.
-
-**Found by** a tester of the operator's tools.
+**Status:** fixed. **Kind:** crash, security. **Found by** a tester of the operator's tools.
 
 **How it showed.** With 2,000 rules, 3,000 changes at once took a node of 512 MB to over 2,000. And 4,000 listings or records at once took it to over 900, with a token that may only read. Under a cgroup's limit that ends the node.
 

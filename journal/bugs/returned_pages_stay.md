@@ -1,6 +1,6 @@
 # returned_pages_stay: pages that a database had given back stayed in the bucket, outside its quota
 
-**Status:** fixed. **Kind:** broken promise. **Found by** the check of the promises.
+**Status:** fixed; open if memory is short or the owner dies first, until the database is next used. **Kind:** broken promise. **Found by** the check of the promises.
 
 **How it showed.** With real nodes, a database of 40 MB was emptied and vacuumed. It was charged 64 KiB, and its record went on naming the 40 MB layer through sleeps and wakes. So a tenant with a quota of 45 MiB held 162 MB after four such databases.
 

@@ -1,8 +1,6 @@
 # revoked_token_binds_key: a request that was stopped while it waited could still bind its key, or note `foreign_keys`
 
-**Status:** fixed. **Kind:** broken promise (D77).
-
-**Found by** [an attack on revocation](../attack-on-the-sandbox-and-revocation.md), by reading. It was left at first, since no row changes.
+**Status:** fixed. **Kind:** broken promise (D77). **Found by** [an attack on revocation](../attack-on-the-sandbox-and-revocation.md), by reading. It was left at first, since no row changes.
 
 **How it showed.** In the simulator, a write waited for the writer's turn while its token was revoked, and its database then had one more commit.
 Keys and that note belong to a token's subject, and so outlast the token. A stopped request could thus decide what a repeat with a new token is told, or let that token's `DROP TABLE` cascade.

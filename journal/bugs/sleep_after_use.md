@@ -1,8 +1,6 @@
 # sleep_after_use: a database that had just been used was put to sleep, with a new TEMP table
 
-**Status:** fixed. **Kind:** broken promise (D51).
-
-**Found by** a tester of the core.
+**Status:** fixed. **Kind:** broken promise (D51). **Found by** a tester of the core.
 
 **How it showed.** 200 databases fell idle together, on a node with 44 writes a second. Each was given a TEMP table a minute later, and for up to 27 of them the next statement, 2 s after that, got `STREAM_EXPIRED`. No fault is needed.
 

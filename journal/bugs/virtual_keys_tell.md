@@ -1,8 +1,6 @@
 # virtual_keys_tell: another stream's read changed what pragmas said of a virtual table's key
 
-**Status:** fixed. **Kind:** wrong answer.
-
-**Found by** a developer, after [virtual_parent_called_corrupt](virtual_parent_called_corrupt.md), which has the same cause.
+**Status:** fixed. **Kind:** wrong answer. **Found by** a developer, after [virtual_parent_called_corrupt](virtual_parent_called_corrupt.md), which has the same cause.
 
 **How it showed.** `index_list` and `index_info` gave no rows for a `vec0` table with a text key, until some stream had read that table on the same connection. Then they showed an index that is in no schema.
 And `table_info` of an `fts5vocab` table put all four columns of its key in first place, if it was the first to use that table, and otherwise numbered them.

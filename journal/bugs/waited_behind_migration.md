@@ -1,8 +1,6 @@
 # waited_behind_migration: a BEGIN IMMEDIATE that waited behind a migration went on with the schema from before it
 
-**Status:** fixed. **Kind:** wrong answer.
-
-**Found by** a tester of SQL. It is a hole in the fix of [old_schema](old_schema.md).
+**Status:** fixed. **Kind:** wrong answer. **Found by** a tester of SQL. It is a hole in the fix of [old_schema](old_schema.md).
 
 **How it showed.** Two workers migrated one database as they opened it. The second read the first one's `user_version`, and yet a valid `INSERT` failed, `describe` gave the old columns, and `index_info` knew no new index. No fault is needed.
 
