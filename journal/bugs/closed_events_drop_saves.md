@@ -8,11 +8,11 @@ If another worker had overtaken it, the close raised nothing.
 **Cause.** That close cancels the task that drives the run. If the run is already waiting for its saves, it is that wait which is cancelled. And a cancelled run's failure was not looked at.
 Version 3 of those streams closes the run instead, and drops whatever that raises.
 
-**Fix.** A run that is cancelled waits until no save is under way and none has begun for fifty turns of the event loop, and then raises their failure if there is one. So does `abort` on a stream of version 3.
+**Fix.** However an async run ends, it waits until no save is under way and none has begun for fifty turns of the event loop, and then raises their failure if there is one. So does `abort` on a stream of version 3.
 
 **Test.** `test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_failure`, in `clients/python/tests/test_checkpointer.py`.
 
 **Cost.** A cancellation waits for saves, as LangGraph's own does at any other moment; a second one ends that wait. Two more of LangGraph's methods are wrapped.
 A subclass of the saver that waits for something of its own before it passes a save on is not waited for meanwhile.
 
-**What failed.** Nothing.
+**What failed.** Waiting only if the root was cancelled. The attack on that closed a stream at a subgraph's question, which cancels only the subgraph: `test_closing_a_stream_waits_for_the_saves_of_its_subgraphs`.

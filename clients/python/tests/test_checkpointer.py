@@ -1076,3 +1076,28 @@ def test_nor_does_a_command_that_is_overtaken_by_the_run_that_made_its_checkpoin
         with pytest.raises(roost.Conflict):
             build(proxied).invoke(Command(update={"log": ["late"]}), thread(name))
     assert graph.invoke(None, thread(name))["log"] == ["slow"]
+
+
+async def test_closing_a_stream_waits_for_the_saves_of_its_subgraphs(
+    proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    inner = StateGraph(Turns).add_edge(START, "ask")
+    inner.add_node("ask", lambda _: {"log": [interrupt("look?"), interrupt("delete?")]})
+    builder = StateGraph(Turns).add_node("in", inner.compile()).add_edge(START, "in")
+    graph: Any = builder.compile(RoostSaver(proxied))
+    await graph.ainvoke({"log": []}, thread(name))
+    answered = list[None]()
+    proxy.seen.clear()
+
+    def delay() -> None:
+        time.sleep(0.2)
+        answered.append(None)
+
+    proxy.after_each = delay
+    stream = graph.astream(Command(resume="yes"), thread(name), subgraphs=True)
+    async with contextlib.aclosing(stream):
+        async for _, chunk in stream:
+            if "__interrupt__" in chunk:
+                await asyncio.sleep(0.05)
+                break
+    assert len(answered) == len(proxy.seen)

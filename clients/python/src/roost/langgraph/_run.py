@@ -12,8 +12,8 @@ LangGraph neither tells a saver which run a call is of, nor calls it when a run 
 a graph's `stream` and `astream`, through which every run goes. Nothing else marks a run as failed,
 so the graphs of other savers behave as before.
 
-A stream of events that is closed early cancels its run, which then does not wait for its saves, or
-closes it and drops what that raises. So a run that is cancelled waits here, and `abort` is wrapped.
+A graph or a subgraph that is cancelled while it waits for its saves waits no longer, so an async
+run waits here, however it ends. And `abort` is wrapped, which drops what the close of a run raises.
 """
 
 import asyncio
@@ -42,6 +42,7 @@ class _Run:
     def __init__(self) -> None:
         self.id = secrets.token_hex(8)
         self.failure: Exception | None = None
+        self.has_used_the_saver = False
         self.saves = 0
         """How many are under way in the event loop."""
 
@@ -69,6 +70,7 @@ def run_of(config: RunnableConfig | None) -> _Run | None:
 def in_run(config: RunnableConfig | None) -> Iterator[None]:
     """Surrounds a call of the saver."""
     run = run_of(config) or _Run()
+    run.has_used_the_saver = True
     run.check()
     try:
         yield
@@ -124,11 +126,9 @@ def watch_runs() -> None:
                         run.check()
                         yield chunk
                         step = anext(chunks, _END)
-            except asyncio.CancelledError:
-                if is_root:
+            finally:
+                if is_root and run.has_used_the_saver:
                     await run.finish_saves()
-                    run.check()
-                raise
 
     Pregel.stream = watched  # type: ignore[method-assign]
     Pregel.astream = awatched  # type: ignore[method-assign]
@@ -189,6 +189,9 @@ def _watching(graph: Any, config: Any) -> Iterator[tuple[_Run, Any]]:
         yield run, config
     except (GraphBubbleUp, GeneratorExit):
         if run.failure is None:
+            raise
+    except asyncio.CancelledError:
+        if run.failure is None or inherited:
             raise
     except Exception:
         if run.failure is None or not inherited:
