@@ -21,4 +21,7 @@ are used again had `module_list` for its probe, and now looks at the pool's char
 `nothing_tells_that_another_stream_has_opened_the_temp_database` pins that, and fails if such a connection is pooled.
 The new probe for reuse is as strict as the old, since the pool can be empty after a tainting statement only if that took its connection.
 
-That judgement was checked by reading: the pool takes no connection whose cache is larger than an empty one, and an open TEMP database has a cache of its own.
+A tester of SQL found one more. A skipped `DELETE` connected an FTS4 table while the sandbox refused everything, its question about the page size included, and other streams then wrote blocks of 1 KB.
+A pragma that is refused so now taints the connection (`a_skipped_statement_leaves_no_search_table_with_a_wrong_page_size`, which failed before).
+
+The judgement on reuse was checked by reading: the pool takes no connection whose cache is larger than an empty one, and an open TEMP database has a cache of its own.

@@ -17,7 +17,7 @@ pub use intent::{Intent, intent};
 pub use kind::{Kind, would_begin};
 pub use pace::Pace;
 pub use sandbox::{Action, Leaves, Verdict};
-pub use schema::{check_schema_opens, check_schema_size, refresh_schema};
+pub use schema::{check_schema_opens, check_schema_size, forget_empty_temp, refresh_schema};
 pub use settings::{ChangeCounts, Flags, Settings};
 pub use statement::{
     Failure, NO_STATEMENT, bind, check_text, compile, compile_afresh, compile_first,

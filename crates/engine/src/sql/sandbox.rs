@@ -101,6 +101,8 @@ pub(super) struct Asked {
     pub foreign_keys: Option<bool>,
     /// It drops a table, and a foreign key's action would change the rows of another.
     pub drop_cascades: bool,
+    /// SQLite is compiling that DROP again as it runs, since the schema changed while it waited.
+    drops_again: bool,
     /// It may commit new statistics, or a merged search index, although SQLite calls it a read.
     pub optimizes: bool,
     /// Its own text shows that, so it counts as a write whatever the schema is.
@@ -132,6 +134,8 @@ pub struct Sandbox {
     pub(super) asked: Asked,
     /// By the statement that is being compiled.
     dropped_table: Option<String>,
+    /// The statement must fail if [it would cascade](Self::latest_drop_cascades) by then.
+    pub refuses_cascade: bool,
     /// Only BEGIN, COMMIT and ROLLBACK may be compiled, so that nothing else takes effect by being compiled.
     pub only_controls: bool,
     /// The request has a connection that its stream kept, which no other copy of it can get.
@@ -151,9 +155,14 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    /// If so, the connection belongs to its stream for good.
+    /// If so, the connection belongs to its stream.
     pub fn used_temp(&self) -> bool {
         self.used_temp
+    }
+
+    /// Its stream needs it no more, and no other may have it.
+    pub(super) fn handle_temp_emptied(&mut self) {
+        (self.used_temp, self.tainted) = (false, true);
     }
 
     /// If so, the connection ends when its stream lets go of it.
@@ -203,7 +212,8 @@ impl Sandbox {
     }
 
     pub fn note_drop(&mut self, table: &str) {
-        self.dropped_table = Some(table.to_owned());
+        self.asked.drops_again =
+            self.dropped_table.replace(table.to_owned()).is_some_and(|it| it == table);
     }
 
     /// A DROP fires no trigger, so only a foreign key takes it to another table that is not SQLite's own.
@@ -255,6 +265,11 @@ impl Sandbox {
         };
         self.asked.kind = self.asked.kind.max(kind);
         if self.only_controls && !kind.controls_transaction() {
+            // FTS4 asks for the page size as it is connected, and remembers a wrong one if it is refused.
+            self.tainted |= kind == Kind::Pragma;
+            return Verdict::Deny;
+        }
+        if self.refuses_cascade && self.asked.drops_again && self.asked.drop_cascades {
             return Verdict::Deny;
         }
         match action {

@@ -5,7 +5,7 @@ use roost_hrana::ValueRef;
 
 use super::Context;
 use super::errors::may_leave_a_trace;
-use super::statement::with_own;
+use super::statement::{run_own, with_own};
 use crate::pages::{SchemaCookie, View};
 use crate::vfs::{self, Connection, SqliteError, codes};
 use crate::{BadRequest, ExecuteError};
@@ -50,6 +50,20 @@ pub fn refresh_schema(connection: &Connection) -> Result<(), SqliteError> {
         _ => connection.context().refreshed_schema = present,
     }
     Ok(())
+}
+
+/// A stream whose TEMP objects have all been dropped or rolled back has nothing to lose with its connection.
+pub fn forget_empty_temp(connection: &Connection) {
+    let contents = [
+        "SELECT count(*) FROM temp.sqlite_schema",
+        "PRAGMA temp.user_version",
+        "PRAGMA temp.application_id",
+    ];
+    let is_nothing = |sql| matches!(run_own(connection, sql), Ok(Some(0)));
+    let used_temp = connection.context().sandbox.used_temp();
+    if used_temp && connection.is_autocommit() && contents.into_iter().all(is_nothing) {
+        connection.context().sandbox.handle_temp_emptied();
+    }
 }
 
 /// Of the schema that the connection has parsed. Counting it takes time in proportion.

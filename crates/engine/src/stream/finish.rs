@@ -205,6 +205,7 @@ fn finish(
         return Err(ExecuteError::Closed);
     }
     let settings = Settings::read(&connection);
+    sql::forget_empty_temp(&connection);
     connection.context().view.end_request();
     ticket.commits = connection.context().view.has_commits();
     let writes = trace.tried_to_write || ticket.commits;

@@ -297,6 +297,7 @@ impl<'a> Runner<'a> {
     /// The same harm, when the pragma was in a transaction, or on an earlier stream that went on.
     fn check_drop(&mut self) -> Result<(), Error> {
         let is_unforeseen = self.trace.foreign_keys.map_or(self.expects_keys_off, |are_on| !are_on);
+        self.connection.context().sandbox.refuses_cascade = is_unforeseen;
         if is_unforeseen && self.connection.context().sandbox.latest_drop_cascades() {
             self.trace.touched_data = true;
             return Err(Error::drop_would_cascade());
@@ -387,6 +388,11 @@ impl<'a> Runner<'a> {
             _ => (self.check_status(status, kind, compiled.is_ok()))
                 .and_then(|()| self.check_drop())
                 .and_then(|()| self.run_compiled(compiled, kind, args, named_args, out)),
+        };
+        // The sandbox may have refused a DROP that SQLite compiled again.
+        let outcome = match outcome {
+            Err(error) if error.code == "SQLITE_AUTH" => self.check_drop().and(Err(error)),
+            outcome => outcome,
         };
         if let (Err(error), true) = (&outcome, was_autocommit && kind.begins_transaction()) {
             self.halt_behind_begin(error);

@@ -10,7 +10,7 @@ use roost_format::PAGE_BYTES;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::harness::{TestDatabase, describe, execute, outcome};
+use crate::harness::{TestDatabase, describe, execute, offload, outcome};
 use crate::socket::Socket;
 
 const LOST: &str = "TRANSACTION_LOST";
@@ -609,4 +609,43 @@ async fn each_transaction_of_a_stream_has_its_own_time() {
         sleep(transaction_idle / 2).await;
     }
     assert_eq!(client.sql("SELECT 1").await, LOST);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_that_waits_behind_the_creation_of_a_child_does_not_cascade_to_it() {
+    for begin in ["SELECT 1", "BEGIN"] {
+        let db = TestDatabase::with_table().await;
+        let (mut other, mut client) = (db.client(), db.client());
+        let child = "CREATE TABLE child(x REFERENCES t(x) ON DELETE CASCADE)";
+        other.all_ok(&["BEGIN", child, "INSERT INTO child VALUES (1)"]).await;
+        client.all_ok(&[begin]).await;
+        let mut request = client.request(&[execute("DROP TABLE t"), execute("COMMIT")]);
+        request.expect_foreign_keys_off();
+        let commit = async {
+            sleep(Duration::from_secs(1)).await;
+            other.all_ok(&["COMMIT"]).await;
+        };
+        let (executed, ()) =
+            join(db.opened.execute(&request, db.new_key(), &offload), commit).await;
+        assert_eq!(outcome(&client.accept(executed.unwrap())[0]), NO_EFFECT, "{begin}");
+        assert_eq!(other.sql("SELECT count(*) FROM child").await, "1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_has_no_temp_object_left_loses_nothing_in_a_failover() {
+    let create = "CREATE TEMP TABLE scratch(x)";
+    for (requests, told) in [
+        (vec![execute(create), execute("DROP TABLE scratch")], "1"),
+        (vec![execute("BEGIN"), execute(create), execute("ROLLBACK")], "1"),
+        (vec![describe(create)], "1"),
+        (vec![execute("PRAGMA temp.user_version = 1")], EXPIRED),
+        (vec![execute("PRAGMA temp.application_id = 1")], EXPIRED),
+    ] {
+        let db = TestDatabase::with_table().await;
+        let mut client = db.client();
+        client.send(&requests).await;
+        client.db = db.fail_over();
+        assert_eq!(client.sql(SUM).await, told, "{requests:?}");
+    }
 }

@@ -1105,3 +1105,14 @@ async fn external_content_can_be_written_whatever_it_is_called() {
     let outcome = client.sql("INSERT INTO docs_content VALUES ('a')").await;
     assert_eq!(outcome, "", "it passes for an inner table");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_skipped_statement_leaves_no_search_table_with_a_wrong_page_size() {
+    let db = TestDatabase::new();
+    db.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts4(x)"]).await;
+    let skipped = json!({"condition": {"type": "ok", "step": 5}, "stmt": {"sql": "DELETE FROM f"}});
+    db.client().send(&[json!({"type": "batch", "batch": {"steps": [skipped]}})]).await;
+    let fill = format!("{ENDLESS} INSERT INTO f SELECT 'w' || i FROM n LIMIT 3000");
+    let blocks = "SELECT max(length(block)) > 4000 FROM f_segments";
+    assert_eq!(db.client().all(&[&fill, blocks]).await, ["", "1"]);
+}
