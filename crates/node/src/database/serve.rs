@@ -157,8 +157,9 @@ async fn run(
         };
         (Arc::clone(&in_use), ungated)
     };
-    let _withheld =
-        database.engine.withhold(&request, u128::from_le_bytes(key_of(sql, &request).0));
+    let key = || u128::from_le_bytes(key_of(sql, &request).0);
+    // Boxed, or every request's task would have room for it.
+    let _withheld = database.engine.withhold(&request, key()).map(Box::new);
     drop(request);
     let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
     let (outcome, needs) = match ungated {
