@@ -15,5 +15,6 @@ And it keeps rowids only if it can transfer whole rows, which needs the same ind
 `a_rewrite_keeps_the_rowids_of_a_file_in_the_legacy_format`, which all failed before. No file is known that meets the error for rowids.
 
 **Cost.** One more patch, and two counts for each `VACUUM`. A file that was imported earlier is not repaired: import it again.
+A legacy file now stays one whatever its pages' size. So, as in stock SQLite, a client's `VACUUM` of it can renumber a table that has a `DESC` index, or fail if that has a generated column too.
 
 **What failed.** Nothing.

@@ -6,12 +6,12 @@
 
 **Cause.** The message's ending made it pass for an error in the SQL's own syntax, which no copy could get past.
 
-**Fix.** A statement that has compiled has no such error.
+**Fix.** A statement that has compiled has no such error, and only the parser's own form of message counts as one.
 
 **Test.** `a_write_whose_data_has_a_syntax_error_binds_its_key`, in the engine's `copies.rs`.
 
-**Cost.** None. The error's code is still `SQL_PARSE_ERROR`.
+**Cost.** None.
 
-**What failed.** Nothing.
+**What failed.** The first half alone. The attack on it did the same with a script, and with a missing table of that name.
 
 The same report noted that a pattern of `LIKE` may have only 4,096 bytes, which keeps it within a fiber's stack. That limit is not new, but was in no document. It is now in docs/api.md.

@@ -89,7 +89,7 @@ pub fn out_of_memory(limits: &Limits) -> String {
 
 pub fn is_syntax_error(error @ SqliteError { message, .. }: &SqliteError) -> bool {
     error.code() == codes::SQLITE_ERROR
-        && (message.ends_with(": syntax error")
+        && (message.starts_with("near \"") && message.ends_with(": syntax error")
             || message.starts_with("unrecognized token")
             || message == "incomplete input")
 }

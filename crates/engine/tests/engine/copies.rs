@@ -150,9 +150,16 @@ async fn a_write_whose_data_has_a_syntax_error_binds_its_key() {
     let db = TestDatabase::new();
     let saved = r#"CREATE TABLE saved AS SELECT '"syntax error": x' AS query"#;
     db.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts5(x)", saved]).await;
-    let txid = db.opened.txid();
-    db.client().sql("DELETE FROM f WHERE f MATCH (SELECT query FROM saved)").await;
-    assert!(db.opened.txid() > txid);
+    let script = "SELECT * FROM f WHERE f MATCH (SELECT query FROM saved); DELETE FROM f";
+    for request in [
+        execute("DELETE FROM f WHERE f MATCH (SELECT query FROM saved)"),
+        execute(r#"INSERT INTO f SELECT 1 FROM "syntax error""#),
+        json!({"type": "sequence", "sql": script}),
+    ] {
+        let txid = db.opened.txid();
+        db.client().send(std::slice::from_ref(&request)).await;
+        assert!(db.opened.txid() > txid, "{request}");
+    }
 }
 
 /// SQLite calls each of these a read, and none finds anything to do at first.
