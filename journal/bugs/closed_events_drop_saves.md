@@ -16,3 +16,4 @@ Version 3 of those streams closes the run instead, and drops whatever that raise
 A subclass of the saver that waits for something of its own before it passes a save on is not waited for meanwhile.
 
 **What failed.** Waiting only if the root was cancelled. The attack on that closed a stream at a subgraph's question, which cancels only the subgraph: `test_closing_a_stream_waits_for_the_saves_of_its_subgraphs`.
+So does a parallel node that raises. With [the new marks](refused_command_applies.md), the subgraph's late save and the same worker's retry then refused each other.

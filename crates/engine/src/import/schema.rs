@@ -24,6 +24,7 @@ use crate::vfs::{Connection, SqliteError};
 /// passed over a second row of one name, if that says `IF NOT EXISTS`.
 const MISSPELT: &str = "SELECT name FROM sqlite_schema \
     WHERE (type, name, tbl_name) IS NOT (format('%s', type), format('%s', name), format('%s', tbl_name)) \
+    OR typeof(rootpage) != 'integer' \
     OR sql IS NULL AND NOT (type = 'index' \
         AND rtrim(name, '0123456789') = 'sqlite_autoindex_' || tbl_name || '_' \
         AND tbl_name IN (SELECT name FROM sqlite_schema WHERE type = 'table')) \

@@ -846,6 +846,7 @@ async fn a_file_is_refused_if_a_drop_or_a_rewrite_could_miss_a_row_of_its_schema
             }
         }
     }
+    assert_refused(edited("rootpage = CAST(rootpage AS BLOB)", "u"), "schema").await;
     assert_refused(edited("tbl_name = 'u'", "sqlite_autoindex_t_1"), "schema").await;
 }
 
