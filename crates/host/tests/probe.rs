@@ -21,6 +21,8 @@ enum Flaw {
     IgnoresAbsent,
     IgnoresMatches,
     NeverMatches,
+    /// A proxy sends each write twice, and answers every second read with "no such key".
+    RepeatsAndDenies,
 }
 
 struct Store {
@@ -34,13 +36,15 @@ struct State {
     objects: BTreeMap<String, Object>,
     late: Vec<(String, Bytes, Condition)>,
     requests: usize,
+    reads: usize,
     dice: StdRng,
 }
 
 impl Store {
     fn new(flaw: Flaw, trouble: f64, seed: u64) -> Arc<Self> {
         let dice = StdRng::seed_from_u64(seed);
-        let state = State { objects: BTreeMap::new(), late: Vec::new(), requests: 0, dice };
+        let state =
+            State { objects: BTreeMap::new(), late: Vec::new(), requests: 0, reads: 0, dice };
         Arc::new(Self { flaw, trouble, state: Mutex::new(state) })
     }
 
@@ -71,6 +75,9 @@ impl Bucket for Store {
             if let Some((key, bytes, when)) = state.late.pop() {
                 self.apply(state, &key, bytes, when);
             }
+            if self.flaw == Flaw::RepeatsAndDenies {
+                self.apply(state, key, bytes.clone(), when.clone());
+            }
             return Box::pin(ready(self.apply(state, key, bytes, when)));
         }
         match state.dice.random_range(0..4) {
@@ -91,7 +98,9 @@ impl Bucket for Store {
     ) -> Answer<Option<Object>> {
         let mut state = self.state.lock();
         state.requests += 1;
-        Box::pin(ready(Ok(state.objects.get(key).cloned())))
+        state.reads += 1;
+        let is_denied = self.flaw == Flaw::RepeatsAndDenies && state.reads % 2 == 1;
+        Box::pin(ready(Ok(state.objects.get(key).filter(|_| !is_denied).cloned())))
     }
 
     fn delete(&self, _: Runtime, keys: Vec<String>) -> Answer<()> {
@@ -135,4 +144,9 @@ async fn trouble_changes_no_verdict() {
 async fn a_store_that_never_answers_is_given_up() {
     let verdict = probe(Store::new(Flaw::None, 1.0, 0)).await;
     assert!(matches!(verdict, Err(ProbeError::Unusable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_bad_read_does_not_condemn_a_store() {
+    probe(Store::new(Flaw::RepeatsAndDenies, 0.0, 0)).await.unwrap();
 }

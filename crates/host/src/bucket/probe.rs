@@ -22,6 +22,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// Fewer failures than this are everyday, and not worth a warning.
 const QUIET_FAILURES: u32 = 3;
+/// One reply may be garbled, or a stale "no such key".
+const READS_FOR_A_VERDICT: u32 = 3;
+const REREAD_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ProbeError {
@@ -66,10 +69,16 @@ pub async fn race(
         (Some(version), None) => Ok(version),
         (Some(_), Some(_)) => Err(ProbeError::SeveralWinners(goal)),
         // The winner's reply may have gone missing, so that it then lost to its own write.
-        (None, _) => match persist(|| bucket.get(Runtime::Log, key, None)).await? {
-            Some(object) if entries.contains(&object.bytes) => Ok(object.version),
-            _ => Err(ProbeError::NoWinner(goal)),
-        },
+        (None, _) => {
+            for attempt in 0..READS_FOR_A_VERDICT {
+                sleep(REREAD_PAUSE * attempt).await;
+                let found = persist(|| bucket.get(Runtime::Log, key, None)).await?;
+                if let Some(object) = found.filter(|it| entries.contains(&it.bytes)) {
+                    return Ok(object.version);
+                }
+            }
+            Err(ProbeError::NoWinner(goal))
+        }
     }
 }
 
