@@ -10,7 +10,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Climate, Cut, Dropped, InForce, Machine};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
 
 const DATABASES: usize = 20;
 
@@ -287,4 +287,27 @@ fn a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_do
             assert_eq!(restart_until_sealing(&stage, stalled).await, 4);
         });
     }
+}
+
+/// A known issue: the newcomers first take the silent for a fleet that cannot reach them.
+#[test]
+#[should_panic(expected = "the databases are back late")]
+fn a_fleet_that_falls_silent_is_soon_replaced_at_new_addresses_over_a_slow_route() {
+    play(3, config(), async |stage| {
+        stage.write_all(6, Manner::DOGGED).await;
+        let freeze = |machine| stage.host(machine).unwrap().freeze(None);
+        let _frozen = Vec::from_iter(stage.running().into_iter().map(freeze));
+        let slow = BucketFault::SlowRoute { by: Duration::from_millis(700), over: seconds(1) };
+        let _slow = stage.bucket.inject(None, slow);
+        let newcomers = [3, 4, 5].map(Machine);
+        newcomers.iter().for_each(|&machine| drop(stage.start(machine)));
+        let ask = async |database| {
+            let read = || pipeline(database, r#"{"requests":[]}"#);
+            while stage.request(newcomers[0], read()).await.is_err() {
+                stage.sim.sleep(ROUND_TRIP).await;
+            }
+        };
+        let (_, waited) = stage.timed(join_all((0..6).map(&ask))).await;
+        assert!(waited <= seconds(20), "the databases are back late: {waited:?}");
+    });
 }
