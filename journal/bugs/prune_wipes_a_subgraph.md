@@ -12,4 +12,4 @@
 
 **Cost.** A prune leaves such a subgraph the checkpoints of its last call, and makes one more read for each namespace.
 
-**What failed.** Nothing.
+**What failed.** At first that checkpoint could be newer than the one that the prune had seen as the latest, so most prunes beside a run raised `Conflict`. The attack on the fix found that: `test_turns_with_a_subgraph_may_go_on_beside_a_prune`.

@@ -1101,3 +1101,15 @@ async def test_closing_a_stream_waits_for_the_saves_of_its_subgraphs(
                 await asyncio.sleep(0.05)
                 break
     assert len(answered) == len(proxy.seen)
+
+
+def test_turns_with_a_subgraph_may_go_on_beside_a_prune(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    builder = StateGraph(Turns).add_node("in", turns(True)).add_edge(START, "in")
+    graph: Any = builder.compile(RoostSaver(client))
+    graph.invoke({"log": []}, thread(name))
+    proxy.after_each = lambda: [
+        graph.invoke({"log": []}, thread(name)) for _ in range(2) if len(proxy.seen) == 1
+    ]
+    RoostSaver(proxied).prune([name])

@@ -299,7 +299,9 @@ class Thread:
         for ns, latest, *packed in (yield from self._rows(sql.LATEST)):
             kept = [(latest, *packed)]
             if ns:
-                kept += yield from self._rows((sql.BEFORE_THE_ROOTS, [ns]))
+                # It may be newer, if a run has gone on since.
+                earlier = yield from self._rows((sql.BEFORE_THE_ROOTS, [ns]))
+                kept += [row for row in earlier if row[0] < latest]
             oldest = first = kept[-1][0]
             for kept_id, *metadata in kept:
                 for channel in self._unpack(*metadata).get("counters_since_delta_snapshot") or ():
