@@ -17,3 +17,4 @@ A subclass of the saver that waits for something of its own before it passes a s
 
 **What failed.** Waiting only if the root was cancelled. The attack on that closed a stream at a subgraph's question, which cancels only the subgraph: `test_closing_a_stream_waits_for_the_saves_of_its_subgraphs`.
 So does a parallel node that raises. With [the new marks](refused_command_applies.md), the subgraph's late save and the same worker's retry then refused each other.
+And closing `astream_log` never reached its run, which went on in the background. For a graph with this saver, that close now reads the log to its end.

@@ -1007,8 +1007,8 @@ def test_a_subgraph_keeps_its_state_when_a_pruned_thread_goes_on_from_its_latest
     assert graph.invoke(None, graph.get_state(thread(name)).config)["reply"] == ["one", "two"]
 
 
-@pytest.mark.filterwarnings("ignore:.*v3")
-@pytest.mark.parametrize("kind", ["v2", "v3", "v3, sync"])
+@pytest.mark.filterwarnings("ignore:.*(v3|astream_log)")
+@pytest.mark.parametrize("kind", ["v2", "v3", "v3, sync", "log"])
 @pytest.mark.parametrize("is_overtaken", [False, True])
 async def test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_failure(
     client: roost.Client,
@@ -1029,6 +1029,11 @@ async def test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_f
                 async for event in events:
                     if "__interrupt__" in event["data"].get("chunk", ()):
                         await asyncio.sleep(0.05)
+                        return
+        elif kind == "log":
+            async with contextlib.aclosing(graph.astream_log(*args)) as patches:
+                async for patch in patches:
+                    if "__interrupt__" in str(patch):
                         return
         elif kind == "v3":
             async with await graph.astream_events(*args, version="v3") as events:

@@ -130,6 +130,28 @@ async fn nor_does_one_that_a_newer_trigger_rolls_back_halfway() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_write_binds_its_key_unless_a_rollback_of_the_first_would_skip_it() {
+    let db = TestDatabase::with_table().await;
+    let ok = |step| json!({"type": "ok", "step": step});
+    let not = |cond| json!({"type": "not", "cond": cond});
+    let is_open = not(json!({"type": "is_autocommit"}));
+    for (condition, binds) in [
+        (is_open.clone(), false),
+        (json!({"type": "and", "conds": [ok(0), is_open]}), false),
+        (json!({"type": "and", "conds": [ok(0)]}), true),
+        (json!({"type": "or", "conds": [ok(0), ok(1)]}), true),
+        (not(json!({"type": "error", "step": 0})), true),
+    ] {
+        let write = json!({"sql": "DELETE FROM t"});
+        let steps = json!([{"stmt": {"sql": "BEGIN"}}, {"stmt": write}, {"stmt": write, "condition": condition}]);
+        let (mut client, txid) = (db.client(), db.opened.txid());
+        client.send(&[json!({"type": "batch", "batch": {"steps": steps}})]).await;
+        assert_eq!(db.opened.txid() > txid, binds, "{condition}");
+        client.all_ok(&["ROLLBACK"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn nor_does_one_whose_script_stops_short_of_an_inner_savepoint() {
     let db = TestDatabase::with_table().await;
     let script = json!({"type": "sequence", "sql": "SELECT * FROM u; SAVEPOINT s"});

@@ -135,6 +135,26 @@ def watch_runs() -> None:
     _watch_aborts()
 
 
+def watch_logs(saver: type) -> None:
+    """Closing a log does not reach its run, which goes on unseen. So this reads it to its end."""
+    if (astream_log := getattr(Pregel, "astream_log", None)) is None:
+        return
+
+    @functools.wraps(astream_log)
+    async def watched(self: Any, *args: Any, **options: Any) -> AsyncIterator[Any]:
+        entries = astream_log(self, *args, **options)
+        try:
+            async for entry in entries:
+                yield entry
+        except GeneratorExit:
+            if isinstance(self.checkpointer, saver):
+                async for _ in entries:
+                    pass
+            raise
+
+    Pregel.astream_log = watched  # type: ignore[method-assign]
+
+
 def _watch_aborts() -> None:
     try:
         from langgraph.stream import AsyncGraphRunStream, GraphRunStream

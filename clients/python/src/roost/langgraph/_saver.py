@@ -21,7 +21,7 @@ from .._plan import Plan
 from .._sync import Client
 from ._delta import Ancestry
 from ._pieces import Hints
-from ._run import in_run, saving, watch_runs
+from ._run import in_run, saving, watch_logs, watch_runs
 from ._thread import Thread
 from ._update import watch_updates
 
@@ -200,3 +200,6 @@ class RoostSaver(BaseCheckpointSaver[str]):
 
     def _thread(self, thread_id: object) -> Thread:
         return Thread(thread_id, self._databases.database(thread_id), self.serde, self._hints)
+
+
+watch_logs(RoostSaver)
