@@ -1118,3 +1118,15 @@ def test_turns_with_a_subgraph_may_go_on_beside_a_prune(
         graph.invoke({"log": []}, thread(name)) for _ in range(2) if len(proxy.seen) == 1
     ]
     RoostSaver(proxied).prune([name])
+
+
+def test_no_run_starts_from_a_checkpoint_that_a_prune_has_kept_only_as_an_ancestor(
+    client: roost.Client, name: str
+) -> None:
+    saver = RoostSaver(client)
+    graph = counting(saver, Logged)
+    graph.invoke({"log": []}, thread(name))
+    earlier = graph.get_state(thread(name)).parent_config
+    saver.prune([name])
+    with pytest.raises(roost.Conflict):
+        graph.invoke(None, earlier)

@@ -8,6 +8,9 @@ from langgraph.checkpoint.base import CheckpointTuple, DeltaChannelHistory, get_
 from .._errors import Conflict
 from ._sql import THREAD_CHANGED
 
+# A read that has this in its config may see what a prune has kept only for this walk.
+AS_ANCESTOR = "__roost_ancestor"
+
 
 class Ancestry:
     """A walk from a checkpoint through its parents, until each channel has a snapshot.
@@ -37,7 +40,9 @@ class Ancestry:
                     self.histories[channel]["seed"] = values[channel]
             self._unseeded -= values.keys()
         self._oldest = found
-        self.next = found.parent_config if self._unseeded else None
+        self.next = None
+        if self._unseeded and found.parent_config:
+            self.next = {"configurable": {**found.parent_config["configurable"], AS_ANCESTOR: True}}
 
     def _check_nothing_is_missing(self) -> None:
         if self._oldest is None:

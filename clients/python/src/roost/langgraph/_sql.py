@@ -111,13 +111,15 @@ EXPECT_ANSWERS = expect(
     " (SELECT data FROM writes WHERE ns=?1 AND checkpoint=?2 AND task=?3 AND idx=?4) IS ?5",
 )
 
+# See UNLIST_BEFORE.
+IS_LISTED = "json_type(versions, '$.__pruned__') IS NULL"
 # These four take a namespace, and a checkpoint's id or NULL for the latest.
 _ID = "coalesce(?2, (SELECT max(id) FROM checkpoints WHERE ns = ?1))"
 _CHANNELS = f"""FROM checkpoints c, json_each(c.versions) j
   CROSS JOIN channels v ON v.ns = c.ns AND v.channel = j.key AND v.version = j.value
   WHERE c.ns = ?1 AND c.id = {_ID}"""
 GET_CHECKPOINT = f"""SELECT id, parent, metadata_type, metadata, type, data,
-  (SELECT max(id) FROM checkpoints WHERE ns = ?1), {_LAST_WRITE}
+  (SELECT max(id) FROM checkpoints WHERE ns = ?1), {_LAST_WRITE}, {IS_LISTED}
   FROM checkpoints WHERE ns = ?1 AND id = {_ID}"""
 GET_CHANNELS = f"SELECT v.channel, v.type, v.head, v.body {_CHANNELS}"
 GET_PIECES = f"""WITH RECURSIVE needed(digest) AS (
@@ -150,7 +152,6 @@ DROP_BEFORE = [
 # The older ones that stay may have lost ancestors of their own, so they are no longer history.
 UNLIST_BEFORE = """UPDATE checkpoints SET versions = json_set(versions, '$.__pruned__', '')
   WHERE ns = ? AND id < ?"""
-IS_LISTED = "json_type(versions, '$.__pruned__') IS NULL"
 # It takes a namespace and its latest checkpoint. A new branch may need other ancestors, and all of
 # a thread that has been restored may be older.
 EXPECT_NO_BRANCH = expect(

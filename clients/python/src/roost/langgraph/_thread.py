@@ -27,6 +27,7 @@ from .._operations import Operations
 from .._plan import Plan
 from .._stream import Stream
 from . import _sql as sql
+from ._delta import AS_ANCESTOR
 from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, join
 from ._run import require_watched, run_of
 from ._update import Update, update_of
@@ -195,7 +196,11 @@ class Thread:
                 update.latest.setdefault((self._database.name, ns), None)
             return None
         [found], channels, pieces, writes = results
-        found_id, parent, metadata_type, metadata, checkpoint_type, packed, latest, mark = found
+        *row, latest, mark, is_listed = found
+        found_id, parent, metadata_type, metadata, checkpoint_type, packed = row
+        if not is_listed and AS_ANCESTOR not in config["configurable"]:
+            # Its subgraphs may have lost the state that they had then.
+            raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
         checkpoint_id = _ReadId(found_id)
         checkpoint_id.run = secrets.token_hex(8)
         checkpoint_id.latest = update.latest.setdefault((self._database.name, ns), latest)
