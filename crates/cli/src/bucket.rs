@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -67,12 +68,7 @@ impl Place {
         let inner =
             CloudBucket::new(self.bucket.clone(), self.endpoint.as_deref(), Handles::shared());
         let inner = inner.map_err(|error| unusable(&self.bucket, &error.to_string()))?;
-        Ok(Arc::new(Watched {
-            inner,
-            location: self.bucket.clone(),
-            may_write,
-            health: Arc::default(),
-        }))
+        Ok(Watched::new(inner, self.bucket.clone(), may_write))
     }
 
     pub(crate) async fn inspect<T>(
@@ -96,10 +92,12 @@ impl Place {
 
 /// A node waits for its bucket for ever. A person should be told what is wrong.
 pub struct Watched {
-    inner: CloudBucket,
+    inner: Box<dyn Bucket>,
     location: Location,
     may_write: bool,
     health: Arc<Mutex<Health>>,
+    /// Those that were sent, and are not known to have been refused.
+    writes: Arc<AtomicUsize>,
 }
 
 #[derive(Default)]
@@ -111,6 +109,11 @@ struct Health {
 }
 
 impl Watched {
+    pub fn new(inner: impl Bucket + 'static, location: Location, may_write: bool) -> Arc<Self> {
+        let (inner, health, writes) = (Box::new(inner), Arc::default(), Arc::default());
+        Arc::new(Self { inner, location, may_write, health, writes })
+    }
+
     pub async fn unless_failing<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
             result = unless_interrupted(work) => result,
@@ -120,6 +123,10 @@ impl Watched {
 
     pub fn has_answered(&self) -> bool {
         self.health.lock().has_answered
+    }
+
+    pub fn may_have_written(&self) -> bool {
+        self.writes.load(Relaxed) > 0
     }
 
     async fn failure(&self) -> String {
@@ -173,7 +180,14 @@ impl Bucket for Watched {
         when: Condition,
     ) -> BoxFuture<'static, Put> {
         assert!(self.may_write, "this command only reads");
-        self.watch(self.inner.put(runtime, key, bytes, when), |put| match put {
+        let writes = self.writes.clone();
+        writes.fetch_add(1, Relaxed);
+        let put = self.inner.put(runtime, key, bytes, when).inspect(move |put| {
+            if let Put::TryAgain(_) = put {
+                writes.fetch_sub(1, Relaxed);
+            }
+        });
+        self.watch(put.boxed(), |put| match put {
             Put::TryAgain(error) | Put::Unknown(error) => Some(error),
             Put::Won(_) | Put::Lost => None,
         })

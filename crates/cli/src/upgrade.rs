@@ -7,8 +7,8 @@ use roost_host::Handles;
 use roost_node::{Upgrade, upgrade_fleet};
 use serde_json::json;
 
-use crate::bucket::Place;
-use crate::error::{Error, Result};
+use crate::bucket::{Place, Watched};
+use crate::error::{Error, Exit, Result};
 use crate::output::Output;
 
 const EXAMPLES: &str =
@@ -26,9 +26,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { place }: Args, output: Output) -> Result<()> {
-    let bucket = place.open(true)?;
-    let upgrade = async { Ok(upgrade_fleet(Arc::new(Handles::shared()), bucket.clone()).await?) };
-    match bucket.unless_failing(upgrade).await? {
+    match upgrade(place.open(true)?).await? {
         Upgrade::Done => output.show(&json!({"format_version": LATEST_VERSION}), || {
             format!("The fleet has format version {LATEST_VERSION}.")
         }),
@@ -38,5 +36,88 @@ pub async fn run(Args { place }: Args, output: Output) -> Result<()> {
              One that has died counts until a running node has taken over from it",
             nodes.join(", ")
         ))),
+    }
+}
+
+async fn upgrade(bucket: Arc<Watched>) -> Result<Upgrade> {
+    let work = async { Ok(upgrade_fleet(Arc::new(Handles::shared()), bucket.clone()).await?) };
+    bucket.unless_failing(work).await.map_err(|error| {
+        if error.exit != Exit::Unavailable || !bucket.may_have_written() {
+            return error;
+        }
+        let doubt = "the fleet may or may not have been upgraded, so run this again";
+        Error::new(Exit::OutcomeUnknown, format_args!("{doubt}: {}", error.message))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use bytes::Bytes;
+    use futures::FutureExt;
+    use futures::future::{pending, ready};
+    use roost_format::{FleetRecord, Stored};
+    use roost_node::world::{
+        BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
+    };
+
+    use super::*;
+
+    type Answer<T> = BoxFuture<'static, std::result::Result<T, BucketError>>;
+
+    /// It holds a fleet of the earlier format, and answers no read after the first write.
+    struct Failing {
+        put: fn() -> BoxFuture<'static, Put>,
+        has_failed: AtomicBool,
+    }
+
+    impl Bucket for Failing {
+        fn download(
+            &self,
+            _: Runtime,
+            _: &str,
+            _: Option<Range<u64>>,
+            _: Progress,
+        ) -> Answer<Option<Object>> {
+            if self.has_failed.load(Relaxed) {
+                return pending().boxed();
+            }
+            let bytes = FleetRecord { secret: [0; 32], is_upgraded: false }.encode();
+            ready(Ok(Some(Object { bytes, version: version() }))).boxed()
+        }
+
+        fn put(&self, _: Runtime, _: &str, _: Bytes, _: Condition) -> BoxFuture<'static, Put> {
+            self.has_failed.store(true, Relaxed);
+            (self.put)()
+        }
+
+        fn list_page(&self, _: Runtime, _: &str, _: Option<&str>, _: usize) -> Answer<Vec<String>> {
+            ready(Ok(Vec::new())).boxed()
+        }
+
+        fn bypass_caches(&self) {}
+
+        fn delete(&self, _: Runtime, _: Vec<String>) -> Answer<()> {
+            unreachable!()
+        }
+    }
+
+    fn version() -> Version {
+        Version("1".into())
+    }
+
+    async fn exit_after(put: fn() -> BoxFuture<'static, Put>) -> Exit {
+        let bucket = Failing { put, has_failed: false.into() };
+        upgrade(Watched::new(bucket, "s3://b".parse().unwrap(), true)).await.unwrap_err().exit
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upgrade_that_may_have_applied_is_not_called_unexecuted() {
+        assert_eq!(exit_after(|| ready(Put::Won(version())).boxed()).await, Exit::OutcomeUnknown);
+        assert_eq!(exit_after(|| pending().boxed()).await, Exit::OutcomeUnknown);
+        let refused = || ready(Put::TryAgain(BucketError::Throttled)).boxed();
+        assert_eq!(exit_after(refused).await, Exit::Unavailable);
     }
 }

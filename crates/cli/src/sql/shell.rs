@@ -73,7 +73,14 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let history = args.history.or_else(|| Some(std::env::home_dir()?.join(".roost_history")));
         shell.converse(&args.db, history).await
     } else {
-        shell.run_script().await
+        shell.run_script().await.map_err(|error| match error.exit {
+            // Whoever took that for the whole script's outcome would run its start twice.
+            Exit::Unavailable if shell.stream.has_run() => Error::failed(format_args!(
+                "the script stopped part way, and what it had committed stays: {}",
+                error.message
+            )),
+            _ => error,
+        })
     };
     let was_open = shell.stream.is_in_transaction();
     shell.stream.close().await;

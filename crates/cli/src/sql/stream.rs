@@ -56,6 +56,11 @@ impl<'a> Stream<'a> {
         }
     }
 
+    /// Whether a request has been answered, unless it closed the stream.
+    pub fn has_run(&self) -> bool {
+        self.baton.is_some()
+    }
+
     /// After a close: whether one was rolled back.
     pub fn is_in_transaction(&self) -> bool {
         self.is_in_transaction

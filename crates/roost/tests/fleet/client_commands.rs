@@ -190,8 +190,8 @@ async fn operators_who_set_different_limits_at_once_undo_none_of_each_others() {
     assert_eq!(fleet.get(0, "/tenants").await.json()["tenants"][0]["quota"], quota);
 }
 
-/// Answers by itself the requests that begin with `start`.
-async fn answering_proxy(fleet: &Fleet, start: &'static str, status: u16, body: &str) -> String {
+/// Answers by itself the requests that have `part` in them.
+async fn answering_proxy(fleet: &Fleet, part: &'static str, status: u16, body: &str) -> String {
     let (listener, node) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), fleet.address(0));
     let url = format!("http://{}", listener.local_addr().unwrap());
     let answer = format!("HTTP/1.1 {status} \r\ncontent-length: {}\r\n\r\n{body}", body.len());
@@ -202,7 +202,7 @@ async fn answering_proxy(fleet: &Fleet, start: &'static str, status: u16, body: 
             tokio::select! {
                 read = client.read(&mut request) => match &request[..read?] {
                     [] => return std::io::Result::Ok(()),
-                    it if it.starts_with(start.as_bytes()) => client.write_all(answer.as_bytes()).await?,
+                    it if String::from_utf8_lossy(it).contains(part) => client.write_all(answer.as_bytes()).await?,
                     it => node.write_all(it).await?,
                 },
                 read = node.read(&mut reply) => client.write_all(&reply[..read?]).await?,
@@ -234,6 +234,19 @@ async fn a_quota_that_was_set_is_not_called_unexecuted_if_its_recount_fails() {
     let url = answering_proxy(&fleet, "POST /tenants/a/recount", 503, refusal).await;
     let command = format!("tenant quota a --databases 3 --patience 2s --url {url}");
     fleet.operate(&command).await.fails(1, "the quota is set");
+}
+
+#[tokio::test]
+async fn a_script_that_has_committed_something_is_not_called_unexecuted() {
+    let fleet = Fleet::start(1).await;
+    fleet.db(0, "a").create_notes().await;
+    let refusal = r#"{"code":"RETRY","message":"no"}"#;
+    let url = format!("--url={}", answering_proxy(&fleet, "'refused'", 503, refusal).await);
+    let shell = || fleet.command(&["shell", "a", "--patience=2s", &url]);
+    run(&mut shell(), "SELECT 'refused';").await.fails(5, "not executed");
+    let script = "INSERT INTO notes (body) VALUES ('stays');\nSELECT 'refused';";
+    run(&mut shell(), script).await.fails(1, "what it had committed stays: line 2");
+    assert_eq!(fleet.db(0, "a").notes().await, ["stays"]);
 }
 
 #[tokio::test]
