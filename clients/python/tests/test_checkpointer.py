@@ -1059,6 +1059,41 @@ async def test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_f
     assert len(answered) == len(proxy.seen) - 1 > 0
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+async def test_closing_a_stream_of_events_waits_for_a_save_that_a_subclass_holds_back(
+    client: roost.Client, name: str
+) -> None:
+    is_held, may_pass, is_saved = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    class Waiting(RoostSaver):
+        async def aput_writes(self, config: Any, writes: Any, *args: Any, **kwargs: Any) -> None:
+            is_question = any(channel == "__interrupt__" for channel, _ in writes)
+            if is_question:
+                is_held.set()
+                await may_pass.wait()
+            await super().aput_writes(config, writes, *args, **kwargs)
+            if is_question:
+                is_saved.set()
+
+    builder = StateGraph(Turns).add_edge(START, "ask")
+    builder.add_node("ask", lambda _: {"log": [interrupt("look?")]})
+    graph: Any = builder.compile(Waiting(client))
+    events = graph.astream_events({"log": []}, thread(name), version="v2")
+    async for event in events:
+        if "__interrupt__" in event["data"].get("chunk", ()):
+            break
+    await is_held.wait()
+    # Until the run is waiting for its saves.
+    for _ in range(200):
+        await asyncio.sleep(0.001)
+    closing = asyncio.ensure_future(events.aclose())
+    has_closed_early, _ = await asyncio.wait([closing], timeout=30)
+    may_pass.set()
+    await closing
+    assert not has_closed_early
+    assert is_saved.is_set()
+
+
 def test_nor_does_a_command_that_is_overtaken_by_the_run_that_made_its_checkpoint(
     client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
 ) -> None:

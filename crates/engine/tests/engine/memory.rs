@@ -62,6 +62,21 @@ async fn a_step_that_cannot_begin_loses_its_transaction_only_if_it_is_too_large_
     }
 }
 
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refusal took the TEMP table")]
+async fn a_request_that_is_refused_as_it_runs_leaves_its_streams_temp_objects() {
+    let db = TestDatabase::with_table().await;
+    db.limit_memory(32 * MIB);
+    let mut client = db.client();
+    client.all_ok(&["CREATE TEMP TABLE scratch AS SELECT 5"]).await;
+    let rows = format!("{ENDLESS} SELECT zeroblob(1000) FROM n LIMIT 15000");
+    assert!(is_refused(&client, &[&rows]).await);
+    let outcome = client.sql("SELECT * FROM scratch").await;
+    assert_ne!(outcome, "STREAM_EXPIRED", "the refusal took the TEMP table");
+    assert_eq!(outcome, "5");
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_streams_of_a_database_share_one_account() {
     let db = TestDatabase::with_table().await;

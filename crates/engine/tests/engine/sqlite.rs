@@ -1095,6 +1095,53 @@ async fn a_list_that_is_too_long_to_store_takes_no_row_out_of_a_search_index() {
     }
 }
 
+/// Its table `f` has sixteen rows, and the next needs a merge that passes one of `limits`.
+async fn with_a_merge_due(module: &str, words: usize, limits: Limits) -> Client {
+    let mut client = TestDatabase::new().fail_over_to(limits).client();
+    client.all_ok(&[&format!("CREATE VIRTUAL TABLE f USING {module}")]).await;
+    let insert = format!("INSERT INTO f VALUES (replace(hex(zeroblob({words} / 2)), 0, '0 '))");
+    for _ in 0..16 {
+        client.all_ok(&[&insert]).await;
+    }
+    client
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a small row is refused for its merge")]
+async fn a_search_table_takes_a_small_row_however_large_its_index_is() {
+    let limits = Limits { value_bytes: 64 << 10, ..Limits::default() };
+    let outcome =
+        with_a_merge_due("fts4(x)", 5000, limits).await.sql("INSERT INTO f VALUES ('a')").await;
+    assert_ne!(outcome, "SQLITE_TOOBIG", "a small row is refused for its merge");
+    assert_eq!(outcome, "");
+}
+
+/// As docs/api.md says.
+#[tokio::test(start_paused = true)]
+async fn a_search_table_that_cannot_be_merged_can_be_moved_to_fts5() {
+    let cases = [
+        (5000, Limits { value_bytes: 64 << 10, ..Limits::default() }, "SQLITE_TOOBIG"),
+        (200_000, Limits { transaction_bytes: 3_000_000, ..Limits::default() }, "SQLITE_FULL"),
+    ];
+    for (words, limits, refusal) in cases {
+        for module in ["fts3(x)", "fts4(x)"] {
+            let mut client = with_a_merge_due(module, words, limits.clone()).await;
+            assert_eq!(client.db.client().sql("INSERT INTO f VALUES ('a')").await, refusal);
+            client.all_ok(&["CREATE VIRTUAL TABLE g USING fts5(x)"]).await;
+            let copy = "INSERT INTO g(rowid, x) SELECT rowid, x FROM f
+                WHERE rowid > (SELECT coalesce(max(rowid), 0) FROM g) ORDER BY rowid LIMIT 1";
+            for _ in 0..16 {
+                client.all_ok(&[copy]).await;
+            }
+            client.all_ok(&["BEGIN", "DROP TABLE f", "ALTER TABLE g RENAME TO f", "COMMIT"]).await;
+            client.all_ok(&["INSERT INTO f VALUES ('0')"]).await;
+            let checks = ["SELECT count(*) FROM f WHERE f MATCH '0'", "PRAGMA integrity_check"];
+            assert_eq!(client.all(&checks).await, ["17", "ok"], "{module} {refusal}");
+        }
+    }
+}
+
 /// A known issue.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it passes for an inner table")]

@@ -538,9 +538,8 @@ fn a_reader_whose_commits_are_erased_under_it_reads_the_record_again() {
 }
 
 /// An idle log comes round only twice in that time.
-#[test]
-fn deleted_data_leaves_a_cell_whose_next_segments_are_refused() {
-    play_seeds(1, 1, wakeful(), async |stage| {
+fn refuse_a_cell_in_each_round(time: Duration) {
+    play_seeds(1, 1, wakeful(), move |stage| async move {
         tell(&stage, 1).await;
         delete(&stage).await;
         let mut cells = stage.bucket.keys(keys::LOGS);
@@ -556,12 +555,24 @@ fn deleted_data_leaves_a_cell_whose_next_segments_are_refused() {
                 while stage.bucket.bytes(before) == old {
                     stage.sim.sleep(seconds(1)).await;
                 }
-                stage.sim.sleep(seconds(3)).await;
+                stage.sim.sleep(time).await;
                 drop(fault);
                 stage.sim.sleep(seconds(60)).await;
             }
         };
         stage.sim.within(GONE_WITHIN, refuse_each_round).await;
-        assert_eq!(hiding_places(&stage), [""; 0]);
+        assert_eq!(hiding_places(&stage), [""; 0], "deleted data stays");
     });
+}
+
+#[test]
+fn deleted_data_leaves_a_cell_whose_next_segments_are_refused() {
+    refuse_a_cell_in_each_round(seconds(3));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "deleted data stays")]
+fn deleted_data_leaves_a_cell_that_is_refused_for_a_minute_in_each_round() {
+    refuse_a_cell_in_each_round(seconds(60));
 }
