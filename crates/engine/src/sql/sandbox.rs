@@ -151,6 +151,7 @@ pub struct Sandbox {
     pub may_have_added_statistics: bool,
     pub may_have_changed_statistics: bool,
     used_temp: bool,
+    pub made_temp_search_table: bool,
     tainted: bool,
 }
 
@@ -162,6 +163,7 @@ impl Sandbox {
 
     /// Its stream needs it no more, and no other may have it.
     pub(super) fn handle_temp_emptied(&mut self) {
+        self.made_temp_search_table = false;
         (self.used_temp, self.tainted) = (false, true);
     }
 

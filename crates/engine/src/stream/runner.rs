@@ -469,6 +469,9 @@ impl<'a> Runner<'a> {
             let is_query = is_readonly && kind != Kind::Unknown && !optimizes;
             writes = !controls && !is_query && !statement.is_explain();
             sql::bind(&mut statement, args, named_args)?;
+            if writes {
+                self.pin_schema_for_temp_search_tables();
+            }
             if self.trace.status == Status::LostTransaction {
                 // Gives the client's ROLLBACK something to end.
                 self.own("BEGIN");
@@ -504,6 +507,16 @@ impl<'a> Runner<'a> {
             self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
         }
         outcome
+    }
+
+    /// Until a transaction has a snapshot, another stream's change of schema has all its tables connected
+    /// anew. A TEMP search table would then miss the terms that it had been keeping in memory.
+    fn pin_schema_for_temp_search_tables(&self) {
+        let has_any = self.connection.context().sandbox.made_temp_search_table;
+        let has_snapshot = || self.connection.context().view.footprint().is_some();
+        if has_any && !self.connection.is_autocommit() && !has_snapshot() {
+            self.own("SELECT count(*) FROM main.sqlite_schema WHERE rowid = 0");
+        }
     }
 
     fn watch_transaction(&self) {

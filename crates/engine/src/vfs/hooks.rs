@@ -138,6 +138,15 @@ unsafe extern "C" fn authorize(
     if code == ffi::SQLITE_CREATE_VTABLE && second.as_deref().is_some_and(is_vectors) {
         super::allow_overdraft();
     }
+    let is_search =
+        |module: &str| ["fts3", "fts4", "fts5"].iter().any(|it| module.eq_ignore_ascii_case(it));
+    if code == ffi::SQLITE_CREATE_VTABLE
+        && schema.as_deref() == Some("temp")
+        && second.as_deref().is_some_and(is_search)
+    {
+        // SAFETY: as above.
+        unsafe { with_context(data, |context| context.sandbox.made_temp_search_table = true) };
+    }
     let plain = |kind| Action::Other(kind, Leaves::Nothing);
     let action = match code {
         ffi::SQLITE_ATTACH => Action::Attach { file: first.as_deref() },

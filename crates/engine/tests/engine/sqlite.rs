@@ -1163,3 +1163,19 @@ async fn a_skipped_statement_leaves_no_search_table_with_a_wrong_page_size() {
     let blocks = "SELECT max(length(block)) > 4000 FROM f_segments";
     assert_eq!(db.client().all(&[&fill, blocks]).await, ["", "1"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_temp_search_table_keeps_its_transactions_rows_when_another_stream_changes_the_schema() {
+    for module in ["fts3", "fts4", "fts5"] {
+        let db = TestDatabase::with_table().await;
+        let (mut client, create) =
+            (db.client(), format!("CREATE VIRTUAL TABLE temp.f USING {module}(x)"));
+        client.all_ok(&[&create, "BEGIN", "INSERT INTO f(rowid, x) VALUES (7, 'a')"]).await;
+        assert_eq!(client.sql("SELECT last_insert_rowid() || changes()").await, "71");
+        db.client().all_ok(&["CREATE TABLE u(x)"]).await;
+        let search = "SELECT count(*) FROM f WHERE f MATCH 'a'";
+        assert_eq!(client.all(&["SELECT count(*) FROM t", search]).await, ["1", "1"], "{module}");
+        client.all_ok(&["ROLLBACK"]).await;
+        assert_eq!(client.sql(search).await, "0");
+    }
+}
