@@ -12,6 +12,6 @@
 
 **Cost.** A query of a damaged database raises `OutcomeUnknown` too, since the client does not read SQL.
 
-**What is left.** A 401 or 403 for the token, and 429 or 503 until the deadline. The client gets the same bytes whether or not a proxy sent a copy before, so it cannot tell.
+**What is left.** A 401 or 403 for the token, and 429 or 503 until the deadline, for which a command exits 5 too. The client gets the same bytes whether or not a proxy sent a copy before, so it cannot tell.
 Nor can the node, which gives those answers just when it may not or cannot reach the database that has the key. The only way to be right would be to call each of them an unknown outcome.
 That would take `Rejected`, `Blocked` and `RateLimited` from everyone, and was not done.

@@ -34,6 +34,11 @@ pub enum Damage {
     Missing,
     #[error("it has been replaced by an older copy")]
     Older,
+    #[error(
+        "the node that sealed its log could not read it. It may be sound, and then a running node \
+         with a sound route takes it back: try that before you restore anything"
+    )]
+    Unread,
     #[error("it changes faster than it can be read")]
     Changing,
 }

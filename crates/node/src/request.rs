@@ -279,7 +279,9 @@ impl From<Damaged> for Failure {
     fn from(damaged: Damaged) -> Self {
         match damaged.damage {
             Damage::Changing => Self::retry(damaged),
-            damage if damage.is_of_version() => Self::Damaged(format!("{damaged}.")),
+            damage if damage.is_of_version() || damage == Damage::Unread => {
+                Self::Damaged(format!("{damaged}."))
+            }
             _ => Self::Damaged(format!("{damaged}. Restore that object from a backup.")),
         }
     }

@@ -48,7 +48,7 @@ impl Log {
 
     /// The segments that are damaged or gone.
     pub fn damage(&self) -> BTreeMap<Slot, Damage> {
-        let lost = if self.tail.is_some() { Damage::Missing } else { Damage::Checksum };
+        let lost = if self.tail.is_some() { Damage::Missing } else { Damage::Unread };
         let losses = self.record.losses.iter().map(|loss| (loss.slot, lost));
         let in_tail = self.tail.iter().flat_map(|tail| tail.damage());
         losses.chain(in_tail.filter(|(slot, _)| *slot >= self.record.watermark)).collect()

@@ -57,6 +57,25 @@ fn losses_that_a_seal_recorded_while_every_route_garbled_the_log_are_taken_back(
     }
 }
 
+#[test]
+fn a_command_does_not_confirm_a_loss_that_only_a_sealer_saw() {
+    play(2, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let owner = stage.owner(0);
+        let _nothing_is_packed = stage.bucket.inject(Some(owner), StallUnder("packs/"));
+        stage.keep_writing(DATABASES, seconds(2), Manner::DOGGED).await;
+        let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+        let sealed = stage.audit.next(Moment::SealFinished);
+        stage.crash(owner);
+        sealed.await;
+        stage.running().into_iter().for_each(|machine| stage.crash(machine));
+        drop(garbling);
+        let read = |it: roost_node::Inspector| async move { it.state(&name(0)).await.err() };
+        let told = format!("{:?}", stage.inspect(Machine(9), 1000.0, read).await);
+        assert!(told.contains("Unread") || told.contains("may be sound"), "{told}");
+    });
+}
+
 /// The ring has come round, so its free slots hold segments, which the sealer cannot read.
 #[test]
 fn a_deposed_owner_commits_nothing_in_a_slot_that_its_sealer_could_not_read() {
