@@ -13,18 +13,14 @@ Here is what they ran, failed runs too, what they found, and what nobody has fol
 | Single probes, twice, and 22 scripts of `tests/repro` | Held, once two probes had been set up rightly, but for the returned pages below. |
 
 Most flags were the checker's: LangGraph's own behaviour, a documented code, a name that a first `SELECT` creates. In one run the clients took `DAMAGED` for final while the store denied objects; they were mended, and **that run was not judged again**.
-In another, `DAMAGED` outlasted a denial by 7.4 s, and **the allowance was widened** from 6 to 12 s. In a third, two nodes did not start, one because `fleet` was denied. The rest are among the leads.
+In another, `DAMAGED` outlasted a denial by 7.4 s, and **the allowance was widened** from 6 to 12 s. In a third, two nodes did not start, one because `fleet` was denied. The other start, and two writes that applied after the Python client had called them rejected, led to the last two bugs below.
 
 Of the 111 promises that were first listed, 95 held in these runs. Six were not exercised: D66, D67, D72, D82, D84 and D94. Known bugs broke P1, D6, D25, D36, D41, D56, D58, D64 and D86, and new ones D6 and the intent of D73.
 [docs/promises.md](../docs/promises.md) calls more broken, for cases that were not played. Of D95 to D112 only D102 was judged, and held.
 
-**Found:** the last case of [open_batch_applies](bugs/open_batch_applies.md), and [returned_pages_stay](bugs/returned_pages_stay.md).
+**Found:** one case of [open_batch_applies](bugs/open_batch_applies.md), [returned_pages_stay](bugs/returned_pages_stay.md), [probe_believes_one_read](bugs/probe_believes_one_read.md), [proxy_repeat_refused](bugs/proxy_repeat_refused.md).
 
-**Leads.**
-
-- Behind a proxy that repeats requests, the Python client twice raised `Rejected` for `DAMAGED`, and the write later applied. That was probably the proxy's copy, since `DAMAGED` binds no key. By reading, a 429 or a 503 allows the same.
-- Behind a proxy that sends writes twice, a starting node said that the bucket has no conditional writes.
-- Not tried: a lasting overload with the second checker, TLS under faults, narrow links, mixed builds, and damage to records and segments under load.
+**Not tried.** A lasting overload with the second checker, TLS under faults, narrow links, mixed builds, and damage to records and segments under load.
 
 ## The core
 
@@ -37,8 +33,8 @@ Of the 111 promises that were first listed, 95 held in these runs. Six were not 
 | Three restarts of a whole fleet | Right, in 13.6, 15.0 and **22.2 s**. The last had 600 databases on 60 writes a second. |
 | 21 runs in which a whole fleet fell silent and was replaced at new addresses | **Up to 21.4 s** on the `harsh` bucket. With 80 nodes on saturated cores the fleet **did not recover**, twice, which gives no verdict. |
 
-**Found:** [import_applies_after_its_504](bugs/import_applies_after_its_504.md), [listing_is_no_look](bugs/listing_is_no_look.md), [long_lease_stops_salvage](bugs/long_lease_stops_salvage.md), [smaller_successor](bugs/smaller_successor.md), [sleep_after_use](bugs/sleep_after_use.md).
-Two more have no file yet: deleted rows outlasted 15 minutes in an idle log after two refused heartbeats, and a silent fleet that was replaced at new addresses missed P5 by up to a second.
+**Found:** [import_applies_after_its_504](bugs/import_applies_after_its_504.md), [listing_is_no_look](bugs/listing_is_no_look.md), [long_lease_stops_salvage](bugs/long_lease_stops_salvage.md), [smaller_successor](bugs/smaller_successor.md), [sleep_after_use](bugs/sleep_after_use.md),
+[refused_segment_keeps_rows](bugs/refused_segment_keeps_rows.md), [silent_fleet_replaced_late](bugs/silent_fleet_replaced_late.md).
 
 **Leads.**
 
@@ -79,13 +75,13 @@ Two more have no file yet: deleted rows outlasted 15 minutes in an idle log afte
 | Three forks at 1 MB/s | **None ended well:** one got 503, and two were stopped. |
 
 **Found:** [import_drops_objects](bugs/import_drops_objects.md), [token_ids_foreseen](bugs/token_ids_foreseen.md), [quota_not_measured](bugs/quota_not_measured.md), [operators_outgrow_the_node](bugs/operators_outgrow_the_node.md), [damaged_not_confirmed](bugs/damaged_not_confirmed.md), [bucket_listing_never_ends](bugs/bucket_listing_never_ends.md), [long_fork_given_up](bugs/long_fork_given_up.md).
+A lead became [applied_command_unexecuted](bugs/applied_command_unexecuted.md).
 
 **Leads.**
 
 - Whether a slow `export --bucket` beside a busy fleet always ends. A fork uses a tenth of a narrow link, and one slow layer discards it all.
 - `doctor` passes a store that ignores conditions only above 1 KB, and once in five left an object after Ctrl-C. `shell` fails a script that ends in an unclosed `/*`, which SQLite accepts.
 - A file whose header names text encoding 4 is imported, and a later `ALTER TABLE` did not take.
-- By reading, `roost upgrade` exits 5 after it has applied, if the bucket fails just then.
 - Not tried: names that end in a dot on the real Azure, quarantine's commands, and `deploy/`.
 
 ## SQL and streams
@@ -101,11 +97,9 @@ The oracle was SQLite built from the same source, in the later runs with `whole-
 | 7,880 forged pages of search tables, and 3,117 files with forged B-trees | No crash. |
 
 **Found:** [long_list_erases_index](bugs/long_list_erases_index.md), [drop_misses_its_row](bugs/drop_misses_its_row.md), [import_drops_objects](bugs/import_drops_objects.md), [waited_behind_migration](bugs/waited_behind_migration.md), [binding_takes_the_turn](bugs/binding_takes_the_turn.md), [begin_readonly](bugs/begin_readonly.md),
-[compile_takes_snapshot](bugs/compile_takes_snapshot.md), [idle_at_the_gate](bugs/idle_at_the_gate.md), [search_syntax_binds_no_key](bugs/search_syntax_binds_no_key.md), [content_taken_for_inner](bugs/content_taken_for_inner.md).
+[compile_takes_snapshot](bugs/compile_takes_snapshot.md), [idle_at_the_gate](bugs/idle_at_the_gate.md), [search_syntax_binds_no_key](bugs/search_syntax_binds_no_key.md), [content_taken_for_inner](bugs/content_taken_for_inner.md), [waiting_drop_cascades](bugs/waiting_drop_cascades.md), [empty_temp_expires](bugs/empty_temp_expires.md), and one more case of [pragmas_tell](bugs/pragmas_tell.md).
 
 **Leads.**
 
-- By reading: a `DROP TABLE` that waits behind the creation of a cascading child may pass [its guard](bugs/foreign_keys_off.md), and an FTS4 merge of over 64 MiB or 10 s may make every later `INSERT` fail.
-- Seen once each: `STREAM_EXPIRED` for a stream that had already dropped its only TEMP table, and a pooled connection on which FTS4 had taken a wrong page size. `PRAGMA auto_vacuum` is silently ignored.
 - `VACUUM INTO ''` is allowed, and seems harmless.
 - Not tried: `snippet()`, `highlight()` and `optimize()` at the real limit on memory; a failed allocation on a real node; WebSockets, cursors, read-only tokens, sleeps, moves and `vec0`.

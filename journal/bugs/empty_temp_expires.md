@@ -1,8 +1,6 @@
 # empty_temp_expires: a stream with no TEMP object left was told that it had lost some
 
-**Status:** fixed. **Kind:** broken promise (D17).
-
-**Found by** a tester of SQL.
+**Status:** fixed. **Kind:** broken promise (D17). **Found by** a tester of SQL.
 
 **How it showed.** A stream had dropped its only TEMP table, or had only described the making of one. After a failover its next statement got `STREAM_EXPIRED`.
 

@@ -1,6 +1,6 @@
 # probe_believes_one_read: one bad read made a node say that its bucket had no conditional writes
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** a tester of the nodes.
+**Status:** fixed. **Kind:** wrong answer. **Found by** a tester of the promises, and traced by a tester of the nodes.
 
 **How it showed.** Behind a proxy that sent each write twice, the probe's one read was garbled, or said "no such key". The node refused to start, and blamed the store.
 

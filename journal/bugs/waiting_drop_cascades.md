@@ -1,8 +1,6 @@
 # waiting_drop_cascades: a DROP that waited behind a migration passed the guard against cascades
 
-**Status:** fixed. **Kind:** lost data.
-
-**Found by** a tester of SQL, by reading.
+**Status:** fixed. **Kind:** lost data. **Found by** a tester of SQL, by reading.
 
 **How it showed.** A caller had [turned foreign keys off on another stream](foreign_keys_off.md). Its `DROP TABLE` waited while another transaction gave that table a child, and then deleted the child's rows.
 
