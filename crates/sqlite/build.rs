@@ -52,6 +52,7 @@ const PATCHES: &[&str] = &[
     "patches/whole-vacuum.patch",
     "patches/oversized-binds.patch",
     "patches/exact-names.patch",
+    "patches/external-content.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -889,3 +889,17 @@ async fn a_rewrite_keeps_the_rowids_of_a_file_in_the_legacy_format() {
     assert_eq!(texts_in(&imported, query), ["3c!", "2b!"]);
     assert_eq!(texts_in(&imported, "PRAGMA integrity_check"), ["ok"]);
 }
+
+#[tokio::test]
+async fn external_content_may_have_its_triggers_whatever_it_is_called() {
+    for (module, id) in [("fts4", "docid"), ("fts5", "rowid")] {
+        let given = file(&format!(
+            "CREATE TABLE f_content (x); CREATE VIRTUAL TABLE f USING {module}(x, content=f_content); \
+             CREATE TRIGGER g AFTER INSERT ON f_content \
+             BEGIN INSERT INTO f ({id}, x) VALUES (new.rowid, new.x); END; \
+             INSERT INTO f_content VALUES ('a')"
+        ));
+        let imported = import(given).await.unwrap();
+        assert_eq!(texts_in(&imported, "SELECT x FROM f WHERE f MATCH 'a'"), ["a"]);
+    }
+}

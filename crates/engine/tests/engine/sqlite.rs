@@ -1142,15 +1142,103 @@ async fn a_search_table_that_cannot_be_merged_can_be_moved_to_fts5() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn external_content_can_be_written_whatever_it_is_called() {
+    for module in [
+        "fts5(body, content=docs_content)",
+        "FTS5(body, Content = 'docs_content', content_rowid=rowid)",
+        "fts4(body, content=\"docs_content\")",
+    ] {
+        let (table, search) = (
+            "CREATE TABLE docs_content(body)",
+            &*format!("CREATE VIRTUAL TABLE docs USING {module}"),
+        );
+        for creation in [[table, search], [search, table]] {
+            let db = TestDatabase::new();
+            let trigger = "CREATE TRIGGER indexing AFTER INSERT ON docs_content
+                BEGIN INSERT INTO docs(rowid, body) VALUES (new.rowid, new.body); END";
+            let trigger =
+                trigger.replace("(rowid", if module.contains('4') { "(docid" } else { "(rowid" });
+            let insert = "INSERT INTO docs_content VALUES ('a')";
+            db.client().all_ok(&[creation[0], creation[1], &trigger, insert]).await;
+            let mut client = db.fail_over().client();
+            client.all_ok(&[insert, "VACUUM", insert]).await;
+            let checks =
+                ["SELECT count(*) FROM docs WHERE docs MATCH 'a'", "PRAGMA integrity_check"];
+            assert_eq!(client.all(&checks).await, ["3", "ok"], "{module}");
+            client
+                .all_ok(&[
+                    "DROP TRIGGER indexing",
+                    "ALTER TABLE docs RENAME TO old",
+                    "DROP TABLE old",
+                ])
+                .await;
+            assert_eq!(client.sql("SELECT count(*) FROM docs_content").await, "3", "{module}");
+        }
+    }
+}
+
 /// A known issue.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it passes for an inner table")]
-async fn external_content_can_be_written_whatever_it_is_called() {
+async fn a_table_can_be_written_beside_a_search_table_that_has_no_inner_one_of_its_name() {
     let mut client = TestDatabase::new().client();
-    let search = "CREATE VIRTUAL TABLE docs USING fts5(body, content=docs_content)";
-    client.all_ok(&["CREATE TABLE docs_content(body)", search]).await;
-    let outcome = client.sql("INSERT INTO docs_content VALUES ('a')").await;
+    let search = "CREATE VIRTUAL TABLE docs USING fts5(body, columnsize=0)";
+    client.all_ok(&["CREATE TABLE docs_docsize(body)", search]).await;
+    let outcome = client.sql("INSERT INTO docs_docsize VALUES ('a')").await;
     assert_eq!(outcome, "", "it passes for an inner table");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_table_that_a_search_module_made_can_be_written_whatever_its_options_look_like() {
+    let options = [
+        "content=t",
+        "content = t",
+        "content='t'",
+        "content=[t]",
+        "content=''",
+        "content=\"\"",
+        "content=[]",
+        "content=``",
+        "content= ''",
+        "content=''t",
+        "content=",
+        "content",
+        "content t",
+        "content/**/=t",
+        "content=/**/''",
+        "content=''/*t*/",
+        "'content=t'",
+        "\"content\"=t",
+        "content_rowid=t",
+        "contents=t",
+        "c=t",
+        "content=é",
+        "tokenize=porter content=t",
+        "content='', content=t",
+        "content=t, content=''",
+    ];
+    let mut refused = 0;
+    for module in ["fts3(x", "fts4(x", "fts5(x", "fts5(x, y UNINDEXED, contentless_unindexed=1"] {
+        for option in options {
+            let db = TestDatabase::with_table().await;
+            let search = format!("CREATE VIRTUAL TABLE f USING {module}, {option})");
+            let mut first = db.client();
+            first.sql(&search).await;
+            let inner = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name GLOB 'f_*'";
+            let inner =
+                first.sql(&format!("SELECT coalesce(group_concat(name), '') FROM ({inner})")).await;
+            for is_fresh in [false, true] {
+                let mut client = if is_fresh { db.fail_over().client() } else { db.client() };
+                for table in inner.split_terminator(',') {
+                    let outcome = client.sql(&format!("DELETE FROM {table}")).await;
+                    assert_eq!(outcome, "SQLITE_ERROR", "{search}: {table}");
+                    refused += usize::from(table == "f_content");
+                }
+            }
+        }
+    }
+    assert!(refused > 40, "{refused}");
 }
 
 #[tokio::test(start_paused = true)]
