@@ -10,7 +10,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) |
 | [binding_takes_the_turn](binding_takes_the_turn.md) | broken promise (D3, D16) | A TEMP table or a failed pragma ended another stream's transaction (fixed for the writer's turn; open for a request that is refused after it has begun to run) |
 | [closed_events_drop_saves](closed_events_drop_saves.md) | lost data | Closing a stream of LangGraph events neither waited for its last saves nor raised their failure (fixed; open for a subclass of the saver that waits before it passes a save on) |
-| [content_taken_for_inner](content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | A search table's external content cannot be written if it is called `NAME_content` |
+| [content_taken_for_inner](content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | A search table's external content could not be written if it was called `NAME_content` (fixed for external content; open for other tables that have an inner table's name) |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
