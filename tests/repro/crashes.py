@@ -19,13 +19,11 @@ def start_watched(fleet, bucket="repro"):
     fleet.start(0, bucket=f"s3://{bucket}", env={**KEYS, "LD_PRELOAD": str(shim)})
 
 
-def kill_with_report(fleet, bucket="repro"):
+def kill_with_report(fleet):
     """It says that two statements from 127.0.0.1 have crashed nodes, which holds that sender. The layout is in crates/format/src/crash.rs."""
     fleet.kill(0)
     (file,) = {word for word in (fleet.dir / "n0.log").read_text().split() if "/n0/crash" in word}
-    connection = http.client.HTTPConnection("127.0.0.1", fleet.bucket_port)
-    connection.request("GET", f"/{bucket}/fleet")
-    version = connection.getresponse().read()[4:5]  # Every envelope bears the same.
+    version = b"\x02"  # The fleet's own record may bear a later one.
     crash = lambda n: bytes([n, 2]) + b"n0" + bytes([1, 1, 0, 127, 0, 0, 1, 0, 0, 2]) + b"db" + bytes([0, n, n, 0])
     report = b"crsh" + version + b"\x02" + crash(1) + crash(2)
     Path(file).write_bytes(report + zlib.crc32(report).to_bytes(4, "little"))

@@ -8,7 +8,7 @@ from crashes import *
 fleet = Fleet()
 start_watched(fleet, "repro/old")
 assert fleet.sql(0, "other", "SELECT 1")[0] == 200
-kill_with_report(fleet, "repro/old")
+kill_with_report(fleet)
 
 fleet.start(0, bucket="s3://repro/new")
 status = fleet.sql(0, "db", "SELECT 1")[0]
