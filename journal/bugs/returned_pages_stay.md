@@ -13,6 +13,6 @@ A database that has shrunk, and has more in its layers than a release may merge,
 
 **Cost.** Such a merge writes less than it frees. A large database that has shrunk pays one more write before its sleep.
 
-**Limits.** A merge is still left for later if memory is short, or if the owner dies first and a sweep releases the database. The pages then stay until it is next used. No search wakes it for them.
+**Limits.** A merge is still left for later if memory is short, or if the owner dies first and a sweep releases the database. The pages then stay until it is next used. No search wakes it for them: `so_do_those_whose_owner_dies_first` is expected to fail.
 
 **What failed.** A first version also counted pages that had only been overwritten. Those are within the size that the quota charges, so that made merges for nothing.

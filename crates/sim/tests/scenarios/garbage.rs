@@ -250,6 +250,24 @@ fn the_pages_that_a_database_gives_back_leave_the_bucket() {
     });
 }
 
+/// A known issue: a sweep releases the database without a merge.
+#[test]
+#[should_panic(expected = "the pages stay")]
+fn so_do_those_whose_owner_dies_first() {
+    play_seeds(1, 2, sleepy(), async |stage| {
+        let [kept, gone] = filling(100_000, 2_000_000);
+        stage.run(0, &[&kept, &gone]).await;
+        stage.until_asleep(0).await;
+        stage.run(0, &["DROP TABLE gone", "VACUUM"]).await;
+        stage.crash(stage.owner(0));
+        stage.until_asleep(0).await;
+        stage.sim.sleep(seconds(900)).await;
+        let layers = stage.bucket.keys("layers/").into_iter();
+        let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+        assert!(stored_bytes <= 500_000, "the pages stay: {stored_bytes}");
+    });
+}
+
 /// Only an imported file can shrink without having all its pages written again.
 fn shrink_an_import(slice_bytes: usize, kept_bytes: usize, gone_bytes: usize) {
     play_seeds(1, 1, Config { slice_bytes, ..sleepy() }, move |stage| async move {
