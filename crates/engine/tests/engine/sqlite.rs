@@ -1267,3 +1267,12 @@ async fn a_temp_search_table_keeps_its_transactions_rows_when_another_stream_cha
         assert_eq!(client.sql(search).await, "0");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn dropping_a_search_table_runs_nothing_that_is_in_its_name() {
+    let mut client = TestDatabase::with_table().await.client();
+    let name = "\"a\nDELETE FROM t;--\"";
+    let create = format!("CREATE VIRTUAL TABLE {name} USING fts4(x, content=t)");
+    client.all_ok(&[&create, &format!("DROP TABLE {name}")]).await;
+    assert_eq!(client.sql("SELECT count(*) FROM t").await, "1");
+}
