@@ -12,7 +12,8 @@ Version 3 of those streams closes the run instead, and drops whatever that raise
 
 **Test.** `test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_failure`, in `clients/python/tests/test_checkpointer.py`.
 
-**Cost.** A cancellation waits for saves, as LangGraph's own does at any other moment; a second one ends that wait. Two more of LangGraph's methods are wrapped.
+**Cost.** Every async run ends with those fifty turns. Beside a task that blocks the loop for 5 ms in each, a run of one node took 0.41 s in place of 0.13.
+A cancellation waits for saves, as LangGraph's own does at any other moment; a second one ends that wait. Two more of LangGraph's methods are wrapped.
 A subclass of the saver that waits for something of its own before it passes a save on is not waited for meanwhile, so the close can return before that save.
 `test_closing_a_stream_of_events_waits_for_a_save_that_a_subclass_holds_back` is expected to fail. No fix was tried.
 

@@ -14,4 +14,4 @@ A plain `get_state` beside another worker's prune or deletion gave such a value 
 
 **Cost.** A read that a prune overtakes must be made again. The history of a thread that an earlier client pruned can raise until it is pruned once more.
 
-**What failed.** Nothing. Keeping the ancestors of every checkpoint that stays was not tried, since two channels whose snapshots never coincide would keep the whole thread.
+**What failed.** At first a listing raised too, if a prune came while it was read: `test_a_listing_goes_on_beside_a_prune`. Keeping the ancestors of every checkpoint that stays was not tried, since two channels whose snapshots never coincide would keep the whole thread.

@@ -1165,3 +1165,12 @@ def test_no_run_starts_from_a_checkpoint_that_a_prune_has_kept_only_as_an_ancest
     saver.prune([name])
     with pytest.raises(roost.Conflict):
         graph.invoke(None, earlier)
+
+
+def test_a_listing_goes_on_beside_a_prune(client: roost.Client, name: str) -> None:
+    saver = RoostSaver(client)
+    counting(saver, Logged).invoke({"log": []}, thread(name))
+    listing = saver.list(thread(name))
+    next(listing)
+    saver.prune([name])
+    assert len([*listing]) == 2

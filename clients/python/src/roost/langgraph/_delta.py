@@ -8,8 +8,12 @@ from langgraph.checkpoint.base import CheckpointTuple, DeltaChannelHistory, get_
 from .._errors import Conflict
 from ._sql import THREAD_CHANGED
 
-# A read that has this in its config may see what a prune has kept only for this walk.
-AS_ANCESTOR = "__roost_ancestor"
+EVEN_IF_PRUNED = "__roost_even_if_pruned"
+
+
+def even_if_pruned(config: RunnableConfig) -> RunnableConfig:
+    """For a read that may see what a prune has kept only as an ancestor."""
+    return {"configurable": {**config["configurable"], EVEN_IF_PRUNED: True}}
 
 
 class Ancestry:
@@ -42,7 +46,7 @@ class Ancestry:
         self._oldest = found
         self.next = None
         if self._unseeded and found.parent_config:
-            self.next = {"configurable": {**found.parent_config["configurable"], AS_ANCESTOR: True}}
+            self.next = even_if_pruned(found.parent_config)
 
     def _check_nothing_is_missing(self) -> None:
         if self._oldest is None:

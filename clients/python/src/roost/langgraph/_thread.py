@@ -27,7 +27,7 @@ from .._operations import Operations
 from .._plan import Plan
 from .._stream import Stream
 from . import _sql as sql
-from ._delta import AS_ANCESTOR
+from ._delta import EVEN_IF_PRUNED, even_if_pruned
 from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, join
 from ._run import require_watched, run_of
 from ._update import Update, update_of
@@ -198,7 +198,7 @@ class Thread:
         [found], channels, pieces, writes = results
         *row, latest, mark, is_listed = found
         found_id, parent, metadata_type, metadata, checkpoint_type, packed = row
-        if not is_listed and AS_ANCESTOR not in config["configurable"]:
+        if not is_listed and EVEN_IF_PRUNED not in config["configurable"]:
             # Its subgraphs may have lost the state that they had then.
             raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
         checkpoint_id = _ReadId(found_id)
@@ -254,7 +254,7 @@ class Thread:
             for checkpoint_id, ns, *packed in rows:
                 metadata = self._unpack(*packed)
                 if all(metadata.get(key) == value for key, value in wanted.items()):
-                    found.append(self._config(ns, checkpoint_id))
+                    found.append(even_if_pruned(self._config(ns, checkpoint_id)))
             if len(rows) < _PAGE_ROWS:
                 break
             conditions["(id, ns) < (?, ?)"] = list(rows[-1][:2])
