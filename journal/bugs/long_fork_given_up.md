@@ -1,15 +1,18 @@
 # long_fork_given_up: `roost fork` could never finish a copy that needed over five minutes
 
-**Status:** fixed. **Kind:** hang. **Found by** a tester of the operator's tools.
+**Status:** fixed in the command; open for a node on a narrow link. **Kind:** hang. **Found by** a tester of the operator's tools.
 
 **How it showed.** With 190 MB on a bucket of 4 MB/s, the command hung up after 300 s on a node that was still copying, began again, and exited 6 after eight minutes.
 
 **Cause.** A command waits for a living node once all of its file has been sent. A fork has no file, so that never came.
 
-**Fix.** A request with nothing to send counts as sent.
+**Fix.** A request with nothing to send counts as sent. A fork waits so for up to an hour, and only while its copy does not exist.
 
-**Test.** `a_fork_waits_for_a_living_node_as_an_import_that_has_been_sent_does`, in the cli's `client.rs`, covers only that condition.
+**Test.** `a_fork_waits_for_a_living_node_as_an_import_that_has_been_sent_does` and `a_fork_waits_no_longer_once_its_copy_exists_or_an_hour_has_passed`, in the cli, cover only those conditions.
 
-**Cost.** None.
+**Cost.** If a proxy swallows the request and keeps the connection, the command waits an hour, and exits 6. It used to send it again after five minutes.
 
-**What failed.** Nothing.
+**What failed.** At first it waited for as long as any node lived, and so for ever if a proxy had lost the reply. The attack on the fix found that.
+
+**What is left.** The case that showed this still fails, later. The node gives each layer a limit of time, and one that misses it throws the whole copy away, with 503.
+`a_fork_ends_on_a_narrow_link`, in the simulator's `repeats.rs`, is expected to fail. No fix was tried.

@@ -1,6 +1,6 @@
 # refused_segment_keeps_rows: deleted rows stayed in a living node's log, after two refused heartbeats
 
-**Status:** fixed for short refusals; open for those of half a minute in each round. **Kind:** deleted data that stays. **Found by** a tester of the core.
+**Status:** fixed for short refusals; open for those of half a minute in each round, or that a burst of commits follows. **Kind:** deleted data that stays. **Found by** a tester of the core.
 
 **How it showed.** With real nodes, a database was deleted on an idle node. The bucket refused the write that would have replaced the segment with its rows, and again a round later. After 930 s the rows were still there.
 
@@ -14,6 +14,7 @@ To everyone else it is a write that has landed late. A busy log is past that poi
 **Cost.** Up to four small writes for each that fails in a quiet log.
 
 **Limits.** A cell whose writes are refused for half a minute in each of two rounds still keeps its segment until the third, which is past the 15 minutes of D37.
+The attack on the fix found that one refusal in each round is enough, if 30 commits follow it within 6 s and the log is then quiet: the burst passes for a busy log. No further change to the log was tried.
 `deleted_data_leaves_a_cell_that_is_refused_for_a_minute_in_each_round` is expected to fail.
 
 **What failed.** Nothing.

@@ -12,4 +12,4 @@
 
 **Cost.** A segment that really is damaged gets the same words. If a node has run for a few minutes and it is still named, it is.
 
-**What failed.** Nothing. Reading such a segment into an export was not tried.
+**What failed.** At first `verify` still ended by advising a restore of everything. It still exits 7, since those databases cannot be read yet. Reading such a segment into an export was not tried.

@@ -276,6 +276,7 @@ impl Client {
         &self,
         request: RequestBuilder,
         progress: &ProgressBar,
+        may_be_under_way: impl AsyncFn() -> bool,
     ) -> std::result::Result<T, Miss> {
         let mut answer = std::pin::pin!(async { self.json(self.send(request).await?).await });
         let (mut position, mut moved) = (progress.position(), Instant::now());
@@ -285,7 +286,11 @@ impl Client {
                 Err(_) if progress.position() == position => {}
                 Err(_) => (position, moved) = (progress.position(), Instant::now()),
             }
-            if is_all_sent(progress) && moved.elapsed() >= COPY_TIME && self.is_alive().await {
+            if is_all_sent(progress)
+                && moved.elapsed() >= COPY_TIME
+                && self.is_alive().await
+                && may_be_under_way().await
+            {
                 moved = Instant::now();
             }
         }

@@ -312,7 +312,7 @@ impl Report {
                 count(totals.damaged_objects, "object"),
                 count(totals.damaged_databases, "database"),
             );
-            let advice = "restore the objects from the bucket's versions or a backup";
+            let advice = "unless a line above says otherwise, restore the objects from the bucket's versions or a backup";
             return Err(Error::new(
                 Exit::Damaged,
                 format!("found damage to {objects} and {databases}; {advice}"),

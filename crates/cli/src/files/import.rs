@@ -69,7 +69,7 @@ pub async fn run(Args { db, file, yes, connection }: Args, output: Output) -> Re
             }
         });
         let request = request.header(CONTENT_LENGTH, size_bytes).body(Body::wrap_stream(chunks));
-        client.send_long::<IgnoredAny>(request, &progress).await
+        client.send_long::<IgnoredAny>(request, &progress, async || true).await
     };
     client.persist(Method::PUT, &format!("db/{db}/file"), attempt).await?;
     progress.finish_and_clear();

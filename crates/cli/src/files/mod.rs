@@ -4,10 +4,12 @@ pub mod export;
 pub mod import;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use reqwest::Method;
 use roost_format::DatabaseName;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use crate::client::{Client, Connection};
 use crate::error::{Exit, Result};
@@ -50,7 +52,10 @@ pub async fn fork(Fork { from, to, connection }: Fork, output: Output) -> Result
     let (client, progress) = (connection.open()?, output.progress("{spinner} copying, {elapsed}"));
     let body = json!({"to": to}).to_string();
     let attempt = async |request: reqwest::RequestBuilder| {
-        client.send_long(request.body(body.clone()), &progress).await
+        let began = Instant::now();
+        let may_be_under_way =
+            async || may_be_copying(began.elapsed(), &client.get(&format!("db/{to}")).await);
+        client.send_long(request.body(body.clone()), &progress, may_be_under_way).await
     };
     let reply: Value = client.persist(Method::POST, &format!("db/{from}/fork"), attempt).await?;
     progress.finish_and_clear();
@@ -79,6 +84,11 @@ async fn confirm_loss(
         return Ok(());
     };
     output.confirm(format!("{verb} {db} ({state}) at {}? It cannot be undone.", client.url()))
+}
+
+/// A proxy may have lost the request or its reply, while the nodes are alive and well.
+fn may_be_copying(waited: Duration, copy: &Result<Value>) -> bool {
+    copy.is_err() && waited < Duration::from_secs(3600)
 }
 
 fn what_would_be_lost(found: Result<Value>) -> Result<Option<String>> {
@@ -114,6 +124,14 @@ fn log_beside(file: &Path) -> Option<PathBuf> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_fork_waits_no_longer_once_its_copy_exists_or_an_hour_has_passed() {
+        let none = Err(crate::error::Error::new(Exit::NoSuchDatabase, "none"));
+        assert!(may_be_copying(Duration::from_secs(300), &none));
+        assert!(!may_be_copying(Duration::from_secs(300), &Ok(Value::Null)));
+        assert!(!may_be_copying(Duration::from_secs(3600), &none));
+    }
 
     #[test]
     fn the_operator_is_asked_about_a_damaged_database_too() {

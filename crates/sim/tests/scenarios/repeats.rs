@@ -892,3 +892,16 @@ fn a_commit_whose_record_was_lost_with_damage_is_not_called_lost() {
         assert_eq!(told(&stage.send(&commit).await), "BATON_EXPIRED");
     });
 }
+
+/// A known issue: one layer that is late throws the whole copy away.
+#[test]
+#[should_panic(expected = "too slow")]
+fn a_fork_ends_on_a_narrow_link() {
+    crate::stage::play_seeds(1, 1, config(), async |stage| {
+        stage.run(0, &["CREATE TABLE big AS SELECT randomblob(12000000) AS x"]).await;
+        stage.sim.sleep(seconds(30)).await;
+        let narrow = roost_sim::world::BucketFault::Narrow { bytes_per_s: 200_000.0 };
+        let _narrow = stage.bucket.inject(None, narrow);
+        stage.fork_once(0, 1).await.unwrap();
+    });
+}
