@@ -53,3 +53,23 @@ The same again. No run had a violation or an unanswered request.
 | largest node, MB | 1,950, 1,947, 1,940 | 1,966, 1,948, 1,954 |
 
 The medians of CPU differ by 8%. The first run of each missed the mark for p50, and that of `b536d18` the mark for p99 too.
+
+## At `c8b21b35`
+
+The same again. No run had a violation or an unanswered request.
+
+| | `b536d18` | `c8b21b35` |
+|---|---|---|
+| seconds spent waiting for the host's cores | 36, 10, 11 | 6, 4, 12 |
+| node CPU a request, µs | 383, 377, 382 | 412, 402, 416 |
+| commit p50, ms | 145, 139, 141 | 147, 141, 147 |
+| commit p99, ms | 271, 237, 249 | 460, 247, 284 |
+| commit p99.9, ms | 429, 374, 438 | 2,692, 395, 571 |
+| longest wait, ms | 1,093, 1,012, 1,071 | 3,968, 1,221, 1,309 |
+| largest node, MB | 1,944, 1,997, 1,923 | 1,964, 1,992, 1,967 |
+| $ a million commits | 0.329, 0.329, 0.331 | 0.331, 0.332, 0.328 |
+
+The medians of CPU differ by 8%, those of p50 by 6 ms, and those of p99 by 34 ms. CPU and the longest wait are worse in every run.
+All three runs of `c8b21b35` missed the mark for p50, and the first and last that for p99 too. The first and last of `b536d18` missed the mark for p50, and the first that for p99 too.
+
+The first run of `c8b21b35` had a much longer tail, though it waited little for its cores. We did not trace it, and three runs cannot tell whether the fixes caused it.
