@@ -13,3 +13,4 @@
 **Cost.** A prune leaves such a subgraph the checkpoints of its last call, and makes one more read for each namespace.
 
 **What failed.** At first that checkpoint could be newer than the one that the prune had seen as the latest, so most prunes beside a run raised `Conflict`. The attack on the fix found that: `test_turns_with_a_subgraph_may_go_on_beside_a_prune`.
+A second attack found that after a replay inside a subgraph, the root's latest names a checkpoint of it, which was dropped, so a finished step ran again. That one is kept too: `test_a_prune_keeps_the_checkpoint_of_a_subgraph_that_the_roots_latest_names`.

@@ -137,6 +137,7 @@ LATEST = "SELECT ns, max(id), metadata_type, metadata FROM checkpoints GROUP BY 
 BEFORE_THE_ROOTS = """SELECT id, metadata_type, metadata FROM checkpoints WHERE ns = ? AND id < (
   SELECT coalesce(parent, id) FROM checkpoints WHERE ns = '' ORDER BY id DESC LIMIT 1)
   ORDER BY id DESC LIMIT 1"""
+METADATA = "SELECT id, metadata_type, metadata FROM checkpoints WHERE ns = ? AND id = ?"
 # The oldest checkpoint that a DeltaChannel (?3) is rebuilt from: the nearest with a value for it.
 DELTA_ORIGIN = """WITH RECURSIVE line(id) AS (
   SELECT ?2 UNION SELECT c.parent FROM line JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id

@@ -301,12 +301,17 @@ class Thread:
     def keep_latest(self) -> Plan[None]:
         """Drops only what is older than what it saw, so a run may go on meanwhile."""
         drops: list[Statement] = []
-        for ns, latest, *packed in (yield from self._rows(sql.LATEST)):
+        rows = yield from self._rows(sql.LATEST)
+        # After a replay inside a subgraph, the root's latest names where that goes on from.
+        named = next((self._unpack(*row[2:]).get("parents") for row in rows if not row[0]), None)
+        for ns, latest, *packed in rows:
             kept = [(latest, *packed)]
             if ns:
                 # It may be newer, if a run has gone on since.
                 earlier = yield from self._rows((sql.BEFORE_THE_ROOTS, [ns]))
-                kept += [row for row in earlier if row[0] < latest]
+                if named and ns in named:
+                    earlier += yield from self._rows((sql.METADATA, [ns, named[ns]]))
+                kept += sorted((row for row in earlier if row[0] < latest), reverse=True)
             oldest = first = kept[-1][0]
             for kept_id, *metadata in kept:
                 for channel in self._unpack(*metadata).get("counters_since_delta_snapshot") or ():
