@@ -1192,3 +1192,19 @@ def test_a_prune_keeps_the_checkpoint_of_a_subgraph_that_the_roots_latest_names(
     saver.prune([name])
     graph.invoke(Command(resume="yes"), graph.get_state(thread(name)).config)
     assert len(payments) == 1
+
+
+def test_a_late_answer_to_a_subgraph_does_not_empty_a_pruned_thread(
+    client: roost.Client, name: str
+) -> None:
+    saver = RoostSaver(client)
+    inner = StateGraph(Turns).add_node("ask", lambda _: {"log": [interrupt("look?")]})
+    builder = StateGraph(Turns).add_node("in", inner.add_edge(START, "ask").compile())
+    graph: Any = builder.add_edge(START, "in").compile(saver)
+    graph.invoke({"log": []}, thread(name))
+    asking = graph.get_state(thread(name), subgraphs=True).tasks[0].state.config
+    answered = graph.invoke(Command(resume="yes"), thread(name))
+    saver.prune([name])
+    with contextlib.suppress(roost.Conflict):
+        graph.invoke(Command(resume="yes"), asking, durability="sync")
+    assert graph.get_state(thread(name)).values == answered

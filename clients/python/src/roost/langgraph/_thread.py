@@ -194,6 +194,9 @@ class Thread:
         if not results or not results[0]:
             if not get_checkpoint_id(config):
                 update.latest.setdefault((self._database.name, ns), None)
+            elif not ns and run_of(config) and (yield from self._rows(sql.LATEST)):
+                # The run would start from nothing, and hide the thread behind a branch.
+                raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
             return None
         [found], channels, pieces, writes = results
         *row, latest, mark, is_listed = found
