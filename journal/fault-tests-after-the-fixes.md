@@ -183,3 +183,23 @@ Each run had 8 cores of a busy machine, and those marked * shared them with anot
 | by a crowd of 100 small tenants | **Nothing.** It is too small for [the collapse](bugs/retry_collapse.md). |
 
 The sieges judge by speed, so they are not in CI. A fork that [outlasts another copy's refusal](bugs/slow_copy_outlasts_refusal.md) takes over ten minutes, and so has only its test in the simulator.
+
+## At `2dc68cad`
+
+Each was run once, two at a time, with 11 cores each of a machine whose other cores were building and testing. The lab's workloads are unchanged, and its load was on time (a lag of 2.1 ms at most).
+No run of the lab had a violation, an unanswered request or a healthy takeover, and all was read back. **Three missed a mark,** the same three as on `6eb8f3a`.
+
+| run | longest wait | commit p99 | result |
+|---|---|---|---|
+| `grey` | 7.5 s | 303 ms | passed |
+| `random.toml`, 100 faults, seed 9801 | 15.2 s | 7.8 s | passed |
+| `partitions` | 11.2 s | 3.3 s | passed |
+| `deploy` | 1.8 s | 194 ms | passed |
+| `freeze` | 4.7 s | 937 ms | **missed its mark** of 4 s |
+| `storm` | 9.3 s | 1.8 s | **missed its mark** of 8 s |
+| `hot-kill` | 10.1 s | 7.3 s | **missed its mark** of 7 s |
+| the full audit, seed 9802 | 10.0 s, of a failover | | passed all 32 checks, with 62,900 writes acknowledged, and caught all 60 doctored records |
+
+`hot-kill` waited 8.8 s on `6eb8f3a`. One run of each cannot tell whether it has become slower.
+
+Not run on this commit: `spike`, `restart`, `brownout`, the overloads, the gray scenes, `shares.py`, `hostile.py --long` and `greed.py`.
