@@ -1208,3 +1208,14 @@ def test_a_late_answer_to_a_subgraph_does_not_empty_a_pruned_thread(
     with contextlib.suppress(roost.Conflict):
         graph.invoke(Command(resume="yes"), asking, durability="sync")
     assert graph.get_state(thread(name)).values == answered
+
+
+def test_nor_does_an_update_of_a_checkpoint_that_is_gone(client: roost.Client, name: str) -> None:
+    saver = RoostSaver(client)
+    graph = turns(saver)
+    answered = graph.invoke({"log": ["question"]}, thread(name))
+    earlier = graph.get_state(thread(name)).parent_config
+    saver.prune([name])
+    with contextlib.suppress(roost.Conflict):
+        graph.update_state(earlier, {"log": []}, "model")
+    assert graph.get_state(thread(name)).values == answered

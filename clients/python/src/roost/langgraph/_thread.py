@@ -194,8 +194,8 @@ class Thread:
         if not results or not results[0]:
             if not get_checkpoint_id(config):
                 update.latest.setdefault((self._database.name, ns), None)
-            elif not ns and run_of(config) and (yield from self._rows(sql.LATEST)):
-                # The run would start from nothing, and hide the thread behind a branch.
+            elif not ns and _is_to_build_on(config) and (yield from self._rows(sql.LATEST)):
+                # It would start from nothing, and hide the thread behind a branch.
                 raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
             return None
         [found], channels, pieces, writes = results
@@ -352,6 +352,12 @@ def _namespace(config: RunnableConfig) -> str:
 
 def _is_of_a_run(config: RunnableConfig) -> bool:
     return any(key.startswith("__pregel_") for key in config["configurable"])
+
+
+def _is_to_build_on(config: RunnableConfig) -> bool:
+    """Whether a read is of the checkpoint that a run or an update starts from."""
+    is_for_a_change = bool(run_of(config) or update_of(config))
+    return is_for_a_change and EVEN_IF_PRUNED not in config["configurable"]
 
 
 def _root_checkpoint(config: RunnableConfig) -> str | None:
