@@ -1,4 +1,4 @@
-# Five testers of `c121529a`
+# Five testers of `c121529a`, and those of its fixes
 
 Each took one part of Roost, and ran that commit's programs unchanged, as real processes on a crowded machine. Their scripts were throwaway.
 Here is what they ran, failed runs too, what they found, and what nobody has followed up. No run of random faults showed a lost write.
@@ -103,3 +103,21 @@ The oracle was SQLite built from the same source, in the later runs with `whole-
 
 - `VACUUM INTO ''` is allowed, and seems harmless.
 - Not tried: `snippet()`, `highlight()` and `optimize()` at the real limit on memory; a failed allocation on a real node; WebSockets, cursors, read-only tokens, sleeps, moves and `vec0`.
+
+## The testers of the fixes
+
+Others then attacked the fixes, on real processes too. Each bug's file has what they broke.
+
+| fixes, and commit | what held | what did not |
+|---|---|---|
+| the Python package's, `cef4d60` | 577 histories of one worker against LangGraph's own saver; 352 compactions, with nine subclasses | Two gaps and **two new false `Conflict`s**, in [refused_command_applies](bugs/refused_command_applies.md), [closed_events_drop_saves](bugs/closed_events_drop_saves.md) and [prune_wipes_a_subgraph](bugs/prune_wipes_a_subgraph.md). All were mended. |
+| the engine's, `cef4d60` | 17,000 pipelines with late copies; 15,684 keys bound among 11,069 commits under faults; 23,937 transactions; 760 files | Three more ways past [drop_misses_its_row](bugs/drop_misses_its_row.md), one past [search_syntax_binds_no_key](bugs/search_syntax_binds_no_key.md), [waiting_drop_cascades](bugs/waiting_drop_cascades.md) and [temp_search_misses_rows](bugs/temp_search_misses_rows.md). All were mended. |
+| the node's, `cef4d60` | Twelve fixes, among them 3,271 erasures in 40 damaged fleets | Three older bugs: [proxy_repeat_refused](bugs/proxy_repeat_refused.md), [probe_believes_one_read](bugs/probe_believes_one_read.md), [verify_confirms_a_false_loss](bugs/verify_confirms_a_false_loss.md). |
+| the node's, `c8b21b3` | About 1,050 writes that clear a cell, under 65 faults; 42 starts; 126 databases that shrank | **A new hang,** since mended, and the first case still failing, in [long_fork_given_up](bugs/long_fork_given_up.md). A wider remainder of [refused_segment_keeps_rows](bugs/refused_segment_keeps_rows.md). |
+| the engine's and the package's, `c8b21b3` | 11,840 forged and 384 sound files; 1,152 histories of TEMP search tables; 320 closed streams | Two older losses after a prune ([one](bugs/late_answer_empties_thread.md), [the other](bugs/prune_wipes_a_subgraph.md)), and a listing that newly raised. All were mended. |
+| [external content](bugs/content_taken_for_inner.md), `2dc68ca` | 18,262 attempts on inner tables, in 697 databases | An older hole, [name_runs_as_sql](bugs/name_runs_as_sql.md). |
+
+**Each of these found something, so more is likely to be there:** above all in the connectors, which rest on other libraries' private ways, and in SQLite's search modules and forged files.
+
+**Leads.** Three differences in their fuzzers were not traced. A cancellation that repeats, as anyio's does, would end the wait for a LangGraph run's saves.
+Not run: the erasure of segments that a fence has set aside, several sweepers at once, and keys that are bound under a storage quota. No test now makes a `VACUUM`'s own count of objects fail, since the import refuses such files first.
