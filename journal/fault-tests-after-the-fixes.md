@@ -203,3 +203,20 @@ No run of the lab had a violation, an unanswered request or a healthy takeover, 
 `hot-kill` waited 8.8 s on `6eb8f3a`. One run of each cannot tell whether it has become slower.
 
 Not run on this commit: `spike`, `restart`, `brownout`, the overloads, the gray scenes, `shares.py`, `hostile.py --long` and `greed.py`.
+
+## At `b4674ab3`
+
+Each was run once. None showed a lost write or a wrong answer. The four checks ran side by side, with 8 cores each, and the lab then had all 32 cores of a machine that was all but idle.
+
+| run | result |
+|---|---|
+| the saved check of the promises, seeds 9811, 9812 and 9813 | 76 held in each, and none was called broken. 182,605 writes were acknowledged in all. The longest waits were 12.6, 14.2 and 19.0 s, but **the last was really 23 s:** see below. |
+| the present one, seed 9814 | 78 held, and none was broken. 56,437 writes, 24 faults, and a longest wait of 9.9 s. |
+| `peak-kill`, full size | No violation, nothing unanswered and no healthy takeover, at 40,344 commits a second. **Two marks were missed:** the longest wait was 3.8 s (3), and the bystanders' p99 331 ms (280). |
+
+**Seed 9813 broke P5, and the check let it pass.** A node was cut off from the bucket from second 35.0 to 57.3. From 39.0 to 51.6 the whole bucket lost three replies in ten, and at 54.8 another node was killed.
+The first node was not sealed, and did not hand over. Six of its databases took no write for 23 s, until the cut had healed, while the rest of the fleet went on committing.
+The check counted 19.0 s, since it starts P5's clock again at any fault of the whole bucket. The promise gives no such time.
+The likely cause is that lost replies fail the peers' [trials](../docs/design.md#gray-failures) too, which excuses the node that is cut off. That has not been confirmed, and it is not fixed.
+
+Not run on this commit: the audits, and the lab's other workloads.
