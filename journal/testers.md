@@ -116,8 +116,10 @@ Others then attacked the fixes, on real processes too. Each bug's file has what 
 | the node's, `c8b21b3` | About 1,050 writes that clear a cell, under 65 faults; 42 starts; 126 databases that shrank | **A new hang,** since mended, and the first case still failing, in [long_fork_given_up](bugs/long_fork_given_up.md). A wider remainder of [refused_segment_keeps_rows](bugs/refused_segment_keeps_rows.md). |
 | the engine's and the package's, `c8b21b3` | 11,840 forged and 384 sound files; 1,152 histories of TEMP search tables; 320 closed streams | Two older losses after a prune ([one](bugs/late_answer_empties_thread.md), [the other](bugs/prune_wipes_a_subgraph.md)), and a listing that newly raised. All were mended. |
 | [external content](bugs/content_taken_for_inner.md), `2dc68ca` | 18,262 attempts on inner tables, in 697 databases | An older hole, [name_runs_as_sql](bugs/name_runs_as_sql.md). |
+| the last five fixes, `5e78433` | Their finders' scripts, and some 40 more cases | One more case of [late_answer_empties_thread](bugs/late_answer_empties_thread.md). Its finder tried the mend, and nobody attacked that. |
 
 **Each of these found something, so more is likely to be there:** above all in the connectors, which rest on other libraries' private ways, and in SQLite's search modules and forged files.
 
 **Leads.** Three differences in their fuzzers were not traced. A cancellation that repeats, as anyio's does, would end the wait for a LangGraph run's saves.
+By reading, `roost import` waits for ever if a proxy loses its reply and keeps the connection open.
 Not run: the erasure of segments that a fence has set aside, several sweepers at once, and keys that are bound under a storage quota. No test now makes a `VACUUM`'s own count of objects fail, since the import refuses such files first.

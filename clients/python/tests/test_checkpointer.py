@@ -1176,21 +1176,40 @@ def test_a_listing_goes_on_beside_a_prune(client: roost.Client, name: str) -> No
     assert len([*listing]) == 2
 
 
-def test_a_prune_keeps_the_checkpoint_of_a_subgraph_that_the_roots_latest_names(
-    client: roost.Client, name: str
-) -> None:
-    saver, payments = RoostSaver(client), list[None]()
+def paying(saver: RoostSaver, payments: list[None]) -> Any:
+    """Its subgraph pays, and then asks two questions."""
     inner: Any = StateGraph(Turns).add_edge(START, "pay").add_edge("pay", "a").add_edge("a", "b")
     inner.add_node("pay", lambda _: payments.append(None))
     inner.add_node("a", lambda _: {"log": [interrupt("a?")]})
     inner.add_node("b", lambda _: {"log": [interrupt("b?")]})
     builder = StateGraph(Turns).add_node("in", inner.compile(True)).add_edge(START, "in")
-    graph: Any = builder.compile(saver)
+    return builder.compile(saver)
+
+
+def test_a_prune_keeps_the_checkpoint_of_a_subgraph_that_the_roots_latest_names(
+    client: roost.Client, name: str
+) -> None:
+    saver, payments = RoostSaver(client), list[None]()
+    graph = paying(saver, payments)
     graph.invoke({"log": []}, thread(name))
     graph.invoke(None, graph.get_state(thread(name), subgraphs=True).tasks[0].state.config)
     graph.invoke(Command(resume="yes"), thread(name))
     saver.prune([name])
     graph.invoke(Command(resume="yes"), graph.get_state(thread(name)).config)
+    assert len(payments) == 1
+
+
+def test_a_subgraph_does_not_start_again_for_an_answer_to_a_checkpoint_that_is_gone(
+    client: roost.Client, name: str
+) -> None:
+    saver, payments = RoostSaver(client), list[None]()
+    graph = paying(saver, payments)
+    graph.invoke({"log": []}, thread(name))
+    asking = graph.get_state(thread(name), subgraphs=True).tasks[0].state.config
+    graph.invoke(Command(resume="yes"), thread(name))
+    saver.prune([name])
+    with contextlib.suppress(roost.Conflict):
+        graph.invoke(Command(resume="yes"), asking, durability="exit")
     assert len(payments) == 1
 
 

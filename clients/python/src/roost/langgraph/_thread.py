@@ -194,7 +194,7 @@ class Thread:
         if not results or not results[0]:
             if not get_checkpoint_id(config):
                 update.latest.setdefault((self._database.name, ns), None)
-            elif not ns and _is_to_build_on(config) and (yield from self._rows(sql.LATEST)):
+            elif _is_to_build_on(config) and (yield from self._rows(sql.LATEST)):
                 # It would start from nothing, and hide the thread behind a branch.
                 raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
             return None
