@@ -213,10 +213,22 @@ Each was run once. None showed a lost write or a wrong answer. The four checks r
 | the saved check of the promises, seeds 9811, 9812 and 9813 | 76 held in each, and none was called broken. 182,605 writes were acknowledged in all. The longest waits were 12.6, 14.2 and 19.0 s, but **the last was really 23 s:** see below. |
 | the present one, seed 9814 | 78 held, and none was broken. 56,437 writes, 24 faults, and a longest wait of 9.9 s. |
 | `peak-kill`, full size | No violation, nothing unanswered and no healthy takeover, at 40,344 commits a second. **Two marks were missed:** the longest wait was 3.8 s (3), and the bystanders' p99 331 ms (280). |
+| `zone`, full size | No violation, nothing unanswered and no healthy takeover. 19,627 databases moved. It **missed its mark** of 5 s, with 6.6. |
 
 **Seed 9813 broke P5, and the check let it pass.** A node was cut off from the bucket from second 35.0 to 57.3. From 39.0 to 51.6 the whole bucket lost three replies in ten, and at 54.8 another node was killed.
 The first node was not sealed, and did not hand over. Six of its databases took no write for 23 s, until the cut had healed, while the rest of the fleet went on committing.
 The check counted 19.0 s, since it starts P5's clock again at any fault of the whole bucket. The promise gives no such time.
 The likely cause is that lost replies fail the peers' [trials](../docs/design.md#gray-failures) too, which excuses the node that is cut off. That has not been confirmed, and it is not fixed.
+
+It can be repeated. These runs had the same load (seed 9815, 80 s) and one node cut off from the bucket for 40 s. A first start of them was stopped within seconds, since its faults were mistimed.
+
+| commit | the bucket loses three replies in ten | that node's databases took writes again after |
+|---|---|---|
+| `b4674ab3` | never | 6.3 to 7.1 s |
+| `b4674ab3` | from 4 s into the cut until its end | **40.8 to 42.4 s** |
+| `b4674ab3` | from 0.5 s | **40.5 to 42.4 s** |
+| `001e154` | from 0.5 s | **40.5 to 40.7 s** |
+
+So there is no failover while both faults last, and that is not new. Nothing was lost. `back_within_20_s` held in all four, since it takes no node for sound while the whole bucket has a fault.
 
 Not run on this commit: the audits, and the lab's other workloads.
