@@ -289,6 +289,21 @@ fn a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_do
     }
 }
 
+/// A known issue: while the bucket loses replies, nobody takes over from an owner that cannot reach it.
+#[test]
+#[should_panic(expected = "the database is back late")]
+fn an_owner_that_is_cut_off_is_replaced_though_the_bucket_loses_replies() {
+    play(3, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let owner = stage.owner(0);
+        let _cut = stage.bucket.inject(Some(owner), BucketFault::Unreachable);
+        stage.bucket.set_climate(Climate { lost_replies: 0.3, ..Climate::steady(ROUND_TRIP) });
+        let manner = Manner { via: Some(stage.all_but(owner)[0]), ..Manner::DOGGED };
+        let back = stage.sim.within(seconds(20), stage.write_all(DATABASES, manner)).await;
+        assert!(back.is_some(), "the database is back late");
+    });
+}
+
 /// A known issue: the newcomers first take the silent for a fleet that cannot reach them.
 #[test]
 #[should_panic(expected = "the databases are back late")]

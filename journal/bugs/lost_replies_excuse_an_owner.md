@@ -1,0 +1,13 @@
+# lost_replies_excuse_an_owner: an owner that was cut off from the bucket was not replaced while the bucket lost replies
+
+**Status:** open. **Kind:** broken promise (P5). **Found by** whoever read the record of the last check of the promises.
+
+**How it shows.** A node was cut off from the bucket while the whole bucket lost three replies in ten. It was neither sealed nor handed over, and its databases took no write until the cut had healed, though the rest of the fleet went on committing.
+With a cut of 40 s they waited 40 to 42 s, on `b4674ab` and on `001e154`. With no lost replies they waited 7 s. Nothing was lost.
+
+**Cause.** Not confirmed. Lost replies probably fail the peers' [trials](../../docs/design.md#gray-failures) too, so that the owner's silence passes for a fault of the whole bucket, which must cause no takeover.
+
+**Test.** `an_owner_that_is_cut_off_is_replaced_though_the_bucket_loses_replies`, in the simulator's `failover.rs`, is expected to fail. It passes with either fault alone.
+**The check of the promises misses this,** since it starts P5's clock again at any fault of the whole bucket.
+
+**What was tried.** Nothing. It was found too late for a change to the failure detector to be tested.
