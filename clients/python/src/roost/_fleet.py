@@ -50,6 +50,8 @@ class Call:
     """Counts only if it is sooner than the client's."""
     is_bulk: bool = False
     """An attempt that is under way may outlast the deadline."""
+    key: str | None = None
+    """The idempotency key, if several clients may send this call and it must apply only once."""
 
 
 class Verdict(enum.Enum):
@@ -101,7 +103,8 @@ class Fleet:
         self._routes = routes.Routes(len(self._urls))
 
     def call(self, call: Call) -> Plan[httpx.Response]:
-        deadline, key = Deadline(min(self._deadline_s, call.deadline_s)), uuid.uuid4().hex
+        deadline = Deadline(min(self._deadline_s, call.deadline_s))
+        key = call.key or uuid.uuid4().hex
         node, patience_s, pause_s = self._first_node(call), call.patience_s, FIRST_PAUSE_S
         attempts, in_doubt = 0, False
         dating = {"Roost-Not-After": str(int(time.time()) + LAST_ARRIVAL_S)}

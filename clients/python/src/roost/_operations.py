@@ -77,8 +77,9 @@ class Operations:
         found = response.json()
         return Description(found["owner"], found["epoch"], found["txid"], found["size_bytes"])
 
-    def delete(self) -> Plan[bool]:
-        response = yield from self._fleet.call(Call("DELETE", self._path, answers=_MISSING))
+    def delete(self, key: str | None = None) -> Plan[bool]:
+        call = Call("DELETE", self._path, answers=_MISSING, key=key)
+        response = yield from self._fleet.call(call)
         return response.status_code == 200 and bool(_reply(response, "name"))
 
     def fork(self, to: str) -> Plan[None]:
