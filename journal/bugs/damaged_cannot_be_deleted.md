@@ -7,7 +7,7 @@ record or database's record.
 
 **Cause.** Both began with a wake, which needs all of those.
 
-**Fix.** `database/salvage.rs`. A wake that finds damage keeps its seat as a wreck, and a deletion or an import then replaces the record in one swap
+**Fix.** `repair/salvage.rs`. A wake that finds damage keeps its seat as a wreck, and a deletion or an import then replaces the record in one swap
 that claims and releases at once. Nothing is given up before that swap, so an import that is refused or abandoned leaves the damage to be repaired. It
 carries over the idempotency records that can be read. It never goes on without an object of a newer format, or one that the store denies but lists.
 If the record is unreadable, every peer is first asked whether it holds the database; if its owner's term is, that log is fenced and a lease is waited out. A search for

@@ -7,7 +7,7 @@ In the same way a repeated import undid the restore, and a repeated `COMMIT` was
 
 **Cause.** The damaged object was the only one that held the key, and the lack of a record was still taken for proof that the request was new.
 
-**Fix.** `database/lost_keys.rs`. The node cannot tell a repeat from a new request, but the client can. So a replacement that lacks some records leaves a notice. While that lasts, a write, a deletion, an import or a fork
+**Fix.** `repair/lost_keys.rs`. The node cannot tell a repeat from a new request, but the client can. So a replacement that lacks some records leaves a notice. While that lasts, a write, a deletion, an import or a fork
 under a key that has no record gets 409 `KEYS_LOST`, unless the key begins with a stamp that the refusal names. Such a key was made after the loss. The Python client and the commands send
 the request again under one, if no earlier attempt of theirs is in doubt, and otherwise say that the outcome is unknown. Reads, the steps of a transaction and requests with no key go on as before.
 The database's age jumps too, so a baton from before gets `BATON_EXPIRED` where it got `TRANSACTION_LOST`.

@@ -7,7 +7,7 @@
 //! inspector   reading the bucket with no node
 //! frontend    a client's request on its way to the owner; transfers
 //! failover    detect, seal, sweep
-//! database    claim, execute, checkpoint, collect garbage
+//! database    claim, serve, sleep, hand over; beside it repair, tenants, timeline and replies
 //! wal         the log's writer, its lease, the output gate, compaction, recovery
 //! cluster     membership, peers, quarantine, operators' rules
 //! storage     the bucket client, caches, layers
@@ -24,10 +24,14 @@ mod database;
 mod failover;
 mod frontend;
 mod inspector;
+mod repair;
+mod replies;
 mod request;
 mod runtime;
 mod server;
 mod storage;
+mod tenants;
+mod timeline;
 mod wal;
 pub mod world;
 

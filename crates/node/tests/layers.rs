@@ -19,6 +19,9 @@ const LAYERS: [&str; 12] = [
     "server",
 ];
 
+/// These are not yet in order among themselves, and count as part of `database`.
+const BESIDE_DATABASE: [&str; 4] = ["replies", "timeline", "tenants", "repair"];
+
 fn files_under(path: PathBuf) -> Vec<PathBuf> {
     match fs::read_dir(&path) {
         Ok(entries) => entries.flat_map(|entry| files_under(entry.unwrap().path())).collect(),
@@ -27,6 +30,7 @@ fn files_under(path: PathBuf) -> Vec<PathBuf> {
 }
 
 fn height(module: &str) -> Option<usize> {
+    let module = if BESIDE_DATABASE.contains(&module) { "database" } else { module };
     LAYERS.iter().position(|&layer| layer == module)
 }
 

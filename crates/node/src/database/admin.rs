@@ -9,19 +9,22 @@ use roost_format::{DatabaseRecord, Stored, keys};
 use roost_protocol::maintenance::MIN_SWAP_GAP;
 use roost_protocol::scheduler::Account;
 
-use super::checkpoint::{Then, checkpoint};
-use super::gc::GcIntent;
+use super::Term;
 use super::open::{HeldKey, MaintenanceLock, OpenDatabase};
-use super::quota::{abandon_import, ask_to_replace_open};
-use super::repeats::KeyUse;
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
-use super::{Term, lost_keys, marker, repeats, salvage};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::messages::Call;
+use crate::repair::{lost_keys, salvage};
+use crate::replies::repeats;
+use crate::replies::repeats::KeyUse;
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
+use crate::tenants::quota::{abandon_import, ask_to_replace_open};
+use crate::timeline::checkpoint::{Then, checkpoint};
+use crate::timeline::gc::GcIntent;
+use crate::timeline::marker;
 use crate::world::{Condition, Runtime};
 
 pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Result<Answer, Absent> {

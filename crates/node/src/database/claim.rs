@@ -1,7 +1,7 @@
 //! Claiming a database.
 //!
 //! A claim from a sealed term first replays that term's commits into the record that it writes, or
-//! if they are too large for that, into a [layer](super::spill) beneath it.
+//! if they are too large for that, into a [layer](crate::timeline::spill) beneath it.
 //!
 //! On a narrow link that would take as long again as reading them did. The claim then *borrows* them: it
 //! writes the record as it found it, with a note of where they are, and serves from what it has replayed.
@@ -26,11 +26,9 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::bucket::LONGEST_WAIT_OF_PATIENCE;
 
 use super::home::Home;
-use super::memory::Charges;
 use super::open::OpenDatabase;
-use super::spill::Spill;
 use super::table::Absent;
-use super::{Service, Term, marker, quota};
+use super::{Service, Term};
 use crate::cluster::messages::Released;
 use crate::cluster::upgrade::is_upgraded;
 use crate::config::Config;
@@ -41,6 +39,10 @@ use crate::runtime::tasks::{unless, until};
 use crate::storage::layer::Layer;
 use crate::storage::record::{read_record, replay};
 use crate::storage::store::{Store, Written};
+use crate::tenants::memory::Charges;
+use crate::tenants::quota;
+use crate::timeline::marker;
+use crate::timeline::spill::Spill;
 use crate::wal::recovery::Unreadable;
 use crate::world::{Condition, Version};
 
@@ -50,13 +52,13 @@ const NEXT_TERM_EXPECTED: Duration = Duration::from_secs(5);
 const MOST_LENDERS: usize = 4;
 
 /// What leads to a wake.
-pub(super) enum Lead {
+pub(crate) enum Lead {
     Request { may_claim: bool, looks_new: bool },
     HandedOver(Box<Released>),
 }
 
 /// Three round trips to the first commit: the record, then its swap beside the layers' heads, then the log.
-pub(super) async fn wake(
+pub(crate) async fn wake(
     term: &Term,
     account: &Account,
     lead: Lead,
@@ -283,7 +285,7 @@ pub(crate) async fn settle(
 
 /// A claim that releases at once, of a database that sleeps or whose owner is dead. False if the
 /// record has changed since it was read, or may have.
-pub(super) async fn release(
+pub(crate) async fn release(
     service: &Service,
     record: &mut DatabaseRecord,
     when: Condition,
@@ -356,7 +358,7 @@ async fn swap(
 }
 
 #[derive(Default)]
-pub(super) struct Replayed {
+pub(crate) struct Replayed {
     commits: usize,
     reading: Duration,
 }
@@ -365,7 +367,7 @@ pub(super) struct Replayed {
 /// that to be sealed.
 ///
 /// All the work is done while the sealer waits out the last read lease, so only the swap is left after that.
-pub(super) async fn inherit(
+pub(crate) async fn inherit(
     service: &Service,
     why: Purpose<'_>,
     dead: Option<TermId>,

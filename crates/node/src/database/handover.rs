@@ -24,8 +24,6 @@ use roost_format::{DatabaseName, DatabaseRecord, Tenant, TermId};
 use roost_protocol::maintenance::{MIN_SWAP_GAP, is_worth_warming};
 use roost_protocol::scheduler::Account;
 
-use super::checkpoint::{Then, checkpoint, room_for};
-use super::memory::Charges;
 use super::open::MaintenanceLock;
 use super::{Service, Term};
 use crate::cluster::envelope::ask;
@@ -35,6 +33,8 @@ use crate::cluster::roster::Peer;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::unless;
 use crate::storage::warm::Wanted;
+use crate::tenants::memory::Charges;
+use crate::timeline::checkpoint::{Then, checkpoint, room_for};
 
 /// The most that one round of warming takes. What is left then is fetched behind the requests.
 const WARMING: Duration = Duration::from_secs(3);

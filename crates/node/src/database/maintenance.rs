@@ -9,12 +9,12 @@ use futures::stream::FuturesUnordered;
 use roost_protocol::maintenance::{self, Home, Job, Limits};
 
 use super::Term;
-use super::checkpoint::{Then, checkpoint, has_large_merge_due, room_for};
-use super::gc::GcIntent;
 use super::handover::{QUIESCING, hand_over};
 use super::open::{MaintenanceLock, OpenDatabase};
-use super::{memory, quota};
 use crate::storage::store::Store;
+use crate::tenants::{memory, quota};
+use crate::timeline::checkpoint::{Then, checkpoint, has_large_merge_due, room_for};
+use crate::timeline::gc::GcIntent;
 use crate::world::{Instant, Runtime};
 
 const ROUND: Duration = Duration::from_millis(500);

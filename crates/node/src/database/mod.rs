@@ -2,28 +2,16 @@
 //! putting them to sleep.
 
 mod admin;
-mod checkpoint;
-mod claim;
-pub(crate) mod deferred;
+pub(crate) mod claim;
 mod foreign_keys;
-mod gc;
 pub(crate) mod handover;
 mod home;
-mod lost_keys;
 mod maintenance;
-mod marker;
-mod memory;
-mod open;
+pub(crate) mod open;
 pub(crate) mod orphans;
-mod pins;
-pub(crate) mod quota;
 mod rebalance;
-mod repeats;
-mod replace;
-pub(crate) mod salvage;
+pub(crate) mod replace;
 mod serve;
-mod spill;
-mod split_charge;
 mod table;
 mod term;
 
@@ -35,9 +23,6 @@ use roost_format::TermId;
 use roost_protocol::scheduler::cpu::Feedback;
 use roost_protocol::scheduler::memory::Ledger;
 
-use self::marker::FleetSighting;
-pub(crate) use self::memory::image_bytes;
-use self::quota::Ledgers;
 pub(crate) use self::serve::Origin;
 use crate::cluster::Cluster;
 use crate::cluster::messages::{Call, Outcome};
@@ -49,6 +34,8 @@ use crate::runtime::scheduler::{CpuMeter, Scheduler};
 use crate::runtime::tasks::{Tasks, unless};
 use crate::storage::Storage;
 use crate::storage::store::Store;
+use crate::tenants::quota::Ledgers;
+use crate::timeline::marker::FleetSighting;
 use crate::wal::mend;
 use crate::wal::recovery::RecoveryLogs;
 pub(crate) use claim::settle;
@@ -68,7 +55,7 @@ pub(crate) struct Service {
     pub cpu_meter: Arc<CpuMeter>,
     pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
-    fleet_sighting: FleetSighting,
+    pub fleet_sighting: FleetSighting,
     ledgers: OnceLock<Weak<dyn Ledgers>>,
     term: Mutex<Option<Arc<Term>>>,
 }
@@ -104,7 +91,7 @@ impl Service {
         self.ledgers.get_or_init(|| ledgers);
     }
 
-    fn ledgers(&self) -> Option<Arc<dyn Ledgers>> {
+    pub fn ledgers(&self) -> Option<Arc<dyn Ledgers>> {
         self.ledgers.get()?.upgrade()
     }
 

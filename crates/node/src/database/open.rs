@@ -24,22 +24,22 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::memory::{Charges, until_room};
-use super::pins::Pins;
-use super::quota::Change;
-use super::repeats::{FirstCopy, read_for_next_copy};
 use super::{Term, foreign_keys};
+use crate::replies::repeats::{FirstCopy, read_for_next_copy};
 use crate::request::Failure;
 use crate::runtime::scheduler::{Permit, Semaphores};
 use crate::runtime::tasks::{Tasks, until};
 use crate::storage::image::Image;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
+use crate::tenants::memory::{Charges, until_room};
+use crate::tenants::quota::Change;
+use crate::timeline::pins::Pins;
 use crate::wal::Gate;
 use crate::world::{Instant, Version};
 
 const GAPS_AVERAGED: u32 = 8;
 
-pub(super) struct OpenDatabase {
+pub(crate) struct OpenDatabase {
     pub name: DatabaseName,
     /// Who pays for its upkeep: the tenant of the request that woke it.
     pub account: Account,
@@ -70,7 +70,7 @@ pub(super) struct OpenDatabase {
 }
 
 /// A tenant, and whether its caller may only read.
-pub(super) type Runner = (Tenant, bool);
+pub(crate) type Runner = (Tenant, bool);
 
 struct State {
     base: Base,
@@ -131,7 +131,7 @@ impl State {
 
 /// The database's record as this term last wrote it.
 #[derive(Clone)]
-pub(super) struct Base {
+pub(crate) struct Base {
     pub image: Arc<Image>,
     pub version: Version,
     /// The number of the first block of idempotency records in each of the image's layers, and in the record.
@@ -141,7 +141,7 @@ pub(super) struct Base {
 
 /// What the maintenance round goes by.
 #[derive(Clone, Copy)]
-pub(super) struct Standing {
+pub(crate) struct Standing {
     pub last_used: Instant,
     /// The time between requests, as a moving average.
     pub request_gap: Duration,
@@ -163,7 +163,7 @@ impl Standing {
 }
 
 /// A reply that may leave the node once `needs` is durable.
-pub(super) struct Ungated {
+pub(crate) struct Ungated {
     pub reply: Bytes,
     pub needs: Option<TxId>,
     pub committed: bool,
@@ -618,7 +618,7 @@ impl Drop for Executing<'_> {
     }
 }
 
-pub(super) struct HeldKey {
+pub(crate) struct HeldKey {
     database: Arc<OpenDatabase>,
     key: RequestKey,
 }
@@ -631,7 +631,7 @@ impl Drop for HeldKey {
 }
 
 /// The sole right to checkpoint or release a database.
-pub(super) struct MaintenanceLock(Arc<OpenDatabase>);
+pub(crate) struct MaintenanceLock(Arc<OpenDatabase>);
 
 impl MaintenanceLock {
     pub fn begin(database: Arc<OpenDatabase>) -> Option<Self> {

@@ -11,15 +11,16 @@ use roost_breaks::broken;
 use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord, Stored, Tenant};
 use roost_protocol::ownership::LostSwap;
 
-use super::checkpoint::swap;
-use super::gc::GcIntent;
+use super::Term;
 use super::open::MaintenanceLock;
-use super::spill::Spill;
-use super::{Term, marker};
 use crate::cluster::admin::{AdminKind, Answer, Contents, Replacement};
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
+use crate::timeline::checkpoint::swap;
+use crate::timeline::gc::GcIntent;
+use crate::timeline::marker;
+use crate::timeline::spill::Spill;
 use crate::world::Instant;
 
 /// The replies in a replacement's idempotency record. They tell nothing of the data, so no deletion erases them.
@@ -29,14 +30,14 @@ const WAS_MISSING: &[u8] = b"-";
 const BLOCKS_PER_TURN: usize = 32;
 
 /// What a request is told that finds the idempotency record of an earlier copy.
-pub(super) fn recall(idempotency_record: &IdempotencyRecord) -> Answer {
+pub(crate) fn recall(idempotency_record: &IdempotencyRecord) -> Answer {
     match &idempotency_record.reply[..] {
         WAS_MISSING => Answer::Missing,
         _ => Failure::recorded_in(idempotency_record).map_or(Answer::Done, Answer::Refused),
     }
 }
 
-pub(super) async fn replace(
+pub(crate) async fn replace(
     term: &Arc<Term>,
     database: MaintenanceLock,
     replacement: &Replacement,
@@ -102,14 +103,14 @@ pub(super) async fn replace(
 }
 
 /// The idempotency record that a replacement leaves.
-pub(super) fn own_record(replacement: &Replacement, existed: bool) -> IdempotencyRecord {
+pub(crate) fn own_record(replacement: &Replacement, existed: bool) -> IdempotencyRecord {
     // Deleting nothing binds its key too, or a late copy could delete what is made afterwards.
     let reply = if existed || replacement.kind != AdminKind::Delete { DONE } else { WAS_MISSING };
     IdempotencyRecord::new(replacement.key, replacement.request, Bytes::from(reply))
 }
 
 /// The release that puts `contents` in the place of a database's `last` state.
-pub(super) async fn replaced(
+pub(crate) async fn replaced(
     term: &Term,
     mut last: DatabaseRecord,
     replacement: &Replacement,

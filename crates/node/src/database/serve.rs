@@ -17,13 +17,14 @@ use roost_protocol::scheduler::tuning::cpu::{
 use roost_protocol::scheduler::{Account, End};
 
 use super::open::{OpenDatabase, Runner, Ungated};
-use super::repeats::{Recalled, key_of, recall};
 use super::table::{Absent, IfUnused};
-use super::{Service, Term, admin, foreign_keys, marker};
+use super::{Service, Term, admin, foreign_keys};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
+use crate::replies::repeats::{Recalled, key_of, recall};
 use crate::request::{Description, Failure};
 use crate::runtime::scheduler::{Permit, Run, Scheduler, Ticket, Turn};
 use crate::runtime::tasks::unless;
+use crate::timeline::marker;
 use crate::world::{Condition, HangUp, Instant};
 
 /// How long a call waits for a read lease before it goes back to its router, which sends it again if its

@@ -17,9 +17,9 @@ use rustc_hash::FxHashMap;
 
 use super::claim::Lead;
 use super::open::OpenDatabase;
-use super::salvage::Wreck;
 use super::{Term, claim};
 use crate::cluster::messages::{Addressee, Released};
+use crate::repair::salvage::Wreck;
 use crate::request::{Damaged, Failure};
 use crate::world::{Instant, Runtime};
 
@@ -72,7 +72,7 @@ impl Seat {
 struct Held(Arc<OpenDatabase>);
 
 /// Keeps its database from being released.
-pub(super) struct InUse(Arc<Held>);
+pub(crate) struct InUse(Arc<Held>);
 
 impl Deref for InUse {
     type Target = Arc<OpenDatabase>;
@@ -84,7 +84,7 @@ impl Deref for InUse {
 
 /// What to do about a name that has no record.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum IfUnused {
+pub(crate) enum IfUnused {
     Create,
     /// The same, and it probably has none.
     Expect,
@@ -93,7 +93,7 @@ pub(super) enum IfUnused {
 
 /// Why a database cannot be served here.
 #[derive(Clone, Debug)]
-pub(super) enum Absent {
+pub(crate) enum Absent {
     OwnedBy(TermId),
     PerhapsAt(TermId),
     /// It is free, but this node was not asked as its home.
@@ -119,7 +119,7 @@ impl From<Damaged> for Absent {
 
 impl Table {
     /// The database, woken if need be.
-    pub(super) async fn enter(
+    pub(crate) async fn enter(
         &self,
         term: &Arc<Term>,
         account: &Account,
@@ -163,28 +163,28 @@ impl Table {
     }
 
     /// For a wake that has found no record.
-    pub(super) fn creator(&self, name: &DatabaseName) -> Option<Tenant> {
+    pub(crate) fn creator(&self, name: &DatabaseName) -> Option<Tenant> {
         self.0.lock().wakes.get(name)?.creator.clone()
     }
 
     /// When a request last joined the database's wake.
-    pub(super) fn last_asked(&self, name: &DatabaseName) -> Option<Instant> {
+    pub(crate) fn last_asked(&self, name: &DatabaseName) -> Option<Instant> {
         self.0.lock().wakes.get(name).map(|demand| demand.last_asked)
     }
 
     /// Whether the database is held, or on its way in or out.
-    pub(super) fn has_seat(&self, name: &DatabaseName) -> bool {
+    pub(crate) fn has_seat(&self, name: &DatabaseName) -> bool {
         self.0.lock().seats.contains_key(name)
     }
 
-    pub(super) fn open_database(&self, name: &DatabaseName) -> Option<Arc<OpenDatabase>> {
+    pub(crate) fn open_database(&self, name: &DatabaseName) -> Option<Arc<OpenDatabase>> {
         match self.0.lock().seats.get(name)? {
             Seat::Held(held) => Some(held.0.clone()),
             Seat::Changing(_) => None,
         }
     }
 
-    pub(super) fn open_databases(&self) -> Vec<Arc<OpenDatabase>> {
+    pub(crate) fn open_databases(&self) -> Vec<Arc<OpenDatabase>> {
         let held = |seat: &Seat| match seat {
             Seat::Held(held) => Some(held.0.clone()),
             Seat::Changing(_) => None,
@@ -195,7 +195,7 @@ impl Table {
     /// Closes a database that is not in use and runs `release`. Requests that come meanwhile wait,
     /// and then claim it anew. Does nothing if the database is in use, or `is_wanted`. No request begins
     /// between that question and the closing.
-    pub(super) async fn vacate(
+    pub(crate) async fn vacate(
         &self,
         database: &Arc<OpenDatabase>,
         is_wanted: impl FnOnce() -> bool,
@@ -224,7 +224,7 @@ impl Table {
 
     /// The same for a database that has been closed, although it may be in use. If it is being
     /// handed to `next`, the requests that wait are sent there.
-    pub(super) async fn evict(
+    pub(crate) async fn evict(
         &self,
         database: &OpenDatabase,
         next: Option<TermId>,
@@ -259,7 +259,7 @@ impl Table {
     }
 
     /// Begins to claim a database that has been handed to this term. False if it cannot.
-    pub(super) fn take_over(
+    pub(crate) fn take_over(
         &self,
         term: &Arc<Term>,
         account: &Account,
@@ -271,12 +271,12 @@ impl Table {
             || table.spawn_wake(term, account, Lead::HandedOver(Box::new(released))).is_ok()
     }
 
-    pub(super) fn wreck(&self, name: &DatabaseName) -> Option<Arc<Wreck>> {
+    pub(crate) fn wreck(&self, name: &DatabaseName) -> Option<Arc<Wreck>> {
         self.0.lock().wrecks.get(name).cloned()
     }
 
     /// After a wake that failed.
-    pub(super) fn free_seat(&self, name: &DatabaseName) {
+    pub(crate) fn free_seat(&self, name: &DatabaseName) {
         let mut table = self.0.lock();
         table.seats.remove(name);
         table.wakes.remove(name);

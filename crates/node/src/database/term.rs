@@ -5,13 +5,13 @@ use std::sync::Arc;
 use roost_format::TermId;
 
 use super::Service;
-use super::gc::{GarbageCollector, collect_layers};
 use super::maintenance::maintain;
 use super::rebalance::{Rebalancer, rebalance};
 use super::table::Table;
 use crate::cluster::membership::{Reserved, mark_member};
 use crate::runtime::scheduler::Admission;
 use crate::runtime::tasks::Tasks;
+use crate::timeline::gc::{GarbageCollector, collect_layers};
 use crate::wal::Wal;
 use crate::world::{Instant, Runtime};
 

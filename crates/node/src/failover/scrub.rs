@@ -17,10 +17,10 @@ use roost_format::{DatabaseName, DatabaseRecord, TermId, TermRecord, TermState, 
 use roost_protocol::ownership::{accounts_for, is_orphan};
 
 use super::sweep::sweep;
-use crate::database::deferred::FIRST_WAIT;
 use crate::database::{Service, orphans};
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::PAGE_KEYS;
+use crate::timeline::deferred::FIRST_WAIT;
 
 const STEP: Duration = Duration::from_secs(10);
 /// Layers are by far the most, and have half of the steps.

@@ -1,4 +1,4 @@
-//! Making the [deferred searches](crate::database::deferred) that are due.
+//! Making the [deferred searches](crate::timeline::deferred) that are due.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,9 +9,10 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::suspicion::sweeper;
 
 use super::sweep::{DATABASES_AT_ONCE, sweep};
-use crate::database::deferred::{FIRST_WAIT, defer_next};
-use crate::database::{Service, Term, orphans, quota};
+use crate::database::{Service, Term, orphans};
 use crate::runtime::purpose::Purpose;
+use crate::tenants::quota;
+use crate::timeline::deferred::{FIRST_WAIT, defer_next};
 
 const LIST_EVERY: Duration = Duration::from_secs(30);
 

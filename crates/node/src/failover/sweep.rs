@@ -22,12 +22,12 @@ use super::erase::erase_deleted;
 use crate::cluster::membership;
 use crate::cluster::membership::mark_member;
 use crate::database;
-use crate::database::deferred::{FIRST_WAIT, defer};
 use crate::database::{Service, Term, orphans};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::{LATE_WRITES, Written};
+use crate::timeline::deferred::{FIRST_WAIT, defer};
 use crate::wal::recovery::is_dropped;
 use crate::world::{Condition, Instant, Runtime};
 

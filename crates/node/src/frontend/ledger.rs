@@ -2,7 +2,7 @@
 //!
 //! It is an ordinary database, under a name that no client can use, with a row for each of the
 //! tenant's databases. So it is durable, serial and fenced as any other is, its commits share the log's
-//! writes, and it sleeps while the tenant does not grow. [`crate::database::quota`] says when it is asked.
+//! writes, and it sleeps while the tenant does not grow. [`crate::tenants::quota`] says when it is asked.
 //!
 //! Each row has the version (epoch, then transaction) of the state that it was written for. A raise
 //! is safe at any time, since it can only overcount. A row is lowered only for a durable state
@@ -29,9 +29,9 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::Frontend;
-use crate::database::deferred::defer;
-use crate::database::quota::{Entry, Ledgers};
 use crate::request::{Failure, Request};
+use crate::tenants::quota::{Entry, Ledgers};
+use crate::timeline::deferred::defer;
 use crate::world::{BoxFuture, Instant, Runtime};
 
 /// A database with no pages is charged nothing, and is not counted. Its row stays, for its version.

@@ -11,6 +11,7 @@ use crate::cluster::witness;
 use crate::cluster::{dialling, envelope, membership, placement, probe};
 use crate::database::{self, Origin, handover};
 use crate::failover::health;
+use crate::repair::salvage;
 use crate::runtime::tasks::unless;
 use crate::world::{CallError, HangUp};
 
@@ -107,7 +108,7 @@ impl Node {
             Message::Claim(tenant, released) => {
                 Reply::of(&handover::handle_claim(&server.service, to, tenant, *released))
             }
-            Message::Holds(name) => Reply::of(&database::salvage::is_held(&server.service, &name)),
+            Message::Holds(name) => Reply::of(&salvage::is_held(&server.service, &name)),
             Message::Carry(parcel) => {
                 let carried = unless(hang_up, Box::pin(server.store.carry(*parcel)));
                 let won = server.tasks.within(server.config.patience, carried).await;

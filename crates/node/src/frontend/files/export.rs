@@ -17,12 +17,12 @@ use tokio::sync::mpsc;
 use super::limits::size_buffer;
 use super::{ask, refused, stay};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
-use crate::database::image_bytes;
 use crate::frontend::Frontend;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
 use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, unpack_all};
+use crate::tenants::memory::image_bytes;
 use crate::world::Runtime;
 
 /// A transfer is given up when the bucket, or its client, has not moved one stretch in this time.

@@ -24,9 +24,9 @@ pub(super) use self::space::Space;
 use super::{Frontend, router};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::cluster::messages::{Outcome, Work};
-use crate::database::quota::Ledgers;
 use crate::request::Failure;
 use crate::runtime::tasks::unless;
+use crate::tenants::quota::Ledgers;
 use crate::world::Runtime;
 
 /// A dated copy arrives with two minutes of its key left.

@@ -2,7 +2,7 @@
 //!
 //! A term lists a database in its own record, as a *GC intent*, before it writes or drops a layer of it, and
 //! until nothing is left to delete. The list goes out with the lease, so it costs no write. The
-//! sweep looks for [orphans](super::orphans) among the layers of those that a dead term had listed.
+//! sweep looks for [orphans](crate::database::orphans) among the layers of those that a dead term had listed.
 //!
 //! The list has a limit, at which checkpoints wait for deletions. But if the bucket refuses deletes
 //! altogether, waiting would stop the node, and garbage is the lesser harm. Databases then leave the
@@ -19,7 +19,7 @@ use roost_format::{DatabaseName, LayerRef, NewLayer, PartId, Subject, Tenant, ke
 use roost_protocol::scheduler::Account;
 
 use super::deferred::{FIRST_WAIT, defer};
-use super::{Term, orphans};
+use crate::database::{Term, orphans};
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
 use crate::storage::layer::Layer;

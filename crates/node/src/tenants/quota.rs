@@ -26,14 +26,14 @@ use roost_protocol::quota::{charge, limit_when_deleting};
 use roost_protocol::rules::StorageQuota;
 use roost_protocol::scheduler::Account;
 
-use super::deferred::{FIRST_WAIT, defer};
-use super::open::OpenDatabase;
-use super::{Service, Term};
 use crate::cluster::admin::Contents;
+use crate::database::open::OpenDatabase;
+use crate::database::{Service, Term};
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
 use crate::storage::layer::has_live_idempotency_records;
 use crate::storage::record::read_record;
+use crate::timeline::deferred::{FIRST_WAIT, defer};
 use crate::world::{BoxFuture, Instant, Runtime};
 
 /// A ledger is a database, which may be on any node. So reaching it is a job for a layer above this one.
@@ -76,7 +76,7 @@ impl Entry {
 }
 
 /// After a job that may have ended the database's epoch.
-pub(super) fn restate_if_over(service: &Service, database: &OpenDatabase) {
+pub(crate) fn restate_if_over(service: &Service, database: &OpenDatabase) {
     let was_asked =
         database.may_be_overcharged.load(Relaxed) || database.must_end_by.lock().is_some();
     if was_asked && database.is_over() {
@@ -85,7 +85,7 @@ pub(super) fn restate_if_over(service: &Service, database: &OpenDatabase) {
 }
 
 /// Has the charge set to what the database holds, if a quota covers it.
-pub(super) fn restate(service: &Service, name: &DatabaseName) {
+pub(crate) fn restate(service: &Service, name: &DatabaseName) {
     if let Some(ledgers) = service.ledgers() {
         drop(ledgers.recount_soon(name));
     }
@@ -93,7 +93,7 @@ pub(super) fn restate(service: &Service, name: &DatabaseName) {
 
 /// How a commit changes its database's charge.
 #[derive(Clone, Copy)]
-pub(super) struct Change {
+pub(crate) struct Change {
     from: u64,
     to: u64,
     only_deletes: bool,
@@ -148,7 +148,7 @@ impl Change {
 
 /// For a deletion, an import or a fork, which ends the epoch with so many pages. Commits go on until it does,
 /// so the ledger is asked even if the database is larger now.
-pub(super) async fn ask_to_replace(
+pub(crate) async fn ask_to_replace(
     service: &Service,
     Account { tenant, database: name }: &Account,
     epoch: Epoch,
@@ -171,7 +171,7 @@ pub(super) async fn ask_to_replace(
 
 /// The same at the database's owner. An import's raise stands for as long as the epoch lasts, so if the
 /// import has not ended that by its deadline, the owner must.
-pub(super) async fn ask_to_replace_open(
+pub(crate) async fn ask_to_replace_open(
     service: &Service,
     database: &OpenDatabase,
     account: &Account,
@@ -189,21 +189,21 @@ pub(super) async fn ask_to_replace_open(
 }
 
 /// For an import that has been refused after its raise, and so will not be tried again in this epoch.
-pub(super) fn abandon_import(service: &Service, database: &OpenDatabase, deadline: Instant) {
+pub(crate) fn abandon_import(service: &Service, database: &OpenDatabase, deadline: Instant) {
     if let Some(by) = database.must_end_by.lock().as_mut().filter(|by| **by == deadline) {
         *by = service.tasks.now();
     }
 }
 
 /// Whether some quota may refuse what `tenant` writes to this database.
-pub(super) fn has_a_say(service: &Service, name: &DatabaseName, tenant: &Tenant) -> bool {
+pub(crate) fn has_a_say(service: &Service, name: &DatabaseName, tenant: &Tenant) -> bool {
     !matches!(quota_for(service, name, tenant), Ok(None))
 }
 
 /// No quota counts the replies that are kept for repeats, and they expire only while their database
 /// is awake. So under a quota, one that has more than fit in its record stays awake until they have.
 /// A name that stands for no database is not counted at all, and may sleep on next to nothing.
-pub(super) fn keeps_awake(service: &Service, database: &OpenDatabase) -> bool {
+pub(crate) fn keeps_awake(service: &Service, database: &OpenDatabase) -> bool {
     if !has_a_say(service, &database.name, &database.account.tenant) {
         return false;
     }
@@ -220,7 +220,7 @@ fn allowed_reply_bytes(exists: bool) -> usize {
 
 /// For a database that is kept awake. If this term ends, its sweep finds only the databases in its
 /// log, so one that has just been checkpointed commits nothing.
-pub(super) fn stay_in_log(term: &Term, database: &OpenDatabase) {
+pub(crate) fn stay_in_log(term: &Term, database: &OpenDatabase) {
     let key = RequestKey::made_up(term.tasks.random_bytes());
     let record = IdempotencyRecord::new(key, 0, Bytes::from_static(b"null"));
     let holder = term.service.memory.holder(&database.account);
@@ -231,14 +231,14 @@ pub(super) fn stay_in_log(term: &Term, database: &OpenDatabase) {
 
 /// For a database that is kept awake under a name that no quota covers. A sweep could not tell whose
 /// replies those are, so the bucket is told.
-pub(super) fn name_the_hoarder(term: &Term, database: &OpenDatabase) {
+pub(crate) fn name_the_hoarder(term: &Term, database: &OpenDatabase) {
     if term.service.policy.in_force().storage_quota_over(&database.name).is_none() {
         look_again_later(term, database);
     }
 }
 
 /// Leaves a deferred search, which wakes the database for as long as it sleeps on too many replies.
-pub(super) fn look_again_later(term: &Term, database: &OpenDatabase) {
+pub(crate) fn look_again_later(term: &Term, database: &OpenDatabase) {
     let (service, Account { tenant, database: name }) = (term.service.clone(), &database.account);
     if !database.has_deferred_search.swap(true, Relaxed) {
         let subject = Subject::Quota(tenant.clone(), name.clone());
@@ -255,7 +255,7 @@ fn is_hoarding(record: &DatabaseRecord) -> bool {
 }
 
 /// For a sweep, which may have found or left a database asleep.
-pub(super) async fn wake_if_hoarding(service: &Service, record: &DatabaseRecord) {
+pub(crate) async fn wake_if_hoarding(service: &Service, record: &DatabaseRecord) {
     let Some(quota) = service.policy.in_force().storage_quota_over(&record.name) else { return };
     let Some(ledgers) = service.ledgers().filter(|_| is_hoarding(record)) else { return };
     let account = Account { tenant: quota.tenant, database: record.name.clone() };

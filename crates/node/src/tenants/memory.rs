@@ -10,8 +10,8 @@ use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, OverShare, Recla
 use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
 use roost_protocol::scheduler::tuning::memory::{MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES};
 
-use super::open::OpenDatabase;
 use super::split_charge::SplitCharge;
+use crate::database::open::OpenDatabase;
 use crate::runtime::tasks::Tasks;
 use crate::storage::image::Image;
 use crate::storage::layer::has_live_idempotency_records;
@@ -27,7 +27,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// nothing, and take the writes of the sleeps that would.
 const SMALLEST_EARLY_CHECKPOINT_BYTES: u64 = 256 << 10;
 
-pub(super) struct Charges {
+pub(crate) struct Charges {
     /// It is paid by whoever wrote last, or else by whoever woke the database.
     image: Charge,
     /// The uncheckpointed commits, as pages and as the log's records.
@@ -141,7 +141,7 @@ impl Charges {
 }
 
 /// Waits for a commit of `bytes` to have room, but only `until` then.
-pub(super) async fn until_room(tasks: &Tasks, holder: &Holder, bytes: usize, until: Instant) {
+pub(crate) async fn until_room(tasks: &Tasks, holder: &Holder, bytes: usize, until: Instant) {
     while tasks.now() < until && holder.check(Use::Writes, bytes).is_err() {
         tasks.sleep(ASK_AGAIN).await;
     }
@@ -163,7 +163,7 @@ enum Way {
 
 /// Ends the idle streams that the ledger wants back. Returns the jobs that it wants run, each with
 /// its index in `databases`.
-pub(super) fn reclaim(
+pub(crate) fn reclaim(
     ledger: &Ledger,
     databases: &[Arc<OpenDatabase>],
     standings: &[Standing],

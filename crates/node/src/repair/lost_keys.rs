@@ -23,12 +23,14 @@ use roost_protocol::idempotency::LIFETIME;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Holder;
 
-use super::open::OpenDatabase;
 use super::salvage::read_marker;
-use super::{Service, Term, marker, repeats};
 use crate::cluster::admin::{AdminKind, Replacement};
 use crate::cluster::messages::Call;
+use crate::database::open::OpenDatabase;
+use crate::database::{Service, Term};
+use crate::replies::repeats;
 use crate::request::Failure;
+use crate::timeline::marker;
 
 const NOTICE: RequestKey = RequestKey(*b"records are lost");
 /// A database's age stands still while it sleeps, so the wall clock ends a notice too. This is twice
@@ -41,7 +43,7 @@ const NOTE_RENEWED_AFTER: Duration = Duration::from_secs(60);
 ///
 /// A transaction is called lost only while the record of its commit would still be kept. So the
 /// database is also made older than that for every baton there is, but not for the records that are left.
-pub(super) fn leave_notice(term: &Term, record: &mut DatabaseRecord, jumped_to: Option<Epoch>) {
+pub(crate) fn leave_notice(term: &Term, record: &mut DatabaseRecord, jumped_to: Option<Epoch>) {
     // Each jump is by more epochs than a database is ever awake for seconds.
     let past_the_unknown = Duration::from_secs(jumped_to.map_or(0, |epoch| epoch.0));
     let older_by = past_the_unknown.saturating_sub(record.age.0).max(LIFETIME * 2);
@@ -55,7 +57,7 @@ pub(super) fn leave_notice(term: &Term, record: &mut DatabaseRecord, jumped_to: 
 }
 
 /// For a request whose key has no record. `Some` is what it must be told in place of a commit.
-pub(super) async fn refusal(
+pub(crate) async fn refusal(
     term: &Term,
     call: &Call,
     database: &OpenDatabase,
@@ -80,13 +82,13 @@ fn in_doubt() -> Failure {
 }
 
 /// What takes the place of a creation marker that is lost.
-pub(super) fn marker_with_notice(service: &Service) -> CreationMarker {
+pub(crate) fn marker_with_notice(service: &Service) -> CreationMarker {
     let replacements = vec![(NOTICE, service.tasks.wall_clock().as_secs())];
     CreationMarker { replacements, ..CreationMarker::default() }
 }
 
 /// Comes before anything that settles a replacement under a client's key.
-pub(super) async fn note_replacement(
+pub(crate) async fn note_replacement(
     service: &Service,
     account: &Account,
     has_marker: bool,
@@ -115,7 +117,7 @@ pub(super) async fn note_replacement(
 }
 
 /// For a replacement of a damaged database, whose key is not among the records that are left of it.
-pub(super) async fn check_replacement(
+pub(crate) async fn check_replacement(
     service: &Service,
     call: &Call,
     key: RequestKey,

@@ -15,8 +15,8 @@ use roost_format::{CreationMarker, Damage, DatabaseName, DatabaseRecord, Stored,
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
-use super::open::OpenDatabase;
-use super::{Service, Term};
+use crate::database::open::OpenDatabase;
+use crate::database::{Service, Term};
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
@@ -28,7 +28,7 @@ const SIGHTING_KEPT: Duration = Duration::from_secs(1);
 
 /// The latest look for `fleet`: when it ended, and whether it found it.
 #[derive(Default)]
-pub(super) struct FleetSighting(Mutex<Option<(Instant, bool)>>);
+pub(crate) struct FleetSighting(Mutex<Option<(Instant, bool)>>);
 
 /// All who ask at about the same time share one read.
 async fn has_fleet_record(service: &Service) -> bool {
@@ -44,7 +44,7 @@ async fn has_fleet_record(service: &Service) -> bool {
 
 /// A database's record, for a client. If it has none, a conditional write or [`confirm_unused`] must
 /// follow before the client is told anything.
-pub(super) async fn find_record(
+pub(crate) async fn find_record(
     term: &Term,
     account: &Account,
     looks_new: bool,
@@ -64,7 +64,7 @@ pub(super) async fn find_record(
 }
 
 /// A store that denies an object to readers may still list it.
-pub(super) async fn confirm_unused(service: &Service, account: &Account) -> Result<(), Failure> {
+pub(crate) async fn confirm_unused(service: &Service, account: &Account) -> Result<(), Failure> {
     let key = keys::database(&account.database);
     if Box::pin(service.store.is_listed(Purpose::Client(account), &key)).await {
         return Err(Failure::retry(format_args!("The bucket lists {key}, but did not give it")));
@@ -108,7 +108,7 @@ fn look_for_evidence(
 }
 
 /// With the condition on which it can be replaced.
-pub(super) async fn read(
+pub(crate) async fn read(
     service: &Service,
     account: &Account,
 ) -> (Result<CreationMarker, Damage>, Condition) {
@@ -120,7 +120,7 @@ pub(super) async fn read(
 }
 
 /// Whether it has won.
-pub(super) async fn write(
+pub(crate) async fn write(
     service: &Service,
     account: &Account,
     marker: &CreationMarker,
@@ -132,7 +132,7 @@ pub(super) async fn write(
 
 /// For a claim that has won. The write goes out beside the first commit's segment. It shares the claim's
 /// turn, since a request that has committed can no longer be refused for its tenant's share.
-pub(super) fn mark_soon(term: &Term, database: &OpenDatabase, is_new: bool) {
+pub(crate) fn mark_soon(term: &Term, database: &OpenDatabase, is_new: bool) {
     if database.image().record.has_marker {
         return database.marked.cancel();
     }
@@ -146,7 +146,7 @@ pub(super) fn mark_soon(term: &Term, database: &OpenDatabase, is_new: bool) {
 }
 
 /// For the swaps that take commits out of a log. Whoever died before them, the mark is written then.
-pub(super) async fn make_sure(service: &Service, record: &mut DatabaseRecord) {
+pub(crate) async fn make_sure(service: &Service, record: &mut DatabaseRecord) {
     if !record.has_marker {
         mark(&service.store, Purpose::Upkeep, &record.name, false).await;
         record.has_marker = true;

@@ -15,12 +15,13 @@ use roost_format::{IdempotencyBlock, IdempotencyRecord, RequestKey, Step};
 use roost_protocol::idempotency::{Kept, has_expired};
 use roost_protocol::scheduler::memory::{Holder, Use};
 
-use super::checkpoint::{Then, checkpoint, room_for};
-use super::open::{HeldKey, MaintenanceLock, OpenDatabase, Ungated};
-use super::{Term, lost_keys};
 use crate::cluster::messages::{Call, Sql};
+use crate::database::Term;
+use crate::database::open::{HeldKey, MaintenanceLock, OpenDatabase, Ungated};
+use crate::repair::lost_keys;
 use crate::request::Failure;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
+use crate::timeline::checkpoint::{Then, checkpoint, room_for};
 use crate::world::{Instant, Runtime};
 
 /// A repeat waits here this long for its first copy, and is then sent back to be sent again. Only
@@ -30,13 +31,13 @@ const REPEAT_WAIT: Duration = Duration::from_secs(1);
 /// A block of this size takes about as long to unpack as its request did to read.
 const UNPACKED_IN_PLACE_BYTES: usize = 32 << 10;
 
-pub(super) enum Recalled {
+pub(crate) enum Recalled {
     Repeat(Ungated),
     First(Box<FirstCopy>),
 }
 
 /// A request that has left no reply yet. Other copies of it wait until this is dropped.
-pub(super) struct FirstCopy {
+pub(crate) struct FirstCopy {
     key: RequestKey,
     hash: u64,
     step: Option<Step>,
@@ -85,7 +86,7 @@ fn refusal_binds_key(sql: &Sql) -> bool {
 }
 
 /// For a request that needs a commit after all, while a record of its key may lie unread.
-pub(super) async fn read_for_next_copy(
+pub(crate) async fn read_for_next_copy(
     term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     holder: &Holder,
@@ -95,7 +96,7 @@ pub(super) async fn read_for_next_copy(
 }
 
 /// Reads the idempotency records that the database's wake had no memory for, if there is some now.
-pub(super) async fn read_old_records(
+pub(crate) async fn read_old_records(
     term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     holder: &Holder,
@@ -127,7 +128,7 @@ pub(super) async fn read_old_records(
     Ok(())
 }
 
-/// Only a wake that meets the damage leads to [salvage](super::salvage), and reads could keep this one going.
+/// Only a wake that meets the damage leads to [salvage](crate::repair::salvage), and reads could keep this one going.
 async fn release_damaged(term: Arc<Term>, lock: MaintenanceLock) {
     let Some(_room) = room_for(&term, &lock).await else { return };
     lock.close_unless(|_| false);
@@ -136,13 +137,13 @@ async fn release_damaged(term: Arc<Term>, lock: MaintenanceLock) {
 }
 
 /// What a request's key has been used for.
-pub(super) enum KeyUse {
+pub(crate) enum KeyUse {
     Nothing,
     ThisRequest(IdempotencyRecord),
     AnotherRequest,
 }
 
-pub(super) async fn key_use(
+pub(crate) async fn key_use(
     term: &Term,
     holder: &Holder,
     look_up: impl Fn(RequestKey) -> Option<Kept>,
@@ -160,7 +161,7 @@ pub(super) async fn key_use(
 }
 
 /// The refusal has a record of its own, since that of the key's first use may be about to expire.
-pub(super) async fn bind_reused_key(
+pub(crate) async fn bind_reused_key(
     term: &Term,
     database: &OpenDatabase,
     by: (Caller, &Holder),
@@ -173,14 +174,14 @@ pub(super) async fn bind_reused_key(
 
 /// A client that sets no key may still send a COMMIT twice, and should get the same reply. So its
 /// step stands in for one.
-pub(super) fn key_of(sql: &Sql, request: &Request) -> RequestKey {
+pub(crate) fn key_of(sql: &Sql, request: &Request) -> RequestKey {
     let stand_in = request.transaction_step().filter(|_| !sql.key_is_clients);
     stand_in.map_or(sql.key, |(step, _)| Step::key(step))
 }
 
 /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
 /// no turn, so retries add nothing to the queue for CPU.
-pub(super) async fn recall(
+pub(crate) async fn recall(
     term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     call: &Call,
@@ -258,7 +259,7 @@ fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled
     Ok(Recalled::Repeat(Ungated { reply: record.reply, needs, committed: false }))
 }
 
-pub(super) async fn hold(
+pub(crate) async fn hold(
     term: &Term,
     database: &Arc<OpenDatabase>,
     key: RequestKey,
@@ -268,7 +269,7 @@ pub(super) async fn hold(
 }
 
 /// The latest record that `key` finds. `holder` pays for unpacking it.
-pub(super) async fn find(
+pub(crate) async fn find(
     term: &Term,
     database: &OpenDatabase,
     holder: &Holder,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roost_format::{DeferredSearch, SearchId, Stored, Subject, keys};
 
-use super::Service;
+use crate::database::Service;
 use crate::runtime::purpose::Purpose;
 use crate::world::Condition;
 

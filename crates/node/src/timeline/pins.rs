@@ -14,7 +14,7 @@ use crate::world::Instant;
 const MAX_PINS: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Pins {
+pub(crate) struct Pins {
     open: Vec<Held>,
     uploads: Option<Uploads>,
 }

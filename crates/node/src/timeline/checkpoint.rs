@@ -14,16 +14,18 @@ use roost_protocol::ownership::LostSwap;
 use roost_protocol::scheduler::memory::Charge;
 
 use super::gc::GcIntent;
-use super::open::{Base, MaintenanceLock, OpenDatabase};
+use super::marker;
 use super::spill::Spill;
-use super::{Term, marker, quota};
 use crate::cluster::messages::Released;
+use crate::database::Term;
+use crate::database::open::{Base, MaintenanceLock, OpenDatabase};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::image::Image;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::{is_new_to, pack_pages};
 use crate::storage::store::Written;
+use crate::tenants::quota;
 use crate::world::{Condition, Version};
 
 /// Layers are merged when they have more garbage than live bytes. No quota counts expired replies, so
@@ -31,7 +33,7 @@ use crate::world::{Condition, Version};
 const HOARD_WEIGHT: u64 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Then {
+pub(crate) enum Then {
     Keep,
     /// The database has been closed: the epoch is dead from the moment that the swap is sent.
     Release,
@@ -46,7 +48,7 @@ pub(super) enum Then {
 /// While memory is crowded, wakes are refused until checkpoints and sleeps have made room. So clients are
 /// waiting for those, and the log and the peers should yield to them as they do to clients.
 /// But a checkpoint never holds clients' room on the link, since it waits for commits and reads that need it.
-pub(super) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<impl Sized + use<>> {
+pub(crate) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<impl Sized + use<>> {
     let bytes = database.standing(term.tasks.now()).uncheckpointed_bytes;
     let why = Purpose::Checkpoint(&database.account);
     let token =
@@ -57,7 +59,7 @@ pub(super) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<imp
 
 /// Whether a checkpoint made now would probably merge more than a release may. Such a database is
 /// checkpointed while it is still open, and released afterwards.
-pub(super) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool {
+pub(crate) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool {
     let now = term.tasks.now();
     let (base, changed_bytes) = (database.base(), database.standing(now).uncheckpointed_bytes);
     let record = &base.image.record;
@@ -89,10 +91,10 @@ pub(super) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool 
 }
 
 /// The bucket contradicts what this term knows, and the term resigns.
-pub(super) struct Contradicted;
+pub(crate) struct Contradicted;
 
 /// The caller has had its turn. Returns the record of a release, unless someone has claimed it already.
-pub(super) async fn checkpoint(
+pub(crate) async fn checkpoint(
     term: &Arc<Term>,
     database: &MaintenanceLock,
     then: Then,
@@ -248,7 +250,7 @@ pub(super) async fn checkpoint(
 }
 
 /// An owner knows better than a record that someone has removed or set back, and writes over it.
-pub(super) async fn swap(
+pub(crate) async fn swap(
     term: &Term,
     why: Purpose<'_>,
     record: &DatabaseRecord,

@@ -4,7 +4,7 @@
 //! one swap that replaces the database, which is a claim and a release at once. It is conditional on the
 //! version of the record that was judged, and is sent only when no owner can be serving: the record names
 //! none, or a term whose log has been ended, or this one, whose seat the [`Wreck`] holds. An import's layers bear the
-//! epoch that the swap ends, and are safe from a search for orphans just as a [spill](super::spill) is.
+//! epoch that the swap ends, and are safe from a search for orphans just as a [spill](crate::timeline::spill) is.
 //!
 //! The idempotency records that can still be read are carried over, with a [notice](super::lost_keys) if any cannot.
 
@@ -23,26 +23,29 @@ use roost_protocol::ownership::{begin_epoch, predecessor};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
-use super::claim::inherit;
-use super::gc::GcIntent;
-use super::memory::Charges;
-use super::pins::Pins;
-use super::quota::ask_to_replace;
-use super::repeats::KeyUse;
-use super::replace::{own_record, recall, replaced};
-use super::spill::Spill;
-use super::{Service, Term, lost_keys, marker, repeats};
+use super::lost_keys;
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Call, Message};
 use crate::cluster::roster::Peer;
 use crate::cluster::{membership, unlisted};
+use crate::database::claim::inherit;
+use crate::database::replace::{own_record, recall, replaced};
+use crate::database::{Service, Term};
+use crate::replies::repeats;
+use crate::replies::repeats::KeyUse;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::is_marked;
 use crate::storage::store::Written;
+use crate::tenants::memory::Charges;
+use crate::tenants::quota::ask_to_replace;
+use crate::timeline::gc::GcIntent;
+use crate::timeline::marker;
+use crate::timeline::pins::Pins;
+use crate::timeline::spill::Spill;
 use crate::wal::recovery::Unreadable;
 use crate::wal::{Unfenced, fence_without_record};
 use crate::world::{Condition, Instant, Runtime};
@@ -51,7 +54,7 @@ use crate::world::{Condition, Instant, Runtime};
 const LEAST_JUMP: u64 = 1 << 30;
 
 /// What is left of a wake that found damage. It keeps the database's seat, so no other wake begins here.
-pub(super) struct Wreck(Arc<Mutex<Option<Standing>>>);
+pub(crate) struct Wreck(Arc<Mutex<Option<Standing>>>);
 
 /// `None` once the seat has been given up.
 struct Standing {
@@ -80,7 +83,7 @@ impl Wreck {
 }
 
 /// For an operation whose wake has failed with `damage`.
-pub(super) async fn serve(
+pub(crate) async fn serve(
     term: &Arc<Term>,
     call: &Call,
     what: &AdminOp,
@@ -397,7 +400,7 @@ async fn is_sealed(service: &Service, why: Purpose<'_>, term: TermId) -> Result<
 }
 
 /// `None` if it is lost.
-pub(super) async fn read_marker(
+pub(crate) async fn read_marker(
     service: &Service,
     account: &Account,
 ) -> Result<(Option<CreationMarker>, Condition), Failure> {

@@ -4,7 +4,7 @@
 //! still live. Usually that is little, and costs no write but the swap. If it is too much for one
 //! object, the excess goes to a layer first, as it would at a checkpoint.
 //!
-//! **Why no search for [orphans](super::orphans) deletes that layer before it is named.** The layer
+//! **Why no search for [orphans](crate::database::orphans) deletes that layer before it is named.** The layer
 //! bears the epoch that the swap ends, and a random number far above that epoch's revisions, as an
 //! import's layers do. The epoch's own owner spares such numbers. Anyone else deletes the layer only
 //! after a swap of its own has taken the record to a later epoch, in a record that does not name it.
@@ -18,15 +18,15 @@
 
 use roost_format::{DatabaseRecord, IdempotencyBlock, LayerId, NewLayer};
 
-use super::Term;
 use super::gc::GcIntent;
 use crate::config::Config;
+use crate::database::Term;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::LATE_WRITES;
 
 /// A layer that is in the bucket, and that a swap is about to name.
-pub(super) struct Spill {
+pub(crate) struct Spill {
     layer: NewLayer,
     idempotency_records: Vec<IdempotencyBlock>,
     unnamed: Unnamed,
