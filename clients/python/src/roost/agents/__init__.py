@@ -27,11 +27,11 @@ from agents.memory import (
 from agents.run_internal import session_persistence
 
 from . import _refills as refills
-from ._async import AsyncClient
-from ._databases import Databases, Query, expect, inserts, or_empty, read
-from ._errors import Conflict, SqlError
-from ._hrana import Row, Statement
-from ._sync import Client
+from .._async import AsyncClient
+from .._databases import Databases, Query, expect, inserts, or_empty, read
+from .._errors import Conflict, SqlError
+from .._hrana import Row, Statement
+from .._sync import Client
 
 __all__ = ["RoostSession"]
 

@@ -24,7 +24,7 @@ from typing import Any
 
 from agents.memory import OpenAIResponsesCompactionSession, Session, await_session_mutation
 
-from ._errors import Rejected
+from .._errors import Rejected
 
 REFILLER = "_replace_underlying_session_items"
 _PATIENCE_S = 2.0
