@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import inspect
 import itertools
 import operator
 import os
@@ -23,7 +22,7 @@ from langgraph.checkpoint.conformance import checkpointer_test, validate
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.errors import GraphInterrupt
 from langgraph.graph import START, MessagesState, StateGraph
-from langgraph.pregel import Pregel
+from langgraph.pregel._loop import SyncPregelLoop
 from langgraph.types import Command, Durability, RetryPolicy, StateUpdate, interrupt
 from proxy import EXPIRED, Proxy
 
@@ -842,7 +841,7 @@ def test_a_node_may_handle_the_failure_of_a_graph_that_has_a_thread_of_its_own(
 def test_a_run_that_nothing_watches_is_refused(
     client: roost.Client, name: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Pregel, "stream", inspect.unwrap(Pregel.stream))
+    monkeypatch.setattr("langgraph.pregel.main.SyncPregelLoop", SyncPregelLoop)
     with pytest.raises(RuntimeError, match="does not support this version"):
         turns(RoostSaver(client)).invoke({"log": []}, thread(name))
 
@@ -1059,7 +1058,6 @@ async def test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_f
     assert len(answered) == len(proxy.seen) - 1 > 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 async def test_closing_a_stream_of_events_waits_for_a_save_that_a_subclass_holds_back(
     client: roost.Client, name: str
 ) -> None:
@@ -1087,7 +1085,7 @@ async def test_closing_a_stream_of_events_waits_for_a_save_that_a_subclass_holds
     for _ in range(200):
         await asyncio.sleep(0.001)
     closing = asyncio.ensure_future(events.aclose())
-    has_closed_early, _ = await asyncio.wait([closing], timeout=30)
+    has_closed_early, _ = await asyncio.wait([closing], timeout=2)
     may_pass.set()
     await closing
     assert not has_closed_early

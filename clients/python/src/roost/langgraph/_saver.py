@@ -20,13 +20,12 @@ from .._databases import Databases
 from .._plan import Plan
 from .._sync import Client
 from ._delta import Ancestry
+from ._loop import install_loops
 from ._pieces import Hints
-from ._run import in_run, saving, watch_logs, watch_runs
+from ._run import in_run
+from ._streams import watch_aborts, watch_logs
 from ._thread import Thread
 from ._update import watch_updates
-
-watch_runs()
-watch_updates()
 
 
 class RoostSaver(BaseCheckpointSaver[str]):
@@ -137,7 +136,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        with saving(config):
+        with in_run(config):
             plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
             return await self._databases.arun(plan)
 
@@ -159,7 +158,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        with saving(config):
+        with in_run(config):
             plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
             await self._databases.arun(plan)
 
@@ -202,4 +201,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         return Thread(thread_id, self._databases.database(thread_id), self.serde, self._hints)
 
 
+install_loops()
+watch_updates()
+watch_aborts()
 watch_logs(RoostSaver)

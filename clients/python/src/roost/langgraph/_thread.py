@@ -161,7 +161,8 @@ class Thread:
         batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
         if isinstance(checkpoint_id, _ReadId) and (update := update_of(config)):
             update.writes.setdefault((self._database.name, ns), []).extend(batch)
-        elif rows:
+        elif batch:
+            # With no writes, this only claims the checkpoint for a run that resumes from it.
             yield from self._save(lambda *_: (batch, {}))
 
     def _save(self, statements: _Statements) -> Plan[None]:

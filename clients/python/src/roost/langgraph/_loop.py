@@ -1,0 +1,251 @@
+"""Subclasses of LangGraph's two private loops, which make a run wait for its saves.
+
+Unless the caller chose `durability="async"` or `"exit"`:
+
+1. No node starts until every save that its graph has begun is durable.
+2. A graph that resumes without saving anything first claims its checkpoint with an empty write.
+   The saver refuses that write if another worker has written since the read.
+3. A `@task`'s result reaches its caller only once it is durable.
+
+Under any durability:
+
+4. Once a save has failed, no node starts, no state is streamed, and the root raises that error.
+5. A run ends only after its saves, even if it is closed or cancelled.
+
+LangGraph's `durability="sync"` gives less. It does not wait for a run's input, a `Command`, a fork
+or a `@task`'s result. No public interface can fill the gap, because a saver learns of a save only
+when a background thread gets to it, and by then the node may be running. The loop sees each save as
+it is submitted, so it also covers the time that a subclass or a wrapper of the saver holds it back.
+
+A run that never calls a RoostSaver behaves as under LangGraph's own loops.
+"""
+
+import asyncio
+import concurrent.futures
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from typing import Any, Self
+
+from langchain_core.runnables.config import ContextThreadPoolExecutor
+from langgraph._internal._constants import CONFIG_KEY_DURABILITY, NULL_TASK_ID
+from langgraph.errors import GraphBubbleUp
+from langgraph.pregel import main
+from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
+from langgraph.types import PregelExecutableTask
+
+from ._run import RUN_KEY, Run, run_of
+
+FAILURE_NOTE = "The LangGraph run has stopped, because its checkpointer failed."
+
+
+class _RunFailed(GraphBubbleUp):
+    """Carries the failure up to the root. Like an interrupt, it is neither retried nor handled."""
+
+
+class _Loop(PregelLoop):
+    """What the sync and the async loop share. Each graph and subgraph of a run has a loop."""
+
+    _start_save: Callable[..., Any]
+    _run_and_save: Callable[..., Any]
+
+    def _join_run(self) -> None:
+        inherited = run_of(self.config)
+        self._run, self._is_root = inherited or Run(), inherited is None
+        for config in (self.config, self.checkpoint_config):
+            config["configurable"][RUN_KEY] = self._run
+        self._has_saved = False
+        # The saves under way. Each is under the id of the `@task` that waits for it, or else None.
+        self._saves: dict[Future[None], str | None] = {}
+        # The `@task`s whose result this loop has saved before LangGraph asks it to.
+        self._saved_early: set[str] = set()
+
+    @property
+    def _waits(self) -> bool:
+        chosen = self.config["configurable"].get(CONFIG_KEY_DURABILITY)
+        return self._run.uses_roost and chosen in (None, "sync")
+
+    @property
+    def submit(self) -> Any:
+        """LangGraph starts all its background work through this."""
+        return self._submit if self._run.uses_roost else self._stock_submit
+
+    @submit.setter
+    def submit(self, submit: Any) -> None:
+        self._stock_submit = submit
+
+    def _submit(self, work: Any, *args: Any, **options: Any) -> Any:
+        if work is self._checkpointer_put_after_previous:
+            return self._save(None, work, *args)
+        if work is self.checkpointer_put_writes:
+            task_id = args[2]
+            return self._save(task_id if task_id in self._saved_early else None, work, *args)
+        # Only the call of a `@task` has this option.
+        if options.get("__next_tick__") and self._waits:
+            return self._stock_submit(self._run_and_save, work, *args, **options)
+        return self._stock_submit(work, *args, **options)
+
+    def _save(self, waiter: str | None, work: Any, *args: Any) -> Any:
+        """Saves stay out of LangGraph's executor, where tasks that wait could hold every slot."""
+        # Unlike the save's own future, this one resolves only after the run knows of a failure.
+        settled: Future[None] = Future()
+
+        def settle(save: Any) -> None:
+            if save.cancelled():
+                error = RuntimeError("a save was cancelled, and may or may not have applied")
+            else:
+                error = save.exception()
+            self._run.failure = self._run.failure or error
+            del self._saves[settled]
+            self._run.saves.remove(settled)
+            settled.set_result(None)
+
+        save = self._start_save(work, *args)
+        self._has_saved = True
+        self._saves[settled] = waiter
+        self._run.saves.add(settled)
+        save.add_done_callback(settle)
+        return save
+
+    def _saves_of(self, waiter: str | None) -> list[Future[None]]:
+        return [save for save, it in self._saves.copy().items() if it == waiter]
+
+    def _saves_before_a_node(self) -> list[Future[None]]:
+        if not self._waits:
+            return []
+        if self._has_persisted_parent and not self._has_saved:
+            path = [""] if self.checkpointer_put_writes_accepts_task_path else []
+            claim = self.checkpoint_config, (), NULL_TASK_ID, *path
+            self._submit(self.checkpointer_put_writes, *claim)
+        return self._saves_of(None)
+
+    def _save_result(self, task: PregelExecutableTask) -> list[Future[None]]:
+        self._saved_early.add(task.id)
+        super().put_writes(task.id, task.writes)
+        return self._saves_of(task.id)
+
+    def put_writes(self, task_id: str, *args: Any, **options: Any) -> None:
+        if task_id in self._saved_early:
+            self._saved_early.remove(task_id)
+        else:
+            super().put_writes(task_id, *args, **options)
+
+    def _emit(self, *args: Any, **options: Any) -> None:
+        if self._run.failure is None:
+            super()._emit(*args, **options)
+
+    def _stop_if_failed(self) -> None:
+        if self._run.failure is not None:
+            raise _RunFailed("RoostSaver has failed in this run") from self._run.failure
+
+    def _end(self, error: BaseException | None) -> None:
+        """Raises the run's failure in place of `error`, unless the caller needs to see that."""
+        failure = self._run.failure
+        is_quiet = error is None or isinstance(error, GraphBubbleUp | GeneratorExit)
+        if not self._is_root:
+            if is_quiet or isinstance(error, Exception):
+                self._stop_if_failed()
+        elif failure is not None and (is_quiet or isinstance(error, asyncio.CancelledError)):
+            failure.add_note(FAILURE_NOTE)
+            raise failure
+
+
+class _SyncLoop(_Loop, SyncPregelLoop):
+    def __enter__(self) -> Self:
+        self._join_run()
+        self._savers = ContextThreadPoolExecutor()
+        self._start_save = self._savers.submit
+        try:
+            return super().__enter__()
+        except BaseException as error:
+            self._finish(error)
+            raise
+
+    def __exit__(self, kind: Any, error: BaseException | None, traceback: Any) -> bool | None:
+        try:
+            return super().__exit__(kind, error, traceback)
+        finally:
+            self._finish(error)
+
+    def _finish(self, error: BaseException | None) -> None:
+        self._savers.shutdown()
+        self._end(error)
+
+    def match_cached_writes(self) -> Any:
+        """LangGraph calls this just before it starts a step, a `@task` or an error handler."""
+        self._wait_for(self._saves_before_a_node())
+        return super().match_cached_writes()
+
+    def _run_and_save(self, run: Any, task: PregelExecutableTask, *args: Any, **kwargs: Any) -> Any:
+        result = run(task, *args, **kwargs)
+        self._wait_for(self._save_result(task))
+        return result
+
+    def _wait_for(self, saves: list[Future[None]]) -> None:
+        concurrent.futures.wait(saves)
+        self._stop_if_failed()
+
+
+class _AsyncLoop(_Loop, AsyncPregelLoop):
+    async def __aenter__(self) -> Self:
+        self._join_run()
+        try:
+            return await super().__aenter__()
+        except BaseException as error:
+            await _settled(self._saves)
+            self._end(error)
+            raise
+
+    async def __aexit__(self, kind: Any, error: BaseException | None, trace: Any) -> bool | None:
+        if not self._run.uses_roost:
+            return await super().__aexit__(kind, error, trace)
+        leaving = asyncio.create_task(self._leave(kind, error, trace))
+        try:
+            return await asyncio.shield(leaving)
+        except asyncio.CancelledError as cancellation:
+            # This is how a stream of events is closed. Only a second cancellation ends the wait.
+            error = cancellation
+            await asyncio.wait([leaving])
+            raise
+        finally:
+            self._end(error)
+
+    async def _leave(self, *exception: Any) -> bool | None:
+        try:
+            return await super().__aexit__(*exception)
+        finally:
+            # A node may have abandoned a subgraph's stream, with saves under way.
+            await _settled(self._run.saves.copy() if self._is_root else self._saves)
+
+    def _start_save(self, save: Any, *args: Any) -> Any:
+        return asyncio.ensure_future(save(*args))
+
+    def _save(self, waiter: str | None, work: Any, *args: Any) -> Any:
+        # LangGraph awaits some saves itself, and so would pass a cancellation on to them.
+        shielded = asyncio.shield(super()._save(waiter, work, *args))
+        # The run reports the error, so asyncio need not log it.
+        shielded.add_done_callback(lambda it: it.cancelled() or it.exception())
+        return shielded
+
+    async def amatch_cached_writes(self) -> Any:
+        await self._wait_for(self._saves_before_a_node())
+        return await super().amatch_cached_writes()
+
+    async def _run_and_save(
+        self, run: Any, task: PregelExecutableTask, *args: Any, **kwargs: Any
+    ) -> Any:
+        result = await run(task, *args, **kwargs)
+        await self._wait_for(self._save_result(task))
+        return result
+
+    async def _wait_for(self, saves: list[Future[None]]) -> None:
+        await _settled(saves)
+        self._stop_if_failed()
+
+
+async def _settled(saves: Iterable[Future[None]]) -> None:
+    if waits := [asyncio.wrap_future(save) for save in saves]:
+        await asyncio.wait(waits)
+
+
+def install_loops() -> None:
+    vars(main).update(SyncPregelLoop=_SyncLoop, AsyncPregelLoop=_AsyncLoop)
