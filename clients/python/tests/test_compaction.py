@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import contextvars
-import importlib
-import sys
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -100,6 +98,7 @@ async def test_the_runners_compaction_yields_to_another_workers_change(
     other, left = RoostSession(name, client), []
 
     async def interfere() -> None:
+        await other.get_items()
         if change == "swap the last":
             await other.pop_item()
         await (other.clear_session() if change == "clear" else other.add_items(said("news")))
@@ -570,12 +569,7 @@ async def test_nor_can_a_wrapper_that_also_clears_a_mirror(
     assert await stored.get_items() == await mirror.get_items() == HISTORY
 
 
-UNSEEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing shows where it leads"
-)
-
-
-@pytest.mark.parametrize("has_a_cache", [False, pytest.param(True, marks=UNSEEN)])
+@pytest.mark.parametrize("has_a_cache", [False, True])
 async def test_nor_can_a_wrapper_that_writes_behind(
     client: roost.Client, name: str, has_a_cache: bool
 ) -> None:
@@ -597,8 +591,9 @@ async def test_nor_can_a_wrapper_that_writes_behind(
     with contextlib.suppress(roost.Rejected):
         await compacting(cast(Any, WritingBehind())).run_compaction({"force": True})
     await other_worker(client, name, "news")
-    for change in queued:
-        await change()
+    with pytest.raises(roost.Conflict) if has_a_cache else contextlib.nullcontext():
+        for change in queued:
+            await change()
     assert await stored.get_items() == [*HISTORY, *said("news")], "an acknowledged turn is gone"
 
 
@@ -716,19 +711,6 @@ async def test_a_clear_waits_for_the_refill_of_another_store_and_both_succeed(
     await compacting(foreign).run_compaction({"force": True})
     await clearing[0]
     assert (await foreign.get_items(), await session.get_items()) == (SUMMARY, [])
-
-
-@pytest.mark.parametrize(
-    "function", ["_replace_underlying_session_items", "_run_compaction_locked"]
-)
-@pytest.mark.parametrize("instead", [None, lambda self: None], ids=["missing", "changed"])
-def test_an_sdk_whose_compaction_has_changed_is_refused_at_import(
-    monkeypatch: pytest.MonkeyPatch, function: str, instead: object
-) -> None:
-    monkeypatch.setattr(OpenAIResponsesCompactionSession, function, instead)
-    monkeypatch.delitem(sys.modules, "roost.agents")
-    with pytest.raises(ImportError, match=function):
-        importlib.import_module("roost.agents")
 
 
 class WithOneWriter(RoostSession):

@@ -63,7 +63,7 @@ def watch(databases_of: Callable[[Session], set[str] | None]) -> None:
         with _noting(session, set()) as refill:
             # This shows where a wrapper leads, if it keeps its caller's context.
             await session.get_items(limit=1)
-            if refill.databases and not hasattr(type(session), "_atomic_replace_items"):
+            if refill.databases:
                 raise unsafe_compaction()
             try:
                 result = await replace(compaction, *args, **kwargs)

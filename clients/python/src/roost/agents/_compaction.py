@@ -1,0 +1,123 @@
+"""Decides whether a compaction's summary stands for every item that it would replace.
+
+The SDK checks that for a compaction that the runner begins. For `run_compaction` it does not, and
+it tells the session neither what it has summarised nor that a read is for a compaction. It may
+summarise a window of items that it remembers from earlier, or a response that never saw another
+worker's turn. So this wraps the one private method in which every compaction runs.
+"""
+
+import functools
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from typing import Any
+
+from agents import TResponseInputItem
+from agents.memory import OpenAIResponsesCompactionSession
+from agents.run_internal.items import (
+    ReasoningItemIdPolicy,
+    apply_reasoning_item_id_policy,
+    digest_input_item,
+    normalize_input_items_for_api,
+)
+
+from .._errors import Conflict
+from ._items import CHANGED, changed
+
+
+@dataclass
+class Response:
+    """A model's response, as the runner recorded it."""
+
+    id: str | None = None
+    digests: tuple[str, ...] = ()
+    """Of each item in its input and its output, in order."""
+    policy: ReasoningItemIdPolicy | None = None
+    summaries: set[int | None] = field(default_factory=set)
+    """The newest id of each summary that replaced only items which this response had seen."""
+
+    def has_seen(self, items: list[TResponseInputItem]) -> bool:
+        remaining = iter(self.digests)
+        for item in normalize_input_items_for_api(items):
+            forms = [item, *apply_reasoning_item_id_policy([item], self.policy)]
+            if {digest_input_item(form) for form in forms}.isdisjoint(remaining):
+                return False
+        return True
+
+
+@dataclass
+class Compaction:
+    """One that is under way, of a `RoostSession` with no wrapper in between."""
+
+    session: object
+    response: Response
+    newest_ids: set[int | None] = field(default_factory=set)
+    """What its reads found. A subclass may make any number of them, from tasks of its own."""
+    is_of_the_response: bool = False
+    """The model is asked to summarise a response, and is not sent the items."""
+    response_saw_all: bool = True
+    window_holds_all: bool = True
+
+    def summarised_id(self) -> int | None:
+        """The newest id of the history that the summary stands for."""
+        if len(self.newest_ids) != 1 or not self.window_holds_all:
+            raise changed()
+        if self.is_of_the_response and not self.response_saw_all:
+            message = (
+                "the response to be summarised may not have seen the whole session, which is left "
+                'as it is; pass compaction_mode="input"'
+            )
+            raise Conflict(CHANGED, message)
+        return next(iter(self.newest_ids))
+
+
+# It belongs to a task, since others may use the same session meanwhile.
+_compaction: ContextVar[Compaction | None] = ContextVar("compaction", default=None)
+
+
+def compaction_of(session: object) -> Compaction | None:
+    compaction = _compaction.get()
+    return compaction if compaction is not None and compaction.session is session else None
+
+
+def watch_compactions(session_type: type[Any]) -> None:
+    run = OpenAIResponsesCompactionSession._run_compaction_locked
+
+    @functools.wraps(run)
+    async def watched(sdk: Any, args: Any, *, wrapper: Any, **readers: Any) -> None:
+        session = sdk.underlying_session
+        compaction = None
+        if isinstance(session, session_type):
+            compaction = Compaction(session, session._latest_response)
+        token = _compaction.set(compaction)
+        try:
+            if compaction and getattr(wrapper, "_session_compaction_is_automatic", False):
+                # The runner offers a compaction after each turn, whether or not one is due.
+                exchange = getattr(wrapper, "_session_compaction_model_exchange", ())
+                compaction.response = Response(args["response_id"], *exchange)
+                session._latest_response = compaction.response
+            elif compaction:
+                await _examine(compaction, sdk, args or {}, readers.get("read_items"))
+            await run(sdk, args, wrapper=wrapper, **readers)
+        finally:
+            _compaction.reset(token)
+
+    OpenAIResponsesCompactionSession._run_compaction_locked = watched  # type: ignore[method-assign, assignment]
+
+
+async def _examine(compaction: Compaction, sdk: Any, args: Any, read_items: Any) -> None:
+    """Compares what a requested compaction is about to summarise with what the session holds."""
+    if read_items is not None:
+        # An `EncryptedSession` around the compaction passes this. The SDK then keeps no window.
+        items, _ = await read_items(None)
+    else:
+        items, window = await sdk.underlying_session.get_items(), sdk._compaction_window
+        if window is not None and not getattr(window, "use_default_limit", False):
+            compaction.window_holds_all = len(getattr(window, "expected", window)) >= len(items)
+    response, response_id = compaction.response, args.get("response_id") or sdk._response_id
+    mode = sdk._resolve_compaction_mode_for_response(
+        response_id=response_id, store=args.get("store"), requested_mode=args.get("compaction_mode")
+    )
+    compaction.is_of_the_response = mode == "previous_response_id"
+    compaction.response_saw_all = response_id == response.id and (
+        compaction.newest_ids <= response.summaries or response.has_seen(items)
+    )
