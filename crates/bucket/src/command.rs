@@ -40,12 +40,24 @@ pub struct Args {
     /// How long a request takes
     #[arg(long, value_enum, default_value_t = Latency::None)]
     pub latency: Latency,
+    /// The share of the latency's variance that all of one caller's requests have in common
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub correlation: f64,
+    /// The time in which that common part changes
+    #[arg(long, value_name = "SECONDS", default_value_t = BucketConfig::inject_nothing().correlation_s)]
+    pub correlation_s: f64,
     /// PUTs, LISTs and deleted keys a second, beyond which callers get 503
     #[arg(long, value_name = "RATE")]
     pub writes_per_s: Option<f64>,
     /// GETs and HEADs a second, beyond which callers get 503
     #[arg(long, value_name = "RATE")]
     pub reads_per_s: Option<f64>,
+    /// The ranges of keys among which the control command `cut_ranges` divides those two limits
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub ranges: usize,
+    /// PUTs and deletes of one key a second, beyond which callers get 429
+    #[arg(long, value_name = "RATE")]
+    pub key_writes_per_s: Option<f64>,
     /// The speed of one request
     #[arg(long, value_name = "SPEED")]
     pub stream_mb_s: Option<f64>,
@@ -75,6 +87,10 @@ impl Args {
     pub fn config(&self) -> BucketConfig {
         BucketConfig {
             latency: self.latency,
+            correlation: self.correlation,
+            correlation_s: self.correlation_s,
+            ranges: self.ranges,
+            key_writes_per_s: self.key_writes_per_s,
             writes_per_s: self.writes_per_s,
             reads_per_s: self.reads_per_s,
             stream_mb_s: self.stream_mb_s,

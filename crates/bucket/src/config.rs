@@ -11,6 +11,10 @@ pub enum Latency {
     None,
     /// 50 ms plus a log-normal (median 50 ms, sigma 0.9), capped at 600 ms.
     Cloud,
+    /// As `cloud`, with sigma 0.458: p50 100 ms, p99 195.
+    S3,
+    /// 3 ms plus a log-normal (median 3 ms, sigma 0.6): p50 6 ms, p99 15.
+    Express,
     /// Uniform from 50 to 600 ms.
     Harsh,
 }
@@ -20,6 +24,19 @@ pub enum Latency {
 #[serde(default, deny_unknown_fields)]
 pub struct BucketConfig {
     pub latency: Latency,
+    // This, `ranges` and `key_writes_per_s` gain a bucket that is harder on a design in ways that
+    // real stores are: a second copy of a request helps less, and traffic must be spread over keys.
+    // Off because the workloads' marks were set without them. Turn them on to compare designs of the
+    // log or of the keys' layout. See journal/stores-in-the-lab.md.
+    /// The share of the log-normal's variance that all of one caller's requests have in common.
+    pub correlation: f64,
+    /// The time constant with which that common part changes.
+    pub correlation_s: f64,
+    /// How many ranges [`Control::cut_ranges`](crate::Control::cut_ranges) makes. Each then has an
+    /// equal part of `writes_per_s` and `reads_per_s`.
+    pub ranges: usize,
+    /// PUTs and deletes of any one key, with one second of burst. More get 429.
+    pub key_writes_per_s: Option<f64>,
     /// PUTs, LISTs, parts and deleted keys, for the whole bucket, with one second of burst.
     pub writes_per_s: Option<f64>,
     /// The same for GETs and HEADs.
@@ -59,11 +76,16 @@ impl Default for BucketConfig {
 
 impl BucketConfig {
     const STALL_S_MAX: f64 = 3_600.0;
+    const RANGES_MAX: usize = 1_024;
 
     /// No delay, no limit and no fault.
     pub const fn inject_nothing() -> Self {
         Self {
             latency: Latency::None,
+            correlation: 0.0,
+            correlation_s: 2.0,
+            ranges: 1,
+            key_writes_per_s: None,
             writes_per_s: None,
             reads_per_s: None,
             stream_mb_s: None,
@@ -77,12 +99,21 @@ impl BucketConfig {
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {
-        for (name, limit) in self.limits() {
-            ensure!(limit.is_none_or(|l| l.is_finite() && l > 0.0), "{name} must be above zero");
+        for (name, amount) in self.amounts() {
+            ensure!(amount.is_none_or(|a| a.is_finite() && a > 0.0), "{name} must be above zero");
         }
         for (name, fraction) in self.fractions() {
             ensure!((0.0..=1.0).contains(&fraction), "{name} must be between 0 and 1");
         }
+        ensure!(
+            self.correlation == 0.0 || !matches!(self.latency, Latency::None | Latency::Harsh),
+            "correlation needs a log-normal latency: cloud, s3 or express"
+        );
+        ensure!(
+            (1..=Self::RANGES_MAX).contains(&self.ranges),
+            "ranges must be from 1 to {}",
+            Self::RANGES_MAX
+        );
         let [shortest, longest] = self.stall_s;
         ensure!(
             0.0 <= shortest && shortest <= longest && longest <= Self::STALL_S_MAX,
@@ -92,8 +123,10 @@ impl BucketConfig {
         Ok(())
     }
 
-    fn limits(&self) -> [(&'static str, Option<f64>); 4] {
+    fn amounts(&self) -> [(&'static str, Option<f64>); 6] {
         [
+            ("correlation_s", Some(self.correlation_s)),
+            ("key_writes_per_s", self.key_writes_per_s),
             ("writes_per_s", self.writes_per_s),
             ("reads_per_s", self.reads_per_s),
             ("stream_mb_s", self.stream_mb_s),
@@ -101,8 +134,9 @@ impl BucketConfig {
         ]
     }
 
-    fn fractions(&self) -> [(&'static str, f64); 4] {
+    fn fractions(&self) -> [(&'static str, f64); 5] {
         [
+            ("correlation", self.correlation),
             ("stall_fraction", self.stall_fraction),
             ("lost_reply_fraction", self.lost_reply_fraction),
             ("late_write_fraction", self.late_write_fraction),

@@ -65,7 +65,7 @@ pub struct Traffic {
     pub deleted_keys: u64,
     /// GETs and HEADs.
     pub gets: u64,
-    /// Refused with SlowDown. Each refused key of a batch counts one.
+    /// Refused by a limit. Each refused key of a batch counts one.
     pub throttled: u64,
     /// Answered by [`Fault::ProxyErrors`](crate::Fault::ProxyErrors), and counted under no verb.
     pub proxy_errors: u64,

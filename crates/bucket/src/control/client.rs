@@ -55,6 +55,16 @@ impl Control {
         self.send(Command::LiftAll).await
     }
 
+    /// Begins to sample the keys of requests, for [`cut_ranges`](Self::cut_ranges).
+    pub async fn survey_keys(&self) -> Result<()> {
+        self.send(Command::SurveyKeys).await
+    }
+
+    /// Cuts the keys into the config's `ranges`, which had equal parts of the surveyed requests.
+    pub async fn cut_ranges(&self) -> Result<()> {
+        self.send(Command::CutRanges).await
+    }
+
     /// Calls `visit` with the key and size of every object under `prefix`, in order of key.
     pub async fn for_each_object(
         &self,

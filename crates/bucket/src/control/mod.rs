@@ -32,6 +32,8 @@ enum Command {
     },
     Lift(FaultId),
     LiftAll,
+    SurveyKeys,
+    CutRanges,
     /// Answered with the next `[key, size]` pairs in order, and with none at the end.
     Sizes {
         bucket: String,

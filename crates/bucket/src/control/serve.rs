@@ -37,6 +37,8 @@ async fn obey(bucket: Arc<Bucket>, body: Incoming) -> Result<Vec<u8>> {
         Command::Inject { callers, fault } => json(&injector.inject(callers, fault)?),
         Command::Lift(fault) => json(&injector.lift(|id| id == fault)),
         Command::LiftAll => json(&injector.lift(|_| true)),
+        Command::SurveyKeys => json(&injector.survey_keys()),
+        Command::CutRanges => json(&injector.cut_ranges()?),
     };
     bucket.spread_orders().await?;
     Ok(reply?)

@@ -7,10 +7,8 @@ use rand::{Rng, RngExt};
 
 use crate::{BucketConfig, Latency};
 
-const LATENCY_MS_MIN: f64 = 50.0;
+const HARSH_MS_MIN: f64 = 50.0;
 const LATENCY_MS_MAX: f64 = 600.0;
-const CLOUD_MEDIAN_MS: f64 = 50.0;
-const CLOUD_SIGMA: f64 = 0.9;
 const LATE_S_MIN: f64 = 1.0;
 const LATE_S_MAX: f64 = 30.0;
 
@@ -37,14 +35,16 @@ pub(crate) struct Fate {
 }
 
 impl Fate {
-    /// `route` is the time that the way to the bucket and back adds.
+    /// `route` is the time that the way to the bucket and back adds. `drift` is the standard normal
+    /// that the caller's requests now have in common.
     pub fn draw(
         config: &BucketConfig,
         route: Duration,
+        drift: f64,
         access: Access,
         rng: &mut impl Rng,
     ) -> Self {
-        let mut reply_after = route + latency(config.latency, rng);
+        let mut reply_after = route + latency(config, drift, rng);
         if rng.random_bool(config.stall_fraction) {
             let [shortest, longest] = config.stall_s;
             reply_after += Duration::from_secs_f64(rng.random_range(shortest..=longest));
@@ -57,17 +57,23 @@ impl Fate {
     }
 }
 
-fn latency(latency: Latency, rng: &mut impl Rng) -> Duration {
-    let ms = match latency {
+fn latency(config: &BucketConfig, drift: f64, rng: &mut impl Rng) -> Duration {
+    // The variances of the two parts add up to 1, so their sum is a standard normal too.
+    let deviation =
+        config.correlation.sqrt() * drift + (1.0 - config.correlation).sqrt() * normal(rng);
+    let log_normal = |median_ms: f64, sigma: f64| median_ms * (sigma * deviation).exp();
+    let ms = match config.latency {
         Latency::None => 0.0,
-        Latency::Cloud => LATENCY_MS_MIN + CLOUD_MEDIAN_MS * (CLOUD_SIGMA * normal(rng)).exp(),
-        Latency::Harsh => rng.random_range(LATENCY_MS_MIN..=LATENCY_MS_MAX),
+        Latency::Cloud => 50.0 + log_normal(50.0, 0.9),
+        Latency::S3 => 50.0 + log_normal(50.0, 0.458),
+        Latency::Express => 3.0 + log_normal(3.0, 0.6),
+        Latency::Harsh => rng.random_range(HARSH_MS_MIN..=LATENCY_MS_MAX),
     };
     Duration::from_secs_f64(ms.min(LATENCY_MS_MAX) / 1e3)
 }
 
 /// By the Box-Muller transform.
-fn normal(rng: &mut impl Rng) -> f64 {
+pub(super) fn normal(rng: &mut impl Rng) -> f64 {
     let radius = (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt();
     radius * (TAU * rng.random::<f64>()).cos()
 }
@@ -100,7 +106,7 @@ mod tests {
 
     fn draw(config: BucketConfig, access: Access) -> Vec<Fate> {
         let mut rng = StdRng::seed_from_u64(1);
-        (0..DRAWS).map(|_| Fate::draw(&config, Duration::ZERO, access, &mut rng)).collect()
+        (0..DRAWS).map(|_| Fate::draw(&config, Duration::ZERO, 0.0, access, &mut rng)).collect()
     }
 
     #[track_caller]
@@ -122,6 +128,19 @@ mod tests {
         assert_share(&fates, 0.8413 * 0.998, |fate| ms(fate) < 50.0 + 50.0 * 0.9f64.exp());
         assert_share(&fates, 0.998, |fate| ms(fate) <= 600.0);
         assert_share(&fates, 0.002, |fate| (2_050.0..=8_600.0).contains(&ms(fate)));
+    }
+
+    #[test]
+    fn s3_and_express_have_their_floors_medians_and_p99s() {
+        for (latency, floor, p50, p99) in
+            [(Latency::S3, 50.0, 100.0, 195.0), (Latency::Express, 3.0, 6.0, 15.1)]
+        {
+            let fates =
+                draw(BucketConfig { latency, ..BucketConfig::inject_nothing() }, Access::Read);
+            for (share, quantile) in [(0.0, floor), (0.5, p50), (0.99, p99)] {
+                assert_share(&fates, share, |fate| ms(fate) < quantile);
+            }
+        }
     }
 
     #[test]

@@ -1,19 +1,24 @@
 //! The config and faults in force, and what they mean for one caller. Knows no S3 and no objects.
 
+mod drift;
 mod fate;
+mod limits;
 mod link;
+mod ranges;
 mod throttle;
 
-use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
+use drift::Drifts;
 pub(crate) use fate::{Access, Fate, Mishap};
+pub(crate) use limits::{Admission, Charge, Exceeded};
+use limits::{Limit, Limiter, Rates};
 use link::Link;
 pub(crate) use link::Transfer;
 use parking_lot::Mutex;
+use ranges::Ranges;
 use serde::{Deserialize, Serialize};
-use throttle::Throttle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -22,13 +27,6 @@ use crate::{BucketConfig, Callers, Fault, FaultId, Requests};
 const FAULTS_MAX: usize = 4_096;
 /// TCP doubles its pause between resends, so after a cut it takes up to as long again to try anew.
 const RESEND_PAUSE_MAX: Duration = Duration::from_secs(10);
-
-/// The two request limits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Limit {
-    Writes,
-    Reads,
-}
 
 pub(crate) struct Injector {
     rules: Mutex<Rules>,
@@ -42,7 +40,8 @@ impl Injector {
         config.validate()?;
         let rules = Rules {
             orders: Orders { version: 0, config, faults: Vec::new() },
-            throttles: HashMap::new(),
+            limiter: Limiter::default(),
+            drifts: Drifts::default(),
         };
         Ok(Self {
             rules: Mutex::new(rules),
@@ -54,6 +53,9 @@ impl Injector {
     pub fn set_config(&self, config: BucketConfig) -> anyhow::Result<()> {
         config.validate()?;
         let mut rules = self.rules.lock();
+        if config.ranges != rules.orders.config.ranges {
+            rules.limiter.ranges = Ranges::default();
+        }
         rules.orders.version += 1;
         rules.orders.config = config;
         self.link.configure(&config);
@@ -71,11 +73,11 @@ impl Injector {
     }
 
     pub fn lift(&self, chosen: impl Fn(FaultId) -> bool) {
-        let Rules { orders: Orders { version, faults, .. }, throttles } = &mut *self.rules.lock();
+        let Rules { orders: Orders { version, faults, .. }, limiter, .. } = &mut *self.rules.lock();
         *version += 1;
         faults.retain(|injected| !chosen(injected.id));
-        throttles.retain(|(callers, _), _| {
-            *callers == Callers::All || faults.iter().any(|injected| injected.callers == *callers)
+        limiter.retain_callers(|caller| {
+            faults.iter().any(|injected| injected.callers == Callers::one(caller))
         });
         self.lifted.notify_waiters();
     }
@@ -94,8 +96,20 @@ impl Injector {
         }
     }
 
-    pub fn has(&self, limit: Limit) -> bool {
-        self.rules.lock().per_s(limit).is_some()
+    pub fn survey_keys(&self) {
+        self.rules.lock().limiter.ranges.begin_survey();
+    }
+
+    pub fn cut_ranges(&self) -> anyhow::Result<()> {
+        let Rules { orders, limiter, .. } = &mut *self.rules.lock();
+        limiter.ranges.cut(orders.config.ranges)
+    }
+
+    /// Whether such a request counts towards a limit, or towards where the ranges are cut.
+    pub fn meters(&self, caller: &str, charge: Charge) -> bool {
+        let rules = self.rules.lock();
+        let Rates { whole, key, .. } = rules.rates(caller, charge);
+        whole.or(key).is_some() || rules.orders.config.ranges > 1
     }
 
     /// Returns once the caller is neither stalled nor cut off.
@@ -118,16 +132,19 @@ impl Injector {
         }
     }
 
-    /// How many of `wanted` requests the limit lets through. They are charged for.
-    pub fn admit(&self, caller: &str, limit: Limit, wanted: usize) -> usize {
-        self.rules.lock().admit(caller, limit, wanted, Instant::now())
+    /// Whether the limits let each of `keys` through. Those that pass are charged for.
+    pub fn admit(&self, caller: &str, charge: Charge, keys: &[impl AsRef<str>]) -> Vec<Admission> {
+        let mut rules = self.rules.lock();
+        let (rates, now) = (rules.rates(caller, charge), Instant::now());
+        keys.iter().map(|key| rules.limiter.admit(caller, key.as_ref(), rates, now)).collect()
     }
 
     pub fn fate(&self, caller: &str, access: Access) -> Fate {
-        let rules = self.rules.lock();
+        let (mut rules, rng) = (self.rules.lock(), &mut rand::rng());
         let (config, route) = (rules.config_for(caller), rules.route(caller, SystemTime::now()));
+        let drift = rules.drifts.at(caller, Instant::now(), config.correlation_s, rng);
         drop(rules);
-        Fate::draw(&config, route, access, &mut rand::rng())
+        Fate::draw(&config, route, drift, access, rng)
     }
 
     /// The status with which a proxy answers a request of this class, if one does.
@@ -165,7 +182,8 @@ pub(crate) struct Orders {
 
 struct Rules {
     orders: Orders,
-    throttles: HashMap<(Callers, Limit), Throttle>,
+    limiter: Limiter,
+    drifts: Drifts,
 }
 
 impl Rules {
@@ -211,39 +229,29 @@ impl Rules {
         self.hitting(caller).map(extra_s).map(Duration::from_secs_f64).sum()
     }
 
-    fn per_s(&self, limit: Limit) -> Option<f64> {
-        match limit {
-            Limit::Writes => self.orders.config.writes_per_s,
-            Limit::Reads => self.orders.config.reads_per_s,
-        }
-    }
-
-    fn admit(&mut self, caller: &str, limit: Limit, wanted: usize, now: Instant) -> usize {
-        let Some(mut whole_per_s) = self.per_s(limit) else { return wanted };
-        let mut own_factor = None;
+    fn rates(&self, caller: &str, charge: Charge) -> Rates {
+        let (mut whole_factor, mut own_factor) = (1.0, None);
         for injected in self.hitting(caller) {
             match (injected.fault, &injected.callers) {
-                (Fault::Throttle { factor }, Callers::All) => whole_per_s *= factor,
+                (Fault::Throttle { factor }, Callers::All) => whole_factor *= factor,
                 (Fault::Throttle { factor }, Callers::One(_)) => {
                     *own_factor.get_or_insert(1.0) *= factor;
                 }
                 _ => {}
             }
         }
-        let own = own_factor.map(|factor| (Callers::one(caller), whole_per_s * factor));
-        let rates = [Some((Callers::All, whole_per_s)), own];
-        let mut admitted = wanted;
-        for (callers, per_s) in rates.iter().flatten() {
-            admitted = admitted.min(self.throttle(callers, limit, now).available(now, *per_s));
+        let (config, limit) = (&self.orders.config, charge.limit());
+        let per_s = match limit {
+            Limit::Writes => config.writes_per_s,
+            Limit::Reads => config.reads_per_s,
+        };
+        let whole = per_s.map(|per_s| per_s * whole_factor);
+        Rates {
+            limit,
+            whole,
+            caller: whole.zip(own_factor).map(|(per_s, factor)| per_s * factor),
+            key: config.key_writes_per_s.filter(|_| charge.changes_its_key()),
         }
-        for (callers, _) in rates.iter().flatten() {
-            self.throttle(callers, limit, now).spend(admitted);
-        }
-        admitted
-    }
-
-    fn throttle(&mut self, callers: &Callers, limit: Limit, now: Instant) -> &mut Throttle {
-        self.throttles.entry((callers.clone(), limit)).or_insert_with(|| Throttle::full(now))
     }
 }
 
@@ -253,16 +261,45 @@ mod tests {
 
     use super::*;
 
+    fn admitted(
+        injector: &Injector,
+        caller: &str,
+        charge: Charge,
+        key: &str,
+        times: usize,
+    ) -> usize {
+        injector.admit(caller, charge, &vec![key; times]).iter().flatten().count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn from_the_cut_on_each_range_has_its_equal_part_of_both_limits() {
+        let injector =
+            Injector::new(BucketConfig { ranges: 4, ..BucketConfig::default() }, 1).unwrap();
+        let flood = |charge, key| admitted(&injector, "a", charge, key, 9_999);
+        injector.survey_keys();
+        // Refused requests count in the survey too.
+        assert_eq!(["b", "d", "f", "h"].map(|key| flood(Charge::Put, key)), [3_500, 0, 0, 0]);
+        injector.cut_ranges().unwrap();
+        advance(Duration::from_secs(1)).await;
+        let keys = ["a", "c", "d", "e", "g", "h", "z"];
+        assert_eq!(keys.map(|key| flood(Charge::Put, key)), [875, 0, 875, 0, 875, 875, 0]);
+        assert_eq!(["a", "z"].map(|key| flood(Charge::Get, key)), [1_375; 2]);
+
+        injector.set_config(BucketConfig::default()).unwrap();
+        advance(Duration::from_secs(1)).await;
+        assert_eq!(flood(Charge::Put, "z"), 3_500);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn each_limit_refills_at_its_rate_and_saves_up_one_second() {
         let injector = Injector::new(BucketConfig::default(), 1).unwrap();
-        assert_eq!(injector.admit("a", Limit::Writes, 3_000), 3_000);
-        assert_eq!(injector.admit("b", Limit::Writes, 3_000), 500);
-        assert_eq!(injector.admit("a", Limit::Reads, 9_999), 5_500);
+        assert_eq!(admitted(&injector, "a", Charge::Put, "k", 3_000), 3_000);
+        assert_eq!(admitted(&injector, "b", Charge::Put, "k", 3_000), 500);
+        assert_eq!(admitted(&injector, "a", Charge::Get, "k", 9_999), 5_500);
         advance(Duration::from_millis(500)).await;
-        assert_eq!(injector.admit("a", Limit::Writes, 9_999), 1_750);
+        assert_eq!(admitted(&injector, "a", Charge::Put, "k", 9_999), 1_750);
         advance(Duration::from_secs(60)).await;
-        assert_eq!(injector.admit("a", Limit::Writes, 9_999), 3_500);
+        assert_eq!(admitted(&injector, "a", Charge::Put, "k", 9_999), 3_500);
     }
 
     #[test]
@@ -283,10 +320,10 @@ mod tests {
         let injector = Injector::new(BucketConfig::default(), 1).unwrap();
         injector.inject(Callers::All, Fault::Throttle { factor: 0.5 }).unwrap();
         injector.inject(Callers::one("a"), Fault::Throttle { factor: 0.5 }).unwrap();
-        assert_eq!(injector.admit("a", Limit::Writes, 9_999), 875);
-        assert_eq!(injector.admit("b", Limit::Writes, 9_999), 875);
+        assert_eq!(admitted(&injector, "a", Charge::Put, "k", 9_999), 875);
+        assert_eq!(admitted(&injector, "b", Charge::Put, "k", 9_999), 875);
         injector.lift(|_| true);
         advance(Duration::from_secs(1)).await;
-        assert_eq!(injector.admit("a", Limit::Writes, 9_999), 3_500);
+        assert_eq!(admitted(&injector, "a", Charge::Put, "k", 9_999), 3_500);
     }
 }

@@ -4,8 +4,8 @@ use s3s::dto::{CommonPrefix, ListObjectsV2Input, ListObjectsV2Output, Object};
 use s3s::{S3Request, S3Result};
 
 use super::conditions::quoted;
-use super::passage::{Charge, Passage};
-use crate::inject::Access;
+use super::passage::Passage;
+use crate::inject::{Access, Charge};
 use crate::store::{Entry, Query};
 
 const PAGE_KEYS_MAX: i32 = 1_000;

@@ -12,8 +12,8 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use super::body::Body;
 use super::conditions::{self, quoted};
-use super::passage::{Charge, Passage};
-use crate::inject::Access;
+use super::passage::Passage;
+use crate::inject::{Access, Charge};
 use crate::store::{Object, UploadId, path};
 
 const PARTS_MAX: i32 = 10_000;
@@ -24,7 +24,7 @@ pub(super) async fn create(
     request: S3Request<CreateMultipartUploadInput>,
 ) -> S3Result<CreateMultipartUploadOutput> {
     let (passage, input) = Passage::of(request);
-    passage.admit(Charge::Put, &input.key).await?;
+    passage.admit(Charge::Part, &input.key).await?;
     let path = path(&input.bucket, &input.key);
     let id = passage.write(Access::Write, move |store| Ok(store.uploads.begin(path))).await?;
     Ok(CreateMultipartUploadOutput {
@@ -45,7 +45,7 @@ pub(super) async fn add_part(
     if !(1..=PARTS_MAX).contains(&number) {
         return Err(s3_error!(InvalidArgument, "Parts are numbered from 1 to {PARTS_MAX}."));
     }
-    passage.admit(Charge::Put, &input.key).await?;
+    passage.admit(Charge::Part, &input.key).await?;
     passage.upload(&input.key, body.size()).await;
     let path = path(&input.bucket, &input.key);
     let added = passage.write(Access::Write, move |store| {
@@ -86,7 +86,7 @@ pub(super) async fn abort(
 ) -> S3Result<AbortMultipartUploadOutput> {
     let (passage, input) = Passage::of(request);
     let id = upload_id(&input.upload_id)?;
-    passage.admit(Charge::Put, &input.key).await?;
+    passage.admit(Charge::Part, &input.key).await?;
     let path = path(&input.bucket, &input.key);
     passage.write(Access::Write, move |store| Ok(store.uploads.end(id, &path)?)).await?;
     Ok(AbortMultipartUploadOutput::default())

@@ -11,8 +11,8 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use super::body::Body;
 use super::conditions::{self, quoted};
-use super::passage::{Charge, Passage, slow_down};
-use crate::inject::Access;
+use super::passage::{Passage, over_limit};
+use crate::inject::{Access, Charge, Exceeded};
 use crate::store::{Condition, Object, path};
 
 const BATCH_KEYS_MAX: usize = 1_000;
@@ -103,7 +103,7 @@ pub(super) async fn delete(request: S3Request<DeleteObjectInput>) -> S3Result<De
     Ok(DeleteObjectOutput::default())
 }
 
-/// As on S3, a batch that runs into the limit succeeds, with a SlowDown for each key that is left.
+/// As on S3, a batch that runs into a limit succeeds, with an error for each key that is left.
 pub(super) async fn delete_batch(
     request: S3Request<DeleteObjectsInput>,
 ) -> S3Result<DeleteObjectsOutput> {
@@ -115,21 +115,30 @@ pub(super) async fn delete_batch(
         return Err(s3_error!(NotImplemented, "Conditions in a batch are not supported."));
     }
     let keys: Vec<_> = delete.objects.iter().map(|object| &*object.key).collect();
-    let (admitted, refused) = keys.split_at(passage.admit_some(Charge::Delete, &keys).await?);
+    let (mut admitted, mut errors) = (Vec::new(), Vec::new());
+    for (&key, admission) in keys.iter().zip(passage.admit_some(Charge::Delete, &keys).await?) {
+        match admission {
+            Ok(()) => admitted.push(key),
+            Err(exceeded) => errors.push(refused_key(key, exceeded)),
+        }
+    }
     let paths: Vec<_> = admitted.iter().map(|key| path(&bucket, key)).collect();
     passage.on_all_members(Access::Write, passage.bucket.clone().delete_all(paths)).await?;
 
-    let throttled = slow_down();
     let success = |&key: &&str| DeletedObject { key: Some(key.into()), ..Default::default() };
-    let failure = |&key: &&str| dto::Error {
-        key: Some(key.into()),
-        code: Some(throttled.code().as_str().into()),
-        message: throttled.message().map(Into::into),
-        version_id: None,
-    };
     Ok(DeleteObjectsOutput {
         deleted: (delete.quiet != Some(true)).then(|| admitted.iter().map(success).collect()),
-        errors: Some(refused.iter().map(failure).collect()),
+        errors: Some(errors),
         ..Default::default()
     })
+}
+
+fn refused_key(key: &str, exceeded: Exceeded) -> dto::Error {
+    let error = over_limit(exceeded);
+    dto::Error {
+        key: Some(key.into()),
+        code: Some(error.code().as_str().into()),
+        message: error.message().map(Into::into),
+        version_id: None,
+    }
 }

@@ -8,26 +8,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::Stream;
-use s3s::{S3Error, S3Request, S3Result, s3_error};
+use http::StatusCode;
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Traffic;
 use crate::bucket::Bucket;
-use crate::inject::{Access, Limit, Mishap, Transfer};
+use crate::inject::{Access, Admission, Charge, Exceeded, Mishap, Transfer};
 use crate::store::{self, Object, Store};
 
 const DOWNLOAD_CHUNK_BYTES: u64 = 256 << 10;
-
-/// What a request counts as.
-#[derive(Clone, Copy)]
-pub(super) enum Charge {
-    Put,
-    List,
-    Delete,
-    Get,
-}
 
 #[derive(Clone)]
 pub(super) struct Passage {
@@ -47,30 +39,27 @@ impl Passage {
         self.admit_some(charge, &[key]).await.map(drop)
     }
 
-    /// Charges for as many of `keys` as the limit allows, from the front, and fails if that is none.
-    pub async fn admit_some(&self, charge: Charge, keys: &[&str]) -> S3Result<usize> {
+    /// Charges for those of `keys` that the limits allow, and fails if that is none.
+    pub async fn admit_some(&self, charge: Charge, keys: &[&str]) -> S3Result<Vec<Admission>> {
         self.hold().await;
         let none = Traffic::default();
-        let (limit, one) = match charge {
-            Charge::Put => (Limit::Writes, Traffic { puts: 1, ..none }),
-            Charge::List => (Limit::Writes, Traffic { lists: 1, ..none }),
-            Charge::Delete => (Limit::Writes, Traffic { deleted_keys: 1, ..none }),
-            Charge::Get => (Limit::Reads, Traffic { gets: 1, ..none }),
+        let one = match charge {
+            Charge::Put | Charge::Part => Traffic { puts: 1, ..none },
+            Charge::List => Traffic { lists: 1, ..none },
+            Charge::Delete => Traffic { deleted_keys: 1, ..none },
+            Charge::Get => Traffic { gets: 1, ..none },
         };
-        let admitted = self.bucket.admit(&self.caller, limit, keys.len()).await;
-        let admitted = admitted.map_err(|error| self.own_failure(&error))?;
-        for (position, key) in keys.iter().enumerate() {
-            self.count(
-                key,
-                if position < admitted { one } else { Traffic { throttled: 1, ..none } },
-            );
+        let admissions = self.bucket.admit(&self.caller, charge, keys).await;
+        let admissions = admissions.map_err(|error| self.own_failure(&error))?;
+        for (key, admission) in keys.iter().zip(&admissions) {
+            self.count(key, if admission.is_ok() { one } else { Traffic { throttled: 1, ..none } });
         }
-        if admitted == 0 {
+        if let Some(Err(exceeded)) = admissions.iter().copied().reduce(Result::or) {
             let fate = self.bucket.injector.fate(&self.caller, Access::Read);
             wait_until(Instant::now() + fate.reply_after).await;
-            return Err(slow_down());
+            return Err(over_limit(exceeded));
         }
-        Ok(admitted)
+        Ok(admissions)
     }
 
     /// Takes the time that a body which has already been received would have needed.
@@ -233,6 +222,18 @@ impl Download {
 async fn wait_until(deadline: Instant) {
     if deadline > Instant::now() {
         sleep_until(deadline).await;
+    }
+}
+
+pub(super) fn over_limit(exceeded: Exceeded) -> S3Error {
+    match exceeded {
+        Exceeded::Rate => slow_down(),
+        Exceeded::KeyRate => {
+            let code = S3ErrorCode::Custom("TooManyRequests".into());
+            let mut error = S3Error::with_message(code, "This key is being written too often.");
+            error.set_status_code(StatusCode::TOO_MANY_REQUESTS);
+            error
+        }
     }
 }
 

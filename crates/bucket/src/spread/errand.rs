@@ -18,7 +18,7 @@ pub(crate) const PATH: &str = "/_member";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Errand {
-    /// Answered with how many of each plea's requests may pass.
+    /// Answered with which of each plea's keys may pass.
     Admit(Vec<Plea>),
     List(Query),
     Delete(Vec<String>),
@@ -33,7 +33,7 @@ pub(crate) async fn serve(bucket: Arc<Bucket>, body: Incoming) -> Response<s3s::
 async fn run(bucket: Arc<Bucket>, body: Incoming) -> anyhow::Result<Vec<u8>> {
     let reply = match control::receive(body).await? {
         Errand::Admit(pleas) => {
-            let admit = |plea: Plea| bucket.injector.admit(&plea.caller, plea.limit, plea.wanted);
+            let admit = |plea: Plea| bucket.injector.admit(&plea.caller, plea.charge, &plea.keys);
             json(&pleas.into_iter().map(admit).collect::<Vec<_>>())
         }
         Errand::List(query) => json(&bucket.store.list(&query)),

@@ -11,7 +11,7 @@ mod relay;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use admission::Admissions;
+use admission::{Admissions, Plea};
 use anyhow::{Result, ensure};
 use errand::Errand;
 pub(crate) use errand::{PATH, serve};
@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Stats;
 use crate::bucket::Bucket;
 use crate::control::Line;
-use crate::inject::Limit;
+use crate::inject::{Admission, Charge};
 use crate::store::{Entry, Query};
 
 const KEEPER: usize = 0;
@@ -89,12 +89,19 @@ impl Spread {
 
 /// What concerns all members.
 impl Bucket {
-    /// How many of `wanted` requests the limit lets through. They are charged for.
-    pub async fn admit(&self, caller: &Arc<str>, limit: Limit, wanted: usize) -> Result<usize> {
-        if self.spread.keeper().is_none() || !self.injector.has(limit) {
-            return Ok(self.injector.admit(caller, limit, wanted));
+    /// Whether the limits let each of `keys` through. Those that pass are charged for.
+    pub async fn admit(
+        &self,
+        caller: &Arc<str>,
+        charge: Charge,
+        keys: &[&str],
+    ) -> Result<Vec<Admission>> {
+        if self.spread.keeper().is_none() || !self.injector.meters(caller, charge) {
+            return Ok(self.injector.admit(caller, charge, keys));
         }
-        self.spread.admissions.ask(&self.spread.lines[KEEPER], caller.clone(), limit, wanted).await
+        let keys = keys.iter().map(|&key| key.into()).collect();
+        let plea = Plea { caller: caller.clone(), charge, keys };
+        self.spread.admissions.ask(&self.spread.lines[KEEPER], plea).await
     }
 
     /// Members are read at slightly different moments. As on S3, a listing is no snapshot.

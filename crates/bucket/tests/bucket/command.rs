@@ -22,11 +22,16 @@ fn the_bare_command_injects_nothing() {
 
 #[test]
 fn each_setting_has_a_flag() {
-    let flags = "--latency=harsh --writes-per-s=0.5 --reads-per-s=2 --stream-mb-s=3 \
+    let flags = "--latency=s3 --writes-per-s=0.5 --reads-per-s=2 --stream-mb-s=3 \
         --total-mb-s=4 --stall-fraction=0.1 --stall-s=0.25,9 --lost-reply-fraction=0.2 \
-        --late-write-fraction=0.3 --conflict-fraction=0.4";
+        --late-write-fraction=0.3 --conflict-fraction=0.4 --correlation=0.5 --correlation-s=7 \
+        --ranges=16 --key-writes-per-s=1";
     let unusual = BucketConfig {
-        latency: Latency::Harsh,
+        latency: Latency::S3,
+        correlation: 0.5,
+        correlation_s: 7.0,
+        ranges: 16,
+        key_writes_per_s: Some(1.0),
         writes_per_s: Some(0.5),
         reads_per_s: Some(2.0),
         stream_mb_s: Some(3.0),

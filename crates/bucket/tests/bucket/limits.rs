@@ -101,3 +101,25 @@ async fn uploads_and_downloads_draw_on_one_total() {
     assert!(up.is_ok() && down.unwrap() == body);
     assert!(began.elapsed() >= Duration::from_millis(398));
 }
+
+#[tokio::test]
+async fn a_key_that_is_written_too_often_gets_429_and_stays_as_it_was() {
+    let rig = Rig::new(BucketConfig { key_writes_per_s: Some(1.0 / 3600.0), ..NOTHING }).await;
+    put(&rig.s3, "hot", "first").await.unwrap();
+    for line in ["PUT /test/hot", "DELETE /test/hot"] {
+        let (status, response) = rig.exchange(line, &[], b"").await;
+        assert!(status == 429 && response.contains("TooManyRequests"), "{line}: {response}");
+    }
+    let doomed = stream::iter(["hot", "absent"]).map(|key| Ok(key.into())).boxed();
+    let deleted: Vec<_> =
+        rig.s3.delete_stream(doomed).map(|outcome| outcome.is_ok()).collect().await;
+    assert_eq!(deleted, [false, true]);
+
+    assert_eq!(get(&rig.s3, "hot").await.unwrap(), "first");
+    assert_eq!(rig.exchange("GET /test?list-type=2&prefix=hot", &[], b"").await.0, 200);
+    let mut upload = rig.s3.put_multipart(&"in parts".into()).await.unwrap();
+    upload.put_part("x".into()).await.unwrap();
+    upload.complete().await.unwrap();
+    put(&rig.s3, "in parts", "again").await.unwrap_err();
+    assert_eq!(rig.stats().await.total.throttled, 4);
+}

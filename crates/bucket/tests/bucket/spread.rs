@@ -90,3 +90,18 @@ async fn a_fault_given_to_one_member_is_in_force_on_all() {
     };
     assert!(tokio::join!(puts, lift).0.iter().all(Result::is_ok));
 }
+
+#[tokio::test]
+async fn the_members_share_the_ranges_and_the_survey_that_cuts_them() {
+    let config = BucketConfig { writes_per_s: Some(1.0 / 3600.0), ranges: 3, ..NOTHING };
+    let members = three_members(config).await;
+    let names: Vec<String> = (10..40).map(|n| n.to_string()).collect();
+    members[1].server.control().survey_keys().await.unwrap();
+    join_all(names.iter().map(|key| get(&members[2].s3, key))).await;
+    members[2].server.control().cut_ranges().await.unwrap();
+
+    for (key, to) in names.iter().zip(members.iter().cycle()) {
+        let is_first_of_its_range = key.ends_with('0');
+        assert_eq!(put(&to.s3, key, "x").await.is_ok(), is_first_of_its_range, "{key}");
+    }
+}
