@@ -1,5 +1,6 @@
 //! Inflicts a workload's faults on a fleet, and writes down what really happened when.
 
+use std::collections::BTreeMap;
 use std::os::unix::process::ExitStatusExt;
 use std::time::{Duration, Instant};
 
@@ -52,13 +53,10 @@ impl<'a> Injector<'a> {
     }
 
     async fn inflict(&self, fault: &Fault, due_s: f64) -> Result<()> {
+        let mut old_disks = self.copy_disks(fault, due_s).await?;
         let victims = self.victims(fault, due_s).await?;
+        old_disks.retain(|node, _| victims.contains(node));
         let nodes: Vec<&Node> = victims.iter().map(|&node| &self.fleet.nodes[node]).collect();
-        let mut old_disks = Vec::new();
-        if let Some(age_s) = fault.old_disk_s {
-            self.sleep_until((due_s - age_s).max(0.0)).await;
-            old_disks = try_join_all(nodes.iter().map(|node| node.copy_disk())).await?;
-        }
         self.sleep_until(due_s).await;
 
         let began = self.origin.elapsed();
@@ -68,8 +66,7 @@ impl<'a> Injector<'a> {
 
         let is_exit = matches!(fault.kind, FaultKind::Kill | FaultKind::Drain);
         if is_exit {
-            let each = nodes.iter().enumerate();
-            try_join_all(each.map(|(index, node)| see_out(node, fault, old_disks.get(index))))
+            try_join_all(nodes.iter().map(|node| see_out(node, fault, old_disks.get(&node.index))))
                 .await?;
         }
         let lasts_s = match fault.kind {
@@ -86,6 +83,15 @@ impl<'a> Injector<'a> {
         }
         end();
         self.undo(fault, &nodes, in_bucket).await
+    }
+
+    /// The disks for `old_disk_s`, by node. With `owner_of` any node may be the victim, so all are copied.
+    async fn copy_disks(&self, fault: &Fault, due_s: f64) -> Result<BTreeMap<usize, DiskCopy>> {
+        let Some(age_s) = fault.old_disk_s else { return Ok(BTreeMap::new()) };
+        self.sleep_until((due_s - age_s).max(0.0)).await;
+        let candidates = self.fleet.nodes.iter().filter(|node| fault.may_hit(node.index));
+        let copy = async |node: &Node| anyhow::Ok((node.index, node.copy_disk().await?));
+        Ok(try_join_all(candidates.map(copy)).await?.into_iter().collect())
     }
 
     /// With `owner_of`, they are not known until the fault is due.

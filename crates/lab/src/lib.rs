@@ -9,6 +9,7 @@ pub mod history;
 mod http;
 mod inflicted;
 pub mod load;
+mod ranges;
 mod read_back;
 mod report;
 mod sample;

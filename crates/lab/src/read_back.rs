@@ -115,6 +115,7 @@ impl Reader<'_> {
                 database,
                 token: self.tokens.admin(),
                 key: None,
+                wants_route: false,
                 body: wire::transaction(false, statements),
             };
             match link.send(message, Instant::now() + ATTEMPT_TIMEOUT).await {

@@ -24,7 +24,7 @@ use crate::timeline::Timeline;
 use crate::tokens::Tokens;
 use crate::trouble::Troubles;
 use crate::workload::Workload;
-use crate::{inflicted, seed};
+use crate::{inflicted, ranges, seed};
 
 /// A term that is lost at the very end takes this long to be reported.
 const WATCH_TRAIL: Duration = Duration::from_secs(2);
@@ -206,11 +206,13 @@ impl Watch {
         let names = self.names.of(&workload)?;
         let tokens = self.key.tokens(&workload)?;
         let (start, stop) = (instant_of(self.start_at)?, CancellationToken::new());
+        let bucket = Control::new(self.test_bucket);
         let watch = async {
-            Control::new(self.test_bucket).set_config(&workload.bucket).await?;
+            bucket.set_config(&workload.bucket).await?;
             Watched::watch(self.test_bucket, &names, &self.nodes, &tokens, start, &stop).await
         };
         let end = async {
+            ranges::cut_after_warmup(&bucket, &workload, start).await?;
             tokio::time::sleep_until((start + workload.length() + WATCH_TRAIL).into()).await;
             stop.cancel();
             Ok(())

@@ -29,6 +29,9 @@ pub struct WorkloadArgs {
     /// Use this seed, not the workload's
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Give a group this many databases, before any --scale. A shorter run wakes fewer sleepers
+    #[arg(long, value_name = "GROUP=N", value_parser = parse_stored)]
+    stored: Vec<(String, u32)>,
     /// Warm up for this long, for a quick experiment
     #[arg(long, value_name = "SECONDS")]
     warmup_s: Option<f64>,
@@ -49,6 +52,10 @@ impl WorkloadArgs {
         let mut workload = Workload::from_file(&self.workload)?;
         report::ensure_marks_are_known(&workload)?;
         let mut departures = Vec::new();
+        for (group, stored) in &self.stored {
+            workload = workload.with_stored(group, *stored).context("with --stored")?;
+            departures.push(format!("Group {group} was given {stored} stored databases."));
+        }
         if let Some(scale) = self.scale.filter(|&scale| scale != 1.0) {
             workload = workload.scaled(scale)?;
             departures.push(format!("Scaled to {scale} of its counts and rates."));
@@ -62,8 +69,8 @@ impl WorkloadArgs {
             workload.seed = seed;
         }
         if let Some(warmup_s) = self.warmup_s {
-            ensure!(warmup_s.is_finite() && warmup_s >= 0.0, "--warmup-s must not be negative");
-            let planned_s = std::mem::replace(&mut workload.warmup_s, warmup_s);
+            let planned_s = workload.warmup_s;
+            workload = workload.with_warmup(warmup_s).context("with --warmup-s")?;
             departures.push(format!("Warmed up for {warmup_s} s, not the workload's {planned_s}."));
         }
         if let Some(duration_s) = self.duration_s {
@@ -85,6 +92,11 @@ impl WorkloadArgs {
         }
         Ok((workload, departures))
     }
+}
+
+fn parse_stored(text: &str) -> Result<(String, u32)> {
+    let (group, stored) = text.split_once('=').context("expected GROUP=N, such as agents=6600")?;
+    Ok((group.into(), stored.parse()?))
 }
 
 #[derive(clap::Args)]

@@ -20,7 +20,7 @@ use crate::sample::{self, Observations};
 use crate::timeline::Timeline;
 use crate::trouble::Troubles;
 use crate::workload::Workload;
-use crate::{load, seed};
+use crate::{load, ranges, seed};
 
 const HISTORY: &str = "history.bin";
 const TIMELINE: &str = "timeline.json";
@@ -68,7 +68,7 @@ pub fn run(args: Args) -> Result<bool> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
     let fleet = Arc::new(runtime.block_on(Fleet::prepare(&workload, paths))?);
     let names = fleet.names();
-    conditions.push(fleet.describe());
+    conditions.extend(fleet.describe());
 
     let troubles = Troubles::default();
     let run = Run { workload: &workload, fleet, troubles: &troubles, runtime: &runtime };
@@ -157,8 +157,11 @@ impl Run<'_> {
                 apply_load(workload, &options, &progress)
             });
             let watch = async {
-                let watched = sample::watch(fleet, start, troubles, &load_over).await;
-                watched.inspect_err(|_| progress.stop())
+                let watched = tokio::try_join!(
+                    sample::watch(fleet, start, troubles, &load_over),
+                    ranges::cut_after_warmup(&fleet.bucket, workload, start),
+                );
+                watched.map(|(watched, ())| watched).inspect_err(|_| progress.stop())
             };
             let inflict = load_over.run_until_cancelled(injector.run(troubles));
             let (watched, _) = runtime.block_on(async { tokio::join!(watch, inflict) });

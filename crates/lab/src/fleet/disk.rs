@@ -19,6 +19,13 @@ pub struct Disk {
 /// A disk as it was at some moment, with whatever was half written then.
 pub struct DiskCopy(PathBuf);
 
+impl Drop for DiskCopy {
+    fn drop(&mut self) {
+        let path = std::mem::take(&mut self.0);
+        std::thread::spawn(|| fs::remove_dir_all(path));
+    }
+}
+
 impl Disk {
     pub fn new(path: PathBuf) -> Self {
         Self { path, asides: AtomicU32::new(0) }

@@ -6,6 +6,7 @@ mod network;
 mod node;
 mod process;
 mod proxy;
+mod settings;
 mod shim;
 pub mod usage;
 
@@ -31,11 +32,12 @@ pub use self::node::Node;
 use self::process::Process;
 pub use self::proxy::Cut;
 use self::proxy::Links;
+use self::settings::{Settings, serve_takes};
 use self::shim::Shim;
 use crate::http::Http;
 use crate::timeline::FaultKind;
 use crate::tokens::{self, Tokens};
-use crate::workload::{self, Workload};
+use crate::workload::Workload;
 
 pub const BUCKET_NAME: &str = "lab";
 
@@ -101,8 +103,7 @@ pub struct Fleet {
     threads_per_node: usize,
     bucket_process: Mutex<Process>,
     founders: usize,
-    /// What every node is told.
-    settings: Vec<String>,
+    settings: Settings,
     /// Only a workload that cuts peers pays for proxies.
     links: Option<Links>,
     http: Http,
@@ -133,13 +134,14 @@ impl Fleet {
         let cuts_peers = workload.faults.iter().any(|fault| {
             matches!(fault.kind, FaultKind::Cut | FaultKind::CutPeers | FaultKind::CutLink)
         });
-        let mut settings = settings(&workload.fleet, threads_per_node);
+        let takes = |argument: &str| serve_takes(&paths.roost, argument);
+        let mut settings = Settings::new(&workload.fleet, threads_per_node, takes)?;
         let mut tokens = Tokens::default();
         if workload.needs_keys() {
             let [private, public] = ["roost.key", "roost.pub"].map(|name| janitor.dir().join(name));
             tokens::generate_keys(&paths.roost, &private, &public)?;
             tokens = Tokens::sign(workload, &paths.roost, &private)?;
-            settings.push(format!("--keys={}", public.display()));
+            settings.require_tokens(&public);
         }
         Ok(Self {
             nodes: lay_out_nodes(workload, &network, janitor.dir(), &paths.logs)?,
@@ -160,14 +162,15 @@ impl Fleet {
     }
 
     /// What a reader of its figures should know about it.
-    pub fn describe(&self) -> String {
+    pub fn describe(&self) -> Vec<String> {
         let Self { cores, threads_per_node, .. } = self;
         let proxies =
             " Peers talked through the lab's proxies, whose CPU counts as the generator's.";
-        format!(
+        let machine = format!(
             "The nodes, with {threads_per_node} threads each, shared {cores} cores with the bucket and the generator.{}",
             if self.links.is_some() { proxies } else { "" }
-        )
+        );
+        self.settings.omissions.iter().cloned().chain([machine]).collect()
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -267,7 +270,7 @@ impl Fleet {
     ) -> Result<()> {
         ensure!(node.life().is_none(), "{} is running already", node.name);
         let mut command = disk::fillable(&self.paths.roost);
-        command.arg("serve").args(&self.settings);
+        command.arg("serve").args(self.settings.of_node(node.index));
         for (kind, budget) in [("writes", writes_per_s), ("reads", reads_per_s)] {
             command.arg(format!("--bucket-{kind}-per-s={}", budget.unwrap_or(NO_BUDGET).ceil()));
         }
@@ -313,19 +316,6 @@ pub fn node_name(index: usize) -> String {
     format!("n{index}")
 }
 
-fn settings(fleet: &workload::Fleet, threads: usize) -> Vec<String> {
-    let mut settings = vec![
-        format!("--bucket=s3://{BUCKET_NAME}"),
-        format!("--lease={}ms", (fleet.lease_s * 1000.0).round()),
-        format!("--cache-mb={}", fleet.cache_mb),
-        format!("--disk-mb={}", fleet.disk_mb),
-        format!("--threads={threads}"),
-    ];
-    settings.extend(fleet.memory_mb.map(|mb| format!("--memory-mb={mb}")));
-    settings.extend((!fleet.rebalance).then(|| "--rebalance=off".to_owned()));
-    settings
-}
-
 fn lay_out_nodes(
     workload: &Workload,
     network: &Network,
@@ -339,7 +329,14 @@ fn lay_out_nodes(
         let (disk, log) = (data.join(&name), logs.join(format!("{name}.log")));
         let clock = may_suffer(FaultKind::ClockJump).then(|| Shim::wall_clock(data, &name));
         let hangs = may_suffer(FaultKind::HungDisk).then(|| Shim::disk(data, &name, &disk));
-        Ok(Node::new(name, network.node(index)?, disk, log, clock.transpose()?, hangs.transpose()?))
+        Ok(Node::new(
+            index,
+            network.node(index)?,
+            disk,
+            log,
+            clock.transpose()?,
+            hangs.transpose()?,
+        ))
     };
     (0..workload.nodes_ever()).map(lay_out).collect()
 }

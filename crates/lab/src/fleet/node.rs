@@ -13,7 +13,7 @@ use super::disk::{self, Disk, DiskCopy};
 use super::network::Addresses;
 use super::process::Process;
 use super::shim::Shim;
-use super::{until, usage};
+use super::{node_name, until, usage};
 
 /// How long a node may take to obey a signal, a drain included.
 const SIGNAL_LIMIT: Duration = Duration::from_secs(60);
@@ -21,6 +21,7 @@ const SIGNAL_LIMIT: Duration = Duration::from_secs(60);
 const LOADING: Duration = Duration::from_secs(1);
 
 pub struct Node {
+    pub index: usize,
     pub name: String,
     pub addresses: Addresses,
     disk: Disk,
@@ -62,7 +63,7 @@ impl Life {
 
 impl Node {
     pub(super) fn new(
-        name: String,
+        index: usize,
         addresses: Addresses,
         data: PathBuf,
         log: PathBuf,
@@ -71,7 +72,8 @@ impl Node {
     ) -> Self {
         let (clock, disk_hangs) = (clock.map(Mutex::new), disk_hangs.map(Mutex::new));
         Self {
-            name,
+            index,
+            name: node_name(index),
             addresses,
             disk: Disk::new(data),
             log,

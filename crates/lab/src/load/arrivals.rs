@@ -56,6 +56,7 @@ pub struct Arrivals {
     popularity: WeightedAliasIndex<f64>,
     rates: [(Kind, f64); 4],
     spikes: Vec<Spike>,
+    highest_factor: f64,
     ramp_s: f64,
     end_s: f64,
     /// The next point of a Poisson process at the highest rate, which is thinned to the present one.
@@ -77,6 +78,7 @@ impl Arrivals {
         let weights: Vec<f64> = roster.ranks().iter().copied().map(weight).collect();
         let of_load = weights.iter().sum::<f64>() / (0..group.active).map(weight).sum::<f64>();
         let of_seats = weights.len() as f64 / f64::from(group.active);
+        let spikes = spikes(workload, group);
         let mut arrivals = Self {
             group: group.clone(),
             group_index,
@@ -88,7 +90,8 @@ impl Arrivals {
                 (Kind::Wake, of_seats * group.wakes_per_s),
                 (Kind::Create, of_seats * group.creates_per_s),
             ],
-            spikes: spikes(workload, group),
+            highest_factor: highest_factor(&spikes),
+            spikes,
             ramp_s: workload.warmup_s * RAMP,
             end_s: workload.warmup_s + workload.duration_s,
             next_s: 0.0,
@@ -129,10 +132,9 @@ impl Arrivals {
     }
 
     fn draw(&mut self) -> Option<(u32, Job)> {
-        let now = self.spikes.iter().filter(|spike| spike.seconds.contains(&self.next_s));
-        let factor: f64 = now.map(|spike| spike.factor).product();
+        let factor = factor_at(&self.spikes, self.next_s);
         let rng = &mut self.schedule;
-        if rng.random::<f64>() * highest_factor(&self.spikes) >= factor {
+        if rng.random::<f64>() * self.highest_factor >= factor {
             return None;
         }
         match choose(rng, self.rates) {
@@ -157,7 +159,7 @@ impl Arrivals {
 
     fn advance(&mut self) {
         let rate: f64 = self.rates.iter().map(|(_, rate)| rate).sum();
-        self.next_s += self.schedule.sample::<f64, _>(Exp1) / (rate * highest_factor(&self.spikes));
+        self.next_s += self.schedule.sample::<f64, _>(Exp1) / (rate * self.highest_factor);
     }
 
     fn next_opening_s(&self) -> f64 {
@@ -211,8 +213,15 @@ fn spikes(workload: &Workload, group: &Group) -> Vec<Spike> {
         .collect()
 }
 
+/// Spikes that overlap multiply.
+fn factor_at(spikes: &[Spike], at_s: f64) -> f64 {
+    spikes.iter().filter(|spike| spike.seconds.contains(&at_s)).map(|spike| spike.factor).product()
+}
+
+/// The factor changes only where a spike begins or ends.
 fn highest_factor(spikes: &[Spike]) -> f64 {
-    spikes.iter().map(|spike| spike.factor.max(1.0)).product()
+    let edges = spikes.iter().flat_map(|spike| [spike.seconds.start, spike.seconds.end]);
+    edges.map(|at_s| factor_at(spikes, at_s)).fold(1.0, f64::max)
 }
 
 #[cfg(test)]
@@ -265,5 +274,17 @@ mod tests {
         assert_eq!(all_arrivals(&workload), first);
         workload.seed += 1;
         assert_ne!(all_arrivals(&workload), first);
+    }
+
+    #[test]
+    fn only_spikes_that_overlap_multiply_the_rate_at_which_arrivals_are_drawn() {
+        let in_a_row = (0..8).map(f64::from).map(|n| Spike { seconds: n..n + 1.0, factor: 6.0 });
+        assert_eq!(highest_factor(&Vec::from_iter(in_a_row)), 6.0);
+        // The peak begins when a lull ends.
+        let overlapping = [(0.0..9.0, 2.0), (1.0..5.0, 0.1), (2.0..7.0, 3.0)];
+        assert_eq!(
+            highest_factor(&overlapping.map(|(seconds, factor)| Spike { seconds, factor })),
+            6.0
+        );
     }
 }

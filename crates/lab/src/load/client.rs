@@ -17,14 +17,13 @@ use crate::history::{
     Role, Seen, Time,
 };
 use crate::wire::{self, Error, Link, Message, Reply, Stream};
-
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+use crate::workload::Clients;
 
 /// After a quick refusal the client pauses for up to this share of its wait so far. That adds
 /// little to any wait, and still keeps a long outage from becoming a storm of retries.
 const PAUSE_SHARE: u32 = 8;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
 /// Of the invalid replies of one database, this many are quoted. The rest are only counted.
 const MAX_COMPLAINTS: usize = 8;
@@ -139,19 +138,35 @@ impl<'a> Call<'a> {
             if now >= self.deadline() {
                 return Err(Stop::GaveUp);
             }
-            let node = self.lane.shared.balancer.pick(&mut *self.lane.rng.borrow_mut(), last_node);
+            let node = self.pick_node(last_node, now);
             let link = &self.lane.links[usize::from(node)];
             let attempt = Attempt { node, link, commits, key: key.as_ref() };
-            let deadline = self.deadline().min(now + ATTEMPT_TIMEOUT);
+            let deadline = self.deadline().min(now + self.lane.shared.workload.clients.attempt());
             match self.attempt(attempt, body(self), deadline).await {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    if let Some(route) = answer.reply.route {
+                        self.lane.routes.borrow_mut().note_reply(self.id, node, route);
+                    }
+                    return Ok(answer);
+                }
                 Err(Error::Invalid(text)) => return Err(Stop::Invalid { node, text }),
                 Err(Error::Failed(Failure::TransactionLost)) if self.op == Op::Interactive => {
                     return Err(Stop::TransactionLost);
                 }
-                Err(Error::Failed(_)) => self.pause(now).await,
+                Err(Error::Failed(_)) => {
+                    self.lane.routes.borrow_mut().note_failure(node, self.lane.now());
+                    self.pause(now).await;
+                }
             }
             last_node = Some(node);
+        }
+    }
+
+    /// A first attempt goes to the database's home, if that is known, and all others to the balancer.
+    fn pick_node(&self, last_node: Option<NodeNo>, now: Time) -> NodeNo {
+        match self.lane.routes.borrow().node_for(self.id, now) {
+            Some(home) if last_node.is_none() => home,
+            _ => self.lane.shared.balancer.pick(&mut *self.lane.rng.borrow_mut(), last_node),
         }
     }
 
@@ -165,7 +180,13 @@ impl<'a> Call<'a> {
         let sent = self.lane.now();
         let Shared { workload, options, .. } = self.lane.shared;
         let token = options.tokens.of_group(&workload.groups[usize::from(self.id.group)].name);
-        let message = Message { database: &self.name, token, key, body };
+        let message = Message {
+            database: &self.name,
+            token,
+            key,
+            wants_route: workload.clients.routed,
+            body,
+        };
         let result = link.send(message, self.lane.instant(deadline)).await;
         if let Err(Error::Failed(failure)) = result {
             let (request, ended) = (self.number, self.lane.now());
@@ -177,7 +198,7 @@ impl<'a> Call<'a> {
 
     /// The pause runs from when the attempt was `sent`, so there is none after a slow failure.
     async fn pause(&self, sent: Time) {
-        let longest = (sent.since(self.due) / PAUSE_SHARE).clamp(SHORTEST_PAUSE, ATTEMPT_TIMEOUT);
+        let longest = (sent.since(self.due) / PAUSE_SHARE).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         let pause = self.lane.rng.borrow_mut().random_range(longest / 2..=longest);
         sleep_until(self.lane.instant(self.deadline().min(sent + pause))).await;
     }
@@ -231,7 +252,7 @@ impl<'a> Call<'a> {
     }
 
     fn deadline(&self) -> Time {
-        self.due + GIVE_UP_AFTER
+        self.due + Clients::GIVE_UP_AFTER
     }
 }
 

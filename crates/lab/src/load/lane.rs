@@ -18,6 +18,7 @@ use super::arrivals::{Arrival, Arrivals, Job, write_op};
 use super::client::Call;
 use super::probes::{Probes, Target};
 use super::roster::{Seat, Share};
+use super::routes::Routes;
 use crate::history::{DatabaseHistory, DatabaseId, NodeNo, Op, Outcome, Request, Role, Time};
 use crate::wire::Link;
 
@@ -30,6 +31,8 @@ pub struct Lane<'a> {
     /// By node. Probes have their own, so that what they leave hanging holds up no client.
     pub links: Vec<Link>,
     pub probe_links: Vec<Link>,
+    /// Knows no home unless the workload's clients are `routed`, since only those ask.
+    pub routes: RefCell<Routes>,
     /// By group.
     arrivals: RefCell<Vec<Option<Arrivals>>>,
     databases: RefCell<FxHashMap<DatabaseId, DatabaseHistory>>,
@@ -52,6 +55,7 @@ impl<'a> Lane<'a> {
             share,
             links: links(),
             probe_links: links(),
+            routes: RefCell::new(Routes::new(shared.options.nodes.len())),
             arrivals: RefCell::new(arrivals.collect()),
             databases: RefCell::default(),
             rng: RefCell::new(Xoshiro256PlusPlus::from_rng(&mut rand::rng())),

@@ -11,6 +11,7 @@ mod lane;
 mod probes;
 mod progress;
 mod roster;
+mod routes;
 mod runaway;
 #[cfg(test)]
 mod tests;

@@ -19,28 +19,38 @@ struct Received {
 /// Given all that has arrived, chooses the status and results for the last of it.
 type Script = fn(&[Received]) -> (u16, Value);
 
+const NO_REPLY: u16 = 0;
+
 type Log = Arc<Mutex<Vec<Received>>>;
 
 /// Sends a second of writes to one database, which wakes first.
 fn run_against(write: &str, script: Script) -> (History, Vec<Received>) {
+    run_with_clients("", write, script)
+}
+
+/// `clients` is the workload's `[clients]` table. The database's home is the second node.
+fn run_with_clients(clients: &str, write: &str, script: Script) -> (History, Vec<Received>) {
     let workload = Workload::parse(&format!(
         "name = 'test'\nseed = 1\nwarmup_s = 0\nduration_s = 1\nfleet.nodes = 2\n\
+         [clients]\n{clients}\n\
          [[group]]\nname = 'one'\nstored = 1\nactive = 1\nwrites_per_s = 50\nwrite_mix.{write} = 1\n\
          size_kb = {{ min = 20, median = 20, max = 20 }}\n\
          payload_bytes = {{ min = 100, median = 200, max = 400 }}"
     ));
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-    let address = listener.local_addr().unwrap();
     let log = Log::default();
-    let served = log.clone();
-    runtime.spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            tokio::spawn(serve(socket, script, served.clone()));
-        }
-    });
+    let start_node = |name: &'static str| {
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let (address, log) = (listener.local_addr().unwrap(), log.clone());
+        runtime.spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(serve(name, socket, script, log.clone()));
+            }
+        });
+        Node { name: name.into(), address }
+    };
 
-    let nodes = ["a", "b"].map(|name| Node { name: name.into(), address }).into();
+    let nodes = ["a", "b"].map(start_node).into();
     let options = Options {
         nodes,
         tokens: Tokens::default(),
@@ -52,12 +62,13 @@ fn run_against(write: &str, script: Script) -> (History, Vec<Received>) {
     (history, log.lock().unwrap().clone())
 }
 
-async fn serve(socket: TcpStream, script: Script, log: Log) -> Result<()> {
+async fn serve(name: &'static str, socket: TcpStream, script: Script, log: Log) -> Result<()> {
     socket.set_nodelay(true)?;
     let mut connection = h2::server::handshake(socket).await?;
     while let Some((request, mut sender)) = connection.accept().await.transpose()? {
         let log = log.clone();
         tokio::spawn(async move {
+            let wants_route = request.headers().contains_key("roost-route");
             let key = request.headers().get("idempotency-key");
             let key = key.map(|key| key.to_str().unwrap().to_owned());
             let (mut stream, mut body) = (request.into_body(), String::new());
@@ -72,7 +83,13 @@ async fn serve(socket: TcpStream, script: Script, log: Log) -> Result<()> {
                 log.push(Received { key, body });
                 script(&log)
             };
-            let response = http::Response::builder().status(status).body(())?;
+            if status == NO_REPLY {
+                std::future::pending::<()>().await;
+            }
+            let mut response = http::Response::builder().status(status).body(())?;
+            if wants_route {
+                response.headers_mut().insert("roost-route", format!("{name} b").try_into()?);
+            }
             let reply = Bytes::from(json!({"baton": "b", "results": results}).to_string());
             anyhow::Ok(sender.send_response(response, false)?.send_data(reply, true)?)
         });
@@ -151,4 +168,29 @@ fn a_server_error_is_recorded_and_not_tried_again() {
     assert!(database.requests.iter().all(|request| request.outcome == Outcome::Invalid));
     assert_eq!(database.requests[0].role, Role::Wake);
     assert!(database.complaints[0].text.starts_with("500"));
+}
+
+#[test]
+fn routed_clients_go_to_the_home_once_a_reply_has_named_it() {
+    for (clients, expected) in [("routed = true", vec![1]), ("", vec![0, 1])] {
+        let (history, _) = run_with_clients(clients, "append", success);
+        let nodes =
+            history.databases[0].requests[1..].iter().map(|request| match request.outcome {
+                Outcome::Answered { node, .. } => node,
+                other => panic!("{other:?}"),
+            });
+        assert_eq!(Vec::from_iter(std::collections::BTreeSet::from_iter(nodes)), expected);
+    }
+}
+
+#[test]
+fn an_attempt_lasts_as_long_as_the_workload_says() {
+    let (history, _) = run_with_clients("attempt_s = 3.5", "append", |log| match log.len() {
+        1 => (NO_REPLY, Value::Null),
+        _ => success(log),
+    });
+    let database = &history.databases[0];
+    let failed = &database.failed_attempts[0];
+    assert_eq!(failed.failure, Failure::TimedOut);
+    assert!(failed.ended.since(database.requests[0].due).as_secs_f64() >= 3.5);
 }

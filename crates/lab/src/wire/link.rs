@@ -10,13 +10,13 @@ use bytes::Bytes;
 use h2::client::{ResponseFuture, SendRequest};
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::Authority;
-use http::{HeaderName, HeaderValue, Method, StatusCode, Uri};
+use http::{HeaderName, HeaderValue, Method, Response, StatusCode, Uri};
 use roost_format::DatabaseName;
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Error, Reply};
+use super::{Error, Reply, Route, route};
 use crate::history::Failure;
 
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
@@ -49,6 +49,7 @@ pub struct Message<'a> {
     /// The whole of an `Authorization` header.
     pub token: Option<&'a HeaderValue>,
     pub key: Option<&'a HeaderValue>,
+    pub wants_route: bool,
     pub body: Bytes,
 }
 
@@ -59,8 +60,10 @@ impl Link {
     }
 
     pub async fn send(&self, message: Message<'_>, deadline: Instant) -> Result<Reply, Error> {
-        let (status, body) = self.exchange(message, deadline).await.map_err(Error::Failed)?;
-        Reply::parse(status, &body)
+        let response = self.exchange(message, deadline).await.map_err(Error::Failed)?;
+        let header = response.headers().get(route::HEADER);
+        let route = header.and_then(|header| Route::parse(header.to_str().ok()?));
+        Ok(Reply { route, ..Reply::parse(response.status(), response.body())? })
     }
 
     /// Sends a pipeline, and leaves the reply unread.
@@ -68,7 +71,7 @@ impl Link {
         &self,
         message: Message<'_>,
         deadline: Instant,
-    ) -> Result<(StatusCode, Vec<u8>), Failure> {
+    ) -> Result<Response<Vec<u8>>, Failure> {
         let mut sender = self.sender(deadline).await?;
         let response = self.post(&mut sender, message).map_err(|_| Failure::Broken)?;
         let reply = timeout_at(deadline, receive(response)).await.map_err(|_| Failure::TimedOut)?;
@@ -79,7 +82,8 @@ impl Link {
         let Ok(mut sender) = self.sender(deadline).await else { return false };
         let request = self.request(Method::GET, "/ready".into());
         let Ok((response, _)) = sender.send_request(request, true) else { return false };
-        matches!(timeout_at(deadline, receive(response)).await, Ok(Ok((StatusCode::OK, _))))
+        let reply = timeout_at(deadline, receive(response)).await;
+        matches!(reply, Ok(Ok(reply)) if reply.status() == StatusCode::OK)
     }
 
     fn post(
@@ -95,6 +99,9 @@ impl Link {
         }
         if let Some(key) = message.key {
             request.headers_mut().insert(IDEMPOTENCY_KEY, key.clone());
+        }
+        if message.wants_route {
+            request.headers_mut().insert(route::HEADER, HeaderValue::from_static("wanted"));
         }
         let (response, mut stream) = sender.send_request(request, false)?;
         stream.send_data(message.body, true)?;
@@ -148,10 +155,8 @@ async fn dial(address: SocketAddr) -> anyhow::Result<SendRequest<Bytes>> {
     Ok(sender)
 }
 
-async fn receive(response: ResponseFuture) -> anyhow::Result<(StatusCode, Vec<u8>)> {
-    let response = response.await?;
-    let status = response.status();
-    let mut stream = response.into_body();
+async fn receive(response: ResponseFuture) -> anyhow::Result<Response<Vec<u8>>> {
+    let (head, mut stream) = response.await?.into_parts();
     let mut body = Vec::new();
     while let Some(chunk) = stream.data().await {
         let chunk = chunk?;
@@ -159,5 +164,5 @@ async fn receive(response: ResponseFuture) -> anyhow::Result<(StatusCode, Vec<u8
         stream.flow_control().release_capacity(chunk.len())?;
         body.extend_from_slice(&chunk);
     }
-    Ok((status, body))
+    Ok(Response::from_parts(head, body))
 }

@@ -5,11 +5,13 @@
 mod link;
 mod pipeline;
 mod reply;
+mod route;
 mod seen;
 
 pub use link::{Link, Message};
 pub use pipeline::{Stream, steps, transaction};
 pub use reply::{Reply, Rows};
+pub use route::{Route, Tag};
 pub use seen::{owner, seen};
 
 use crate::history::Failure;

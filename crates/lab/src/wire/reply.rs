@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use http::StatusCode;
 use serde::Deserialize;
 
-use super::Error;
+use super::{Error, Route};
 use crate::data::sql::Value;
 use crate::history::Failure;
 
@@ -19,6 +19,8 @@ pub struct Reply {
     pub baton: Option<String>,
     /// The rows of each statement, leaving out the `BEGIN` and `COMMIT` around a batch.
     pub results: Vec<Rows>,
+    /// From the reply's headers, if the request asked for it.
+    pub route: Option<Route>,
 }
 
 impl Reply {
@@ -61,7 +63,7 @@ impl Reply {
                 _ => return Err(invalid(&"the batch neither committed nor failed")),
             }
         }
-        Ok(Self { baton: pipeline.baton, results })
+        Ok(Self { baton: pipeline.baton, results, route: None })
     }
 }
 

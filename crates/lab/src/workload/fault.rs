@@ -54,8 +54,7 @@ impl Fault {
         let ends_process = kind.ends_process();
         let lasts = !ends_process && !matches!(kind, Join | ClockJump);
         let has_factor = matches!(kind, BucketThrottle | ClockJump | LoadSpike | SlowRoute);
-        let may_have_old_disk =
-            matches!(kind, Kill | Drain) && !self.wipe && self.owner_of.is_none();
+        let may_have_old_disk = matches!(kind, Kill | Drain) && !self.wipe;
         let has_errors = kind == BucketErrors;
         for (field, given, needed, allowed) in [
             ("nodes", !self.nodes.is_empty(), needs_nodes, hits_nodes),

@@ -33,6 +33,8 @@ pub struct Workload {
     pub duration_s: f64,
     pub fleet: Fleet,
     #[serde(default)]
+    pub clients: Clients,
+    #[serde(default)]
     pub bucket: BucketConfig,
     /// As the file lists them. Parsing sorts them into the next two.
     #[serde(rename = "group")]
@@ -72,6 +74,40 @@ pub struct Fleet {
     pub memory_mb: Option<u64>,
     #[serde(default = "default_rebalance")]
     pub rebalance: bool,
+    /// Each node's `--commit-target`.
+    pub commit_target_ms: Option<f64>,
+    /// Each node's `--retain`.
+    pub retain_s: Option<f64>,
+    /// Node `i` is in zone `i` modulo this.
+    #[serde(default = "default_zones")]
+    pub zones: usize,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    // Gains a fleet that forwards almost nothing, which saved 18% of its CPU. Off because stock
+    // clients cannot do it. Turn it on to measure what Roost's own clients get. See
+    // journal/cpu-per-request.md.
+    /// Whether first attempts go to the home that `Roost-Route` has named.
+    pub routed: bool,
+    attempt_s: f64,
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self { routed: false, attempt_s: 3.0 }
+    }
+}
+
+impl Clients {
+    /// A request that has waited this long is unanswered.
+    pub const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+
+    /// How long an attempt lasts.
+    pub fn attempt(&self) -> Duration {
+        Duration::from_secs_f64(self.attempt_s)
+    }
 }
 
 /// Inclusive bounds on one field of the report.
@@ -100,6 +136,10 @@ fn default_disk_mb() -> u64 {
 
 fn default_rebalance() -> bool {
     true
+}
+
+fn default_zones() -> usize {
+    1
 }
 
 impl Workload {
@@ -152,12 +192,39 @@ impl Workload {
         Some(DatabaseId { group: group.try_into().ok()?, number: 0 })
     }
 
+    pub fn with_warmup(mut self, warmup_s: f64) -> Result<Self> {
+        self.warmup_s = warmup_s;
+        self.validate().map(|()| self)
+    }
+
+    pub fn with_stored(mut self, name: &str, stored: u32) -> Result<Self> {
+        let group = self.groups.iter_mut().find(|group| group.name == name);
+        group.with_context(|| format!("no group {name}"))?.stored = stored;
+        self.validate().map(|()| self)
+    }
+
     fn validate(&self) -> Result<()> {
         ensure!(is_amount(self.warmup_s), "warmup_s must not be negative");
+        ensure!(
+            self.bucket.ranges <= 1 || self.warmup_s > 0.0,
+            "ranges are cut by the requests of warm-up, so warmup_s must be above 0"
+        );
         ensure!(is_positive(self.duration_s), "duration_s must be positive");
         ensure!(is_positive(self.fleet.lease_s), "lease_s must be positive");
         ensure!(self.fleet.nodes > 0, "a fleet needs a node");
         ensure!(self.fleet.threads != Some(0), "a node needs a thread");
+        ensure!(self.fleet.zones > 0, "zones must be at least 1");
+        let is_target = |ms: f64| ms.is_finite() && ms >= 1.0;
+        ensure!(
+            self.fleet.commit_target_ms.is_none_or(is_target),
+            "commit_target_ms must be at least 1"
+        );
+        ensure!(self.fleet.retain_s.is_none_or(is_amount), "retain_s must not be negative");
+        let longest_s = Clients::GIVE_UP_AFTER.as_secs_f64();
+        ensure!(
+            is_positive(self.clients.attempt_s) && self.clients.attempt_s <= longest_s,
+            "attempt_s must be above 0 and at most {longest_s}"
+        );
         ensure!(self.nodes_ever() <= usize::from(u16::MAX), "too many nodes");
         ensure!((1..=256).contains(&self.groups.len()), "a workload has 1 to 256 timed groups");
         self.bucket.validate()?;
@@ -238,11 +305,45 @@ mod tests {
             (r#""freeze""#, "'bucket_errors'\nrequests = 'all'\nstatus = 200", "status"),
             ("zipf = 0.6", "runaway = 'cpu'", "unknown field"),
             ("zipf = 0.6", "tenant = ''", "tenant"),
+            ("lease_s = 10", "zones = 0", "zones must"),
+            ("lease_s = 10", "commit_target_ms = 0", "commit_target_ms must"),
+            ("lease_s = 10", "retain_s = -1", "retain_s must"),
+            ("lease_s = 10", "[clients]\nattempt_s = 0", "attempt_s must"),
+            ("lease_s = 10", "[clients]\nattempt_s = 61", "attempt_s must"),
+            ("lease_s = 10", "[clients]\nruoted = true", "unknown field"),
+            (r#""cloud""#, "'s4'", "unknown variant"),
+            (r#""cloud""#, "'s3'\ncorrelation = 1.1", "correlation must"),
+            (r#""cloud""#, "'harsh'\ncorrelation = 0.5", "needs a log-normal"),
+            (r#""cloud""#, "'s3'\ncorrelation_s = 0", "correlation_s must"),
+            (r#""cloud""#, "'s3'\nranges = 0", "ranges must"),
+            (r#""cloud""#, "'s3'\nkey_writes_per_s = nan", "key_writes_per_s must"),
             ("at_s = 22", "at_s = 46", "at_s"),
             ("write_mix = { interactive = 1 }", "", "write_mix"),
         ] {
             let error = Workload::parse(&SMOKE.replace(right, wrong)).unwrap_err();
             assert!(format!("{error:#}").contains(reason), "{wrong}: {error:#}");
+        }
+    }
+
+    #[test]
+    fn the_owner_of_a_database_can_come_back_with_an_old_disk() {
+        let aimed = SMOKE.replace("nodes = [0]\nwipe = true", "owner_of = 'orm'\nold_disk_s = 2");
+        let fault = &Workload::parse(&aimed).unwrap().faults[0];
+        assert!(fault.old_disk_s.is_some() && (0..3).all(|node| fault.may_hit(node)));
+    }
+
+    #[test]
+    fn overrides_are_checked_as_the_file_is() {
+        let ranged =
+            || Workload::parse(&SMOKE.replace("[bucket]", "[bucket]\nranges = 2")).unwrap();
+        let fewer = ranged().with_stored("agents", 150).unwrap();
+        assert_eq!(Vec::from_iter(fewer.groups.iter().map(|group| group.stored)), [150, 20]);
+        for (changed, reason) in [
+            (ranged().with_stored("agents", 99), "active must"),
+            (ranged().with_stored("nobody", 150), "no group nobody"),
+            (ranged().with_warmup(0.0), "ranges are cut"),
+        ] {
+            assert!(format!("{:#}", changed.unwrap_err()).contains(reason), "{reason}");
         }
     }
 }

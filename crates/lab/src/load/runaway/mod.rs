@@ -67,7 +67,13 @@ impl Clients<'_> {
                     return;
                 }
                 let (token, key) = (options.tokens.of_group(&self.group.name), Some(&key));
-                let message = Message { database: &database, token, key, body: body.clone() };
+                let message = Message {
+                    database: &database,
+                    token,
+                    key,
+                    wants_route: false,
+                    body: body.clone(),
+                };
                 if !self.attempt(message).await.calls_for_retry() {
                     break;
                 }
@@ -80,7 +86,7 @@ impl Clients<'_> {
         let reply =
             self.links[usize::from(node)].exchange(message, Instant::now() + ATTEMPT_TIMEOUT).await;
         let ending = match reply {
-            Ok((status, body)) => ending(status, &body),
+            Ok(reply) => ending(reply.status(), reply.body()),
             Err(_) => {
                 sleep(PAUSE_AFTER_SILENCE).await;
                 Ending::NoReply
