@@ -1,7 +1,7 @@
 # From the seal to the first reply
 
 Each figure is one run on 32 cores that other work shared; where that mattered it says so.
-With `ROOST_LOG=info,roost_node::database::claim=debug` a node logs each claim's steps in milliseconds.
+With `ROOST_LOG=info,roost_node::database::wake=debug` a node logs each claim's steps in milliseconds.
 
 ## One node dies
 

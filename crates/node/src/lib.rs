@@ -7,7 +7,11 @@
 //! inspector   reading the bucket with no node
 //! frontend    a client's request on its way to the owner; transfers
 //! failover    detect, seal, sweep
-//! database    claim, serve, sleep, hand over; beside it repair, tenants, timeline and replies
+//! database    ownership: wake, serve, sleep, hand over
+//! repair      all that answers damage, out of the ordinary path
+//! tenants     quotas and charges
+//! timeline    one database's storage: claim, replay, checkpoint, merge, collect garbage
+//! replies     idempotency records
 //! wal         the log's writer, its lease, the output gate, compaction, recovery
 //! cluster     membership, peers, quarantine, operators' rules
 //! storage     the bucket client, caches, layers
@@ -15,7 +19,7 @@
 //! request, config, world
 //! ```
 //!
-//! A commit travels `frontend -> database -> wal -> storage`, and its reply comes back through the
+//! A commit travels `frontend -> database -> timeline -> wal -> storage`, and its reply comes back through the
 //! output gate. Each layer has one struct that holds its state, and sees nothing of those above.
 
 mod cluster;

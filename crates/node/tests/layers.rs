@@ -1,10 +1,11 @@
 //! Keeps the crate's modules in the layers that `lib.rs` draws.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up.
-const LAYERS: [&str; 12] = [
+const LAYERS: [&str; 16] = [
     "world",
     "config",
     "request",
@@ -12,6 +13,10 @@ const LAYERS: [&str; 12] = [
     "storage",
     "cluster",
     "wal",
+    "replies",
+    "timeline",
+    "tenants",
+    "repair",
     "database",
     "failover",
     "frontend",
@@ -19,8 +24,9 @@ const LAYERS: [&str; 12] = [
     "server",
 ];
 
-/// These are not yet in order among themselves, and count as part of `database`.
-const BESIDE_DATABASE: [&str; 4] = ["replies", "timeline", "tenants", "repair"];
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("src")
+}
 
 fn files_under(path: PathBuf) -> Vec<PathBuf> {
     match fs::read_dir(&path) {
@@ -30,7 +36,6 @@ fn files_under(path: PathBuf) -> Vec<PathBuf> {
 }
 
 fn height(module: &str) -> Option<usize> {
-    let module = if BESIDE_DATABASE.contains(&module) { "database" } else { module };
     LAYERS.iter().position(|&layer| layer == module)
 }
 
@@ -43,7 +48,7 @@ fn named_after<'a>(prefix: &'a str, source: &'a str) -> impl Iterator<Item = &'a
 
 #[test]
 fn no_layer_uses_one_above_it() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let root = root();
     for file in files_under(root.clone()).iter().filter(|file| !file.ends_with("lib.rs")) {
         let path = file.strip_prefix(&root).unwrap().with_extension("");
         let layer = path.iter().next().unwrap().to_str().unwrap();
@@ -57,5 +62,69 @@ fn no_layer_uses_one_above_it() {
             let is_allowed = height(used).is_some_and(|used| used <= own);
             assert!(is_allowed, "{} may not use `crate::{used}`", path.display());
         }
+    }
+}
+
+/// The code of each file in a layer, without its comments and tests, by the file's stem.
+fn code_of(layer: &str) -> BTreeMap<String, String> {
+    let read = |file: PathBuf| {
+        let source = fs::read_to_string(&file).unwrap();
+        let lines = source.split("#[cfg(test)]").next().unwrap().lines();
+        let code = Vec::from_iter(lines.filter(|line| !line.trim_start().starts_with("//")));
+        (file.file_stem().unwrap().to_str().unwrap().to_owned(), code.join("\n"))
+    };
+    files_under(root().join(layer)).into_iter().map(read).collect()
+}
+
+fn words(code: &str) -> impl Iterator<Item = &str> {
+    code.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| !word.is_empty())
+}
+
+/// The files of its own layer that `code` names, directly or through a re-export in `mod.rs`.
+fn siblings_used<'a>(code: &'a str, files: &'a BTreeMap<String, String>) -> BTreeSet<&'a str> {
+    let names = code.split("super::").skip(1).flat_map(|rest| match rest.strip_prefix('{') {
+        Some(group) => Vec::from_iter(words(group.split('}').next().unwrap())),
+        None => Vec::from_iter(words(rest).take(1)),
+    });
+    let file_of = |name: &'a str| {
+        if files.contains_key(name) {
+            return name;
+        }
+        let mut exports = files["mod"].split("use self::").skip(1);
+        let export = exports.find(|export| words(export).any(|word| word == name));
+        words(
+            export.unwrap_or_else(|| panic!("{name} belongs in a file of its own, not in mod.rs")),
+        )
+        .next()
+        .unwrap()
+    };
+    names.map(file_of).collect()
+}
+
+#[test]
+fn the_files_that_own_and_store_a_database_form_no_cycle() {
+    for layer in ["replies", "timeline", "tenants", "repair", "database"] {
+        let files = code_of(layer);
+        let uses = files.iter().map(|(file, code)| (file.as_str(), siblings_used(code, &files)));
+        let mut left = BTreeMap::from_iter(uses);
+        // A file is in no cycle if it uses none of those left, or if none of them uses it.
+        while let Some((&file, _)) = left.iter().find(|(file, used)| {
+            !used.iter().any(|it| left.contains_key(it))
+                || !left.values().any(|it| it.contains(*file))
+        }) {
+            left.remove(file);
+        }
+        assert!(left.is_empty(), "these files of {layer} use each other in a cycle: {left:#?}");
+    }
+}
+
+#[test]
+fn a_timeline_knows_nothing_of_tenants_quotas_or_requests() {
+    for (file, code) in code_of("timeline") {
+        let is_foreign = |word: &&str| {
+            ["tenant", "quota", "policy"].iter().any(|it| word.to_lowercase().contains(it))
+                || ["Failure", "Call", "Caller", "Request"].contains(word)
+        };
+        assert_eq!(words(&code).find(is_foreign), None, "in timeline/{file}.rs");
     }
 }

@@ -1,7 +1,6 @@
 //! The owner's part in an export, a fork, an import or a deletion.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::channel::oneshot;
 use roost_breaks::broken;
@@ -9,22 +8,21 @@ use roost_format::{DatabaseRecord, Stored, keys};
 use roost_protocol::maintenance::MIN_SWAP_GAP;
 use roost_protocol::scheduler::Account;
 
-use super::Term;
-use super::open::{HeldKey, MaintenanceLock, OpenDatabase};
-use super::replace::{recall, replace};
+use super::checkpoint::checkpoint;
+use super::open::{MaintenanceLock, OpenDatabase};
+use super::replace::replace;
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
+use super::wake::confirm_unused;
+use super::{Service, Term, repeats};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::messages::Call;
-use crate::repair::{lost_keys, salvage};
-use crate::replies::repeats;
-use crate::replies::repeats::KeyUse;
+use crate::repair::{Salvager, lost_keys};
+use crate::replies::{HeldKey, KeyUse, replacements};
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
-use crate::tenants::quota::{abandon_import, ask_to_replace_open};
-use crate::timeline::checkpoint::{Then, checkpoint};
-use crate::timeline::gc::GcIntent;
-use crate::timeline::marker;
+use crate::tenants::uploads;
+use crate::timeline::{Then, marker};
 use crate::world::{Condition, Runtime};
 
 pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Result<Answer, Absent> {
@@ -38,16 +36,16 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     if term.databases.open_database(&call.name).is_none() && is_unused(term, &account).await {
         match what {
             AdminOp::Snapshot => {
-                marker::confirm_unused(&term.service, &account).await?;
+                confirm_unused(&term.service, &account).await?;
                 return Ok(Answer::Missing);
             }
             _ => reserve(term, &account).await,
         }
     }
-    let entered = term.databases.enter(term, &account, call.addressee, IfUnused::Refuse).await;
+    let entered = term.enter(&account, call.addressee, IfUnused::Refuse).await;
     let database = match entered {
         Err(Absent::Failed(damage @ Failure::Damaged(_))) => {
-            return Ok(Box::pin(salvage::serve(term, call, what, damage)).await?);
+            return Ok(Box::pin(salvage(term, call, what, damage)).await?);
         }
         entered => entered?,
     };
@@ -55,14 +53,14 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
         AdminOp::Snapshot if !database.exists() => Answer::Missing,
         AdminOp::Snapshot => Answer::Snapshot(snapshot(term, &database).await?),
         AdminOp::Stay(pin) | AdminOp::Announce(pin)
-            if !database.pins().extend(*pin, term.tasks.now()) =>
+            if !database.timeline.pins().extend(*pin, term.tasks.now()) =>
         {
             Answer::EpochOver
         }
         AdminOp::Stay(pin) => Answer::Ready(*pin),
         AdminOp::Announce(pin) => {
-            let gc_intent = GcIntent::begin_upload(term, &account).await?;
-            database.pins().expect_layers(gc_intent, term.tasks.now());
+            let gc_intent = uploads::begin(&term.writer, &account).await?;
+            database.timeline.pins().expect_layers(gc_intent, term.tasks.now());
             Answer::Ready(*pin)
         }
         AdminOp::Prepare(replacement) => {
@@ -89,9 +87,23 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     Ok(answer)
 }
 
+/// For an operation whose wake has failed with `damage`.
+async fn salvage(
+    term: &Arc<Term>,
+    call: &Call,
+    what: &AdminOp,
+    damage: Failure,
+) -> Result<Answer, Failure> {
+    let Service { policy, quotas, scheduler, .. } = &*term.service;
+    let salvager = Salvager { writer: &term.writer, policy, quotas, scheduler };
+    let (owner, name) = (term.clone(), call.name.clone());
+    let free_seat = move || owner.databases.free_seat(&name);
+    salvager.serve(call, what, damage, term.databases.wreck(&call.name), free_seat).await
+}
+
 /// Damage is left for the wake to find.
 async fn is_unused(term: &Term, account: &Account) -> bool {
-    matches!(marker::find_record(term, account, false).await, Ok((_, Condition::Absent)))
+    matches!(marker::find_record(&term.writer, account, false).await, Ok((_, Condition::Absent)))
 }
 
 /// Gives a name a record that stands for no database. If someone else is first, theirs will do.
@@ -117,20 +129,22 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
     let holder = term.service.memory.holder(&call.account());
     let by = (replacement.caller, &holder);
     repeats::read_old_records(term, database, &holder).await?;
-    let key = Arc::new(repeats::hold(term, database, replacement.key).await?);
-    let look_up = |key| database.look_up(key);
-    match repeats::key_use(term, &holder, look_up, replacement.key, replacement.request).await? {
+    let key = Arc::new(database.keys.hold(&term.tasks, replacement.key).await?);
+    let (finder, timeline) = (repeats::finder(term, &holder), &database.timeline);
+    let look_up = |key| timeline.look_up(key);
+    match finder.key_use(look_up, replacement.key, replacement.request).await? {
         KeyUse::Nothing => {}
-        KeyUse::ThisRequest(record) => return Ok(recall(&record)),
+        KeyUse::ThisRequest(record) => return Ok(replacements::recall(&record)),
         KeyUse::AnotherRequest => {
             let reuse = (replacement.key, replacement.request);
             repeats::bind_reused_key(term, database, by, reuse, call.deadline).await?;
             return Ok(Answer::Refused(Failure::key_reused()));
         }
     }
-    let has_marker = database.image().record.has_marker;
-    lost_keys::note_replacement(&term.service, &call.account(), has_marker, replacement).await;
-    let failure = match lost_keys::refusal(term, call, database, &holder, replacement.key).await? {
+    let has_marker = timeline.image().record.has_marker;
+    lost_keys::note_replacement(&term.service.backend, &call.account(), has_marker, replacement)
+        .await;
+    let failure = match lost_keys::refusal(finder, timeline, call, replacement.key).await? {
         Some(refusal) => refusal,
         None => match work(key.clone()).await {
             Ok(answer) => return Ok(answer),
@@ -167,7 +181,7 @@ async fn swap_in(
         _ => {}
     }
     let deadline = call.deadline;
-    ask_to_replace_open(&term.service, database, &call.account(), &contents, deadline).await?;
+    database.quota.ask_to_replace(&call.account(), &contents, deadline).await?;
     let tenant = call.tenant.clone();
     let work = async move |term: Arc<Term>, lock| {
         let _key = key;
@@ -175,8 +189,8 @@ async fn swap_in(
     };
     let replaced = see_through(term, database, work).await?;
     if let Err(Failure::BadRequest { .. }) = replaced {
-        database.pins().end_for(replacement.key);
-        abandon_import(&term.service, database, deadline);
+        database.timeline.pins().end_for(replacement.key);
+        database.quota.abandon_import(deadline);
     }
     replaced
 }
@@ -187,13 +201,14 @@ async fn snapshot(
     database: &Arc<OpenDatabase>,
 ) -> Result<DatabaseRecord, Failure> {
     let wanted = database.engine.txid();
-    let is_behind =
-        move |it: &OpenDatabase| it.image().record.txid < wanted || it.has_borrowed.load(Relaxed);
+    let is_behind = move |it: &OpenDatabase| {
+        it.timeline.image().record.txid < wanted || it.timeline.backlog().has_borrowed
+    };
     let catch_up = async move |term: Arc<Term>, lock: MaintenanceLock| {
         if is_behind(&lock) {
             let now = term.tasks.now();
-            term.tasks.sleep(lock.standing(now).last_swap + MIN_SWAP_GAP - now).await;
-            let bytes = lock.standing(now).uncheckpointed_bytes;
+            term.tasks.sleep(lock.timeline.backlog().last_swap + MIN_SWAP_GAP - now).await;
+            let bytes = lock.timeline.backlog().uncheckpointed_bytes;
             let _turn = term.service.store.turn(Purpose::Checkpoint(&lock.account), bytes).await;
             if checkpoint(&term, &lock, Then::Keep).await.is_err() {
                 // The term is ending, and nothing may write the record meanwhile.

@@ -12,9 +12,9 @@ use roost_engine::Request;
 use roost_format::{Age, IdempotencyRecord, RequestKey, TxId};
 use roost_protocol::idempotency::has_expired;
 
-use super::Term;
 use super::open::OpenDatabase;
-use crate::replies::repeats;
+use super::{Term, repeats};
+
 use crate::request::Failure;
 use crate::world::Instant;
 

@@ -24,6 +24,7 @@ use roost_format::{DatabaseName, DatabaseRecord, Tenant, TermId};
 use roost_protocol::maintenance::{MIN_SWAP_GAP, is_worth_warming};
 use roost_protocol::scheduler::Account;
 
+use super::checkpoint::{checkpoint, room_for};
 use super::open::MaintenanceLock;
 use super::{Service, Term};
 use crate::cluster::envelope::ask;
@@ -34,7 +35,7 @@ use crate::runtime::steps::Steps;
 use crate::runtime::tasks::unless;
 use crate::storage::warm::Wanted;
 use crate::tenants::memory::Charges;
-use crate::timeline::checkpoint::{Then, checkpoint, room_for};
+use crate::timeline::Then;
 
 /// The most that one round of warming takes. What is left then is fetched behind the requests.
 const WARMING: Duration = Duration::from_secs(3);
@@ -76,10 +77,9 @@ pub(super) async fn hand_over(term: &Arc<Term>, database: &MaintenanceLock, to: 
 
 /// Whether `next` is willing, and holds nearly all of the database.
 async fn pre_copy(term: &Arc<Term>, database: &MaintenanceLock, next: &Peer) -> bool {
-    let standing = || database.standing(term.tasks.now());
-    let with_pages = is_worth_warming(standing().request_gap);
+    let with_pages = is_worth_warming(database.standing(term.tasks.now()).request_gap);
     let warm = async || {
-        let record = &database.image().record;
+        let record = &database.timeline.image().record;
         let outline = DatabaseRecord {
             layers: record.layers.clone(),
             age: record.age,
@@ -92,7 +92,7 @@ async fn pre_copy(term: &Arc<Term>, database: &MaintenanceLock, next: &Peer) -> 
     if !warm().await {
         return false;
     }
-    if standing().uncheckpointed_bytes <= CARRIED_BYTES {
+    if database.timeline.backlog().uncheckpointed_bytes <= CARRIED_BYTES {
         return true;
     }
     let Some(room) = room_for(term, database).await else { return false };
@@ -117,7 +117,7 @@ pub(crate) async fn handle_warm(service: &Service, to: TermId, wanted: &Wanted) 
     // Refused now, it stays in service where it is. Refused at the claim, it would be served nowhere.
     let holder = service.memory.holder(&wanted.account);
     let Ok(memory) = Charges::to_wake(&holder, &wanted.outline) else { return false };
-    term.rebalancer.note_upheaval(&term);
+    term.note_upheaval();
     service.storage.warm(wanted, memory, WARMING).await
         && as_home(service, to, &wanted.account.database).is_some()
 }
@@ -131,8 +131,8 @@ pub(crate) fn handle_claim(
 ) -> bool {
     let account = &Account { tenant, database: released.record.name.clone() };
     as_home(service, to, &account.database).is_some_and(|term| {
-        term.rebalancer.note_upheaval(&term);
-        term.databases.take_over(&term, account, released)
+        term.note_upheaval();
+        term.take_over(account, released)
     })
 }
 

@@ -1,20 +1,23 @@
 //! The round that looks after all of a term's databases, so that none needs a timer of its own.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::StreamExt;
+use bytes::Bytes;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use roost_engine::Caller;
+use roost_format::{IdempotencyRecord, RequestKey};
 use roost_protocol::maintenance::{self, Home, Job, Limits};
 
 use super::Term;
+use super::checkpoint::{checkpoint, has_large_merge_due, room_for};
 use super::handover::{QUIESCING, hand_over};
 use super::open::{MaintenanceLock, OpenDatabase};
+use super::reclaim::reclaim;
 use crate::storage::store::Store;
-use crate::tenants::{memory, quota};
-use crate::timeline::checkpoint::{Then, checkpoint, has_large_merge_due, room_for};
-use crate::timeline::gc::GcIntent;
+use crate::tenants::hoarding;
+use crate::timeline::Then;
 use crate::world::{Instant, Runtime};
 
 const ROUND: Duration = Duration::from_millis(500);
@@ -61,7 +64,9 @@ async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job, planned:
             Job::Checkpoint | Job::Sleep => _ = checkpoint(&owner, &lock, Then::Keep).await,
             Job::MoveTo(home) => hand_over(&owner, &lock, home).await,
         }
-        quota::restate_if_over(&owner.service, &lock);
+        if lock.is_over() {
+            lock.quota.restate_if_asked();
+        }
         drop(room);
     });
 }
@@ -79,19 +84,20 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         (&term.service.config, term.service.cluster.roster.view(), term.tasks.now());
     let databases = term.databases.open_databases();
     let is_ready = |database: &OpenDatabase| {
-        !database.may_change_layers() || GcIntent::expect(term, &database.name)
+        !database.timeline.may_change_layers() || term.writer.gc.expect(&database.name)
     };
     term.service.storage.warm_layers.expire(now);
     let mut uncheckpointed_bytes = 0;
     let take_stock = |database: &Arc<OpenDatabase>| {
         database.expire(now, config.retried_for());
-        let standing = database.standing(now);
-        uncheckpointed_bytes += standing.uncheckpointed_bytes;
-        let is_hoarding = quota::keeps_awake(&term.service, database);
+        let (standing, backlog) = (database.standing(now), database.timeline.backlog());
+        uncheckpointed_bytes += backlog.uncheckpointed_bytes;
+        let is_hoarding =
+            hoarding::keeps_awake(&database.quota, &database.timeline, || database.exists());
         if is_hoarding {
-            quota::name_the_hoarder(term, database);
-            if standing.uncheckpointed_bytes == 0 {
-                quota::stay_in_log(term, database);
+            hoarding::name_the_hoarder(&database.quota);
+            if backlog.uncheckpointed_bytes == 0 {
+                stay_in_log(term, database);
             }
         }
         let must_end = database.must_end(now);
@@ -100,9 +106,9 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         maintenance::Standing {
             idle: if must_end { Duration::MAX } else { now - standing.last_used },
             request_gap: standing.request_gap,
-            since_swap: now - standing.last_swap,
-            uncheckpointed_bytes: standing.uncheckpointed_bytes,
-            has_borrowed: database.has_borrowed.load(Relaxed),
+            since_swap: now - backlog.last_swap,
+            uncheckpointed_bytes: backlog.uncheckpointed_bytes,
+            has_borrowed: backlog.has_borrowed,
             is_in_maintenance: standing.is_in_maintenance,
             may_sleep: !standing.is_pinned
                 && (must_end || !database.engine.has_open_transactions())
@@ -129,7 +135,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     };
     let due = maintenance::plan(&standings, &limits, term.tasks.random()).into_iter();
     // When memory is short, an early renewal is worth its write.
-    let urgent = memory::reclaim(&term.service.memory, &databases, &standings);
+    let urgent = reclaim(&term.service.memory, &databases, &standings);
     // A handover seldom touches layers.
     let due =
         due.filter(|&(index, job)| matches!(job, Job::MoveTo(_)) || is_ready(&databases[index]));
@@ -148,4 +154,15 @@ fn moves_per_home(term: &Term, nodes: usize) -> usize {
     let by_all = writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
     let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
     (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize
+}
+
+/// For a database that is kept awake. If this term ends, its sweep finds only the databases in its
+/// log, so one that has just been checkpointed commits nothing.
+fn stay_in_log(term: &Term, database: &OpenDatabase) {
+    let key = RequestKey::made_up(term.tasks.random_bytes());
+    let record = IdempotencyRecord::new(key, 0, Bytes::from_static(b"null"));
+    let holder = term.service.memory.holder(&database.account);
+    let deadline = term.tasks.now() + term.service.config.patience;
+    // The next round tries again.
+    let _ = database.bind_key(term, record, (Caller::ANY_WRITER, &holder), deadline).now_or_never();
 }

@@ -1,22 +1,18 @@
-//! Finding the layers of a database that no record names, and that nobody is going to delete.
-//!
-//! An owner may die between writing a layer and naming it, or between dropping one and deleting it.
-//! And a late copy of a write may bring back a layer that was deleted.
+//! Deleting a database's [orphaned layers](crate::timeline::orphans), through its owner if it has one.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{Damage, DatabaseName, PartId, keys};
-use roost_protocol::ownership::is_orphan;
+use roost_format::{DatabaseName, PartId};
 
 use super::Service;
-use super::claim::release;
+use super::abandoned::release;
 use crate::cluster::envelope;
 use crate::cluster::messages::Message;
 use crate::cluster::roster::Peer;
 use crate::request::Damaged;
-use crate::runtime::purpose::Purpose;
-use crate::storage::record::read_record;
+use crate::timeline::orphans;
+use crate::timeline::orphans::Strays;
 
 const TRIES: usize = 4;
 const PAUSE: Duration = Duration::from_secs(1);
@@ -39,30 +35,17 @@ pub(crate) async fn remove(service: &Arc<Service>, name: &DatabaseName) -> bool 
 }
 
 async fn try_to_remove(service: &Arc<Service>, name: &DatabaseName) -> Result<bool, Damaged> {
-    let listed = service.store.list(Purpose::Cleanup, &keys::layers(name), None).await;
-    if listed.is_empty() {
-        return Ok(true);
-    }
-    let (mut record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
-    let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::part_of(name, key)).collect();
-    // They were listed first, so this record has been put back. Each swap would take it an epoch
-    // nearer to theirs, until a later search took them for orphans.
-    if strays.iter().any(|part| part.layer.epoch > record.epoch) {
-        return Err(Damaged::at(&keys::database(name))(Damage::Older));
-    }
-    strays.retain(|part| is_orphan(part.layer, &record));
-    if strays.is_empty() {
-        return Ok(true);
-    }
+    let found = orphans::find(&service.store, name).await?;
+    let Some(Strays { parts, mut record, when }) = found else { return Ok(true) };
     if let Some(owner) = record.owner
         && let Some(owner) = service.cluster.peer(owner).await
     {
-        return Ok(ask(service, &owner, name, strays).await);
+        return Ok(ask(service, &owner, name, parts).await);
     }
     // Until this has won, a sealed owner's swap or a claim's could still land and name one of them.
     let has_won = release(service, &mut record, when).await?;
     if has_won {
-        delete(service, name, strays).await;
+        orphans::delete(&service.store, name, parts).await;
     }
     Ok(has_won)
 }
@@ -91,13 +74,8 @@ pub(crate) async fn remove_as_owner(
     let Some(database) = service.term().and_then(|term| term.databases.open_database(name)) else {
         return false;
     };
-    parts.retain(|part| database.is_done_with(part.layer));
+    parts.retain(|part| database.timeline.is_done_with(part.layer));
     drop(database);
-    delete(service, name, parts).await;
+    orphans::delete(&service.store, name, parts).await;
     true
-}
-
-async fn delete(service: &Service, name: &DatabaseName, parts: Vec<PartId>) {
-    let keys: Vec<_> = parts.into_iter().map(|part| keys::part(name, part)).collect();
-    service.store.delete(Purpose::Cleanup, &keys).await;
 }

@@ -5,9 +5,8 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use roost_format::PlacementRecord;
-use roost_protocol::rebalance::{Balancer, Loads, Offer, Outlook, Pool, READ_EVERY, Reading, Used};
+use roost_protocol::rebalance::{Loads, Offer, Outlook, Pool, READ_EVERY, Reading, Used};
 use roost_protocol::scheduler::memory::Use;
 
 use super::{Service, Term};
@@ -16,29 +15,27 @@ use crate::cluster::probe::ping;
 use crate::cluster::roster::{Peer, View};
 use crate::runtime::scheduler::CpuUsage;
 
-#[derive(Default)]
-pub(crate) struct Rebalancer(Mutex<Balancer>);
-
-impl Rebalancer {
-    /// Of the request threads. `None` for the first seconds of a term.
+impl Term {
+    /// How busy the request threads are. `None` for the first seconds of a term.
     pub fn utilization(&self) -> Option<f64> {
-        Some(self.0.lock().loads()?[Pool::Requests as usize].utilization())
+        Some(self.balancer.lock().loads()?[Pool::Requests as usize].utilization())
     }
 
     /// The load to tell a peer of, unless this node should not be given more databases now.
-    pub fn offer(&self, service: &Service, revision: u64) -> Option<Loads> {
+    pub fn offer(&self, revision: u64) -> Option<Loads> {
+        let service = &self.service;
         let is_willing =
             service.config.rebalance && service.is_serving() && !service.memory.is_short();
-        is_willing.then(|| self.0.lock().offer(service.tasks.now(), revision))?
+        is_willing.then(|| self.balancer.lock().offer(service.tasks.now(), revision))?
     }
 
-    pub(super) fn note_upheaval(&self, term: &Term) {
-        self.0.lock().handle_upheaval(term.tasks.now());
+    pub(super) fn note_upheaval(&self) {
+        self.balancer.lock().handle_upheaval(self.tasks.now());
     }
 }
 
 pub(super) async fn rebalance(term: Arc<Term>) {
-    let (service, balancer) = (&term.service, &term.rebalancer.0);
+    let (service, balancer) = (&term.service, &term.balancer);
     let mut members = Vec::new();
     loop {
         term.tasks.sleep(READ_EVERY).await;
@@ -47,7 +44,7 @@ pub(super) async fn rebalance(term: Arc<Term>) {
         let terms: Vec<_> = view.peers.iter().map(|peer| peer.member.term).collect();
         let has_one_left = members.iter().any(|member| !terms.contains(member));
         if has_one_left || !service.cluster.roster.sealing_terms().is_empty() {
-            term.rebalancer.note_upheaval(&term);
+            term.note_upheaval();
         }
         members = terms;
 
@@ -58,7 +55,7 @@ pub(super) async fn rebalance(term: Arc<Term>) {
             && let Some(record) = survey_and_decide(&term, &view).await
             && publish(&service.cluster, record.clone()).await
         {
-            term.rebalancer.note_upheaval(&term);
+            term.note_upheaval();
             report(&record);
         }
     }
@@ -93,7 +90,7 @@ async fn survey_and_decide(term: &Term, view: &View) -> Option<PlacementRecord> 
     };
     let others = view.peers.iter().enumerate().filter(|&(node, _)| node != outlook.us);
     let offers: Vec<_> = join_all(others.map(&ask)).await.into_iter().flatten().collect();
-    let mut balancer = term.rebalancer.0.lock();
+    let mut balancer = term.balancer.lock();
     tracing::debug!(own = ?balancer.loads(), ?offers, "surveyed the fleet");
     balancer.decide(term.tasks.now(), outlook, &offers)
 }

@@ -16,11 +16,12 @@ use roost_protocol::scheduler::tuning::cpu::{
 };
 use roost_protocol::scheduler::{Account, End};
 
-use super::open::{OpenDatabase, Runner, Ungated};
+use super::open::{OpenDatabase, Runner};
+use super::repeats::{Recalled, Ungated, key_of, recall};
 use super::table::{Absent, IfUnused};
-use super::{Service, Term, admin, foreign_keys};
-use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
-use crate::replies::repeats::{Recalled, key_of, recall};
+use super::wake::confirm_unused;
+use super::{Service, Term, foreign_keys};
+use crate::cluster::messages::{Call, Outcome, Sql};
 use crate::request::{Description, Failure};
 use crate::runtime::scheduler::{Permit, Run, Scheduler, Ticket, Turn};
 use crate::runtime::tasks::unless;
@@ -37,42 +38,7 @@ pub(crate) enum Origin {
     Here(HangUp),
 }
 
-pub(crate) async fn serve(
-    term: &Arc<Term>,
-    call: Call,
-    origin: Origin,
-    feedback: &mut Feedback,
-) -> Outcome {
-    // At once, or a node that is overloaded or cut off from the bucket would hold up others' databases.
-    // A claim that is under way is waited for, or the home would begin a rival one.
-    if call.addressee == Addressee::Guessed && !term.databases.has_seat(&call.name) {
-        return Outcome::NotOwner;
-    }
-    let served = match &call.work {
-        Work::Sql(sql) => run(term, &call, sql, origin, feedback).await,
-        Work::Describe => Box::pin(describe(term, &call)).await,
-        Work::Admin(what) => {
-            let answer = Box::pin(admin::serve(term, &call, what)).await;
-            answer.map(|answer| Outcome::Admin(Box::new(answer)))
-        }
-    };
-    served.unwrap_or_else(|absent| match absent {
-        Absent::OwnedBy(owner) => Outcome::OwnedBy(owner),
-        Absent::PerhapsAt(term) => Outcome::PerhapsAt(term),
-        Absent::Unclaimed | Absent::HomeMoved => Outcome::NotOwner,
-        Absent::Failed(failure) => {
-            if let Failure::Damaged(_) = failure {
-                term.service
-                    .store
-                    .report_damage(&failure, &format!("a request for {} failed", call.name));
-            }
-            Outcome::Failed(failure)
-        }
-        Absent::Unused => Outcome::Failed(Failure::no_database(&call.name)),
-    })
-}
-
-async fn run(
+pub(super) async fn run(
     term: &Arc<Term>,
     call: &Call,
     sql: &Sql,
@@ -107,7 +73,7 @@ async fn run(
         };
         let mut hang_up = Either::Right(hang_up);
         // A failover outlasts several attempts of each request, and only the last is worth running.
-        let entered = term.databases.enter(term, &account, call.addressee, if_unused);
+        let entered = term.enter(&account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
         let recalled = recall(term, &in_use, call, sql, &request);
         let recalled = unless(&mut hang_up, recalled).await;
@@ -300,23 +266,23 @@ pub(super) async fn pass_gate(
     if let Some(txid) = needs
         && !broken!(AcknowledgeBeforeThePut)
     {
-        database.gate.pass(txid).await;
+        database.timeline.gate.pass(txid).await;
         // Without the marker, the loss of the record would make these commits look as if they had never been.
-        if txid > TxId(0) && !database.marked.is_cancelled() {
-            Box::pin(database.marked.cancelled()).await;
+        if txid > TxId(0) && !database.timeline.marked.is_cancelled() {
+            Box::pin(database.timeline.marked.cancelled()).await;
         }
     }
     term.wal.log.until_leased(read_lease).await;
 }
 
-async fn describe(term: &Arc<Term>, call: &Call) -> Result<Outcome, Absent> {
+pub(super) async fn describe(term: &Arc<Term>, call: &Call) -> Result<Outcome, Absent> {
     let (account, addressee) = (&call.account(), call.addressee);
     let name = &account.database;
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if term.databases.open_database(name).is_none() {
-        let (record, when) = marker::find_record(term, account, false).await?;
+        let (record, when) = marker::find_record(&term.writer, account, false).await?;
         if when == Condition::Absent {
-            marker::confirm_unused(&term.service, account).await?;
+            confirm_unused(&term.service, account).await?;
         }
         if let DatabaseRecord { owner: None, epoch, txid, page_count, .. } = record {
             let exists = when != Condition::Absent && record.exists_with(page_count);
@@ -332,11 +298,10 @@ async fn describe(term: &Arc<Term>, call: &Call) -> Result<Outcome, Absent> {
         // A term that has never had a read lease is trusted to own nothing.
         admit(term, call, false).await?;
     }
-    let database =
-        Arc::clone(&*term.databases.enter(term, account, addressee, IfUnused::Refuse).await?);
+    let database = Arc::clone(&*term.enter(account, addressee, IfUnused::Refuse).await?);
     let (page_count, txid) = database.engine.page_count_and_txid();
     pass_gate(term, &database, Some(txid), term.wal.log.need_read_lease(false)).await;
-    let exists = database.image().record.exists_with(page_count);
+    let exists = database.timeline.image().record.exists_with(page_count);
     Ok(Outcome::Described(Description {
         owner: Some(term.service.config.name.clone()),
         epoch: database.epoch,

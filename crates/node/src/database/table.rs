@@ -1,8 +1,10 @@
 //! Which databases this term holds, and which it is waking or putting to sleep.
+//!
+//! Each such database has a *seat*. A wake begins only where there is none, and a seat is emptied only
+//! once its release has ended, so two swaps of one record never race within a term.
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -11,29 +13,22 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, Tenant, TermId};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::Use;
-use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
 use rustc_hash::FxHashMap;
 
-use super::claim::Lead;
 use super::open::OpenDatabase;
-use super::{Term, claim};
-use crate::cluster::messages::{Addressee, Released};
-use crate::repair::salvage::Wreck;
+use crate::cluster::messages::Addressee;
+use crate::repair::Wreck;
 use crate::request::{Damaged, Failure};
-use crate::world::{Instant, Runtime};
+use crate::runtime::tasks::Tasks;
+use crate::world::Instant;
 
 const MAX_HINTS: usize = 100_000;
-const FILLING_UP: Duration = Duration::from_secs(600);
-const JOINED_TOGETHER_MS: u64 = 10_000;
-/// A wake that failed is not tried again for this long, however many ask.
-const FAILURE_KEPT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct Table(Mutex<Seats>);
+pub(super) struct Table(Mutex<Seats>);
 
 #[derive(Default)]
-struct Seats {
+pub(super) struct Seats {
     seats: FxHashMap<DatabaseName, Seat>,
     /// Databases that were last seen with another term, or were handed to one.
     elsewhere: FxHashMap<DatabaseName, TermId>,
@@ -57,8 +52,9 @@ enum Seat {
     Changing(Change),
 }
 
-type Change = Shared<oneshot::Receiver<Result<(), Absent>>>;
-type Done = oneshot::Sender<Result<(), Absent>>;
+/// Ends with a claim or a release, and tells how that went.
+pub(super) type Change = Shared<oneshot::Receiver<Result<(), Absent>>>;
+pub(super) type Done = oneshot::Sender<Result<(), Absent>>;
 
 impl Seat {
     fn begin_change(&mut self) -> Done {
@@ -72,7 +68,7 @@ impl Seat {
 struct Held(Arc<OpenDatabase>);
 
 /// Keeps its database from being released.
-pub(crate) struct InUse(Arc<Held>);
+pub(super) struct InUse(Arc<Held>);
 
 impl Deref for InUse {
     type Target = Arc<OpenDatabase>;
@@ -84,7 +80,7 @@ impl Deref for InUse {
 
 /// What to do about a name that has no record.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum IfUnused {
+pub(super) enum IfUnused {
     Create,
     /// The same, and it probably has none.
     Expect,
@@ -93,7 +89,7 @@ pub(crate) enum IfUnused {
 
 /// Why a database cannot be served here.
 #[derive(Clone, Debug)]
-pub(crate) enum Absent {
+pub(super) enum Absent {
     OwnedBy(TermId),
     PerhapsAt(TermId),
     /// It is free, but this node was not asked as its home.
@@ -118,13 +114,14 @@ impl From<Damaged> for Absent {
 }
 
 impl Table {
-    /// The database, woken if need be.
-    pub(crate) async fn enter(
+    /// Waits until the database is held. Whenever it has no seat, `begin_wake` must give it one.
+    pub(super) async fn enter(
         &self,
-        term: &Arc<Term>,
+        tasks: &Tasks,
         account: &Account,
         addressee: Addressee,
         if_unused: IfUnused,
+        begin_wake: impl Fn(&mut Seats) -> Result<Change, Absent>,
     ) -> Result<InUse, Absent> {
         let name = &account.database;
         // Whether the change that is waited for began after this call did.
@@ -135,10 +132,10 @@ impl Table {
                 let (change, is_ours) = match table.seats.get(name) {
                     Some(Seat::Held(held)) => return Ok(InUse(held.clone())),
                     Some(Seat::Changing(change)) => (change.clone(), false),
-                    None => (table.begin_wake(term, account, addressee, if_unused)?, true),
+                    None => (begin_wake(&mut table)?, true),
                 };
                 let creator = (if_unused != IfUnused::Refuse).then(|| account.tenant.clone());
-                let last_asked = term.tasks.now();
+                let last_asked = tasks.now();
                 if is_ours {
                     table.wakes.insert(name.clone(), Demand { creator, last_asked });
                 } else if let Some(demand) = table.wakes.get_mut(name) {
@@ -163,28 +160,28 @@ impl Table {
     }
 
     /// For a wake that has found no record.
-    pub(crate) fn creator(&self, name: &DatabaseName) -> Option<Tenant> {
+    pub(super) fn creator(&self, name: &DatabaseName) -> Option<Tenant> {
         self.0.lock().wakes.get(name)?.creator.clone()
     }
 
     /// When a request last joined the database's wake.
-    pub(crate) fn last_asked(&self, name: &DatabaseName) -> Option<Instant> {
+    pub(super) fn last_asked(&self, name: &DatabaseName) -> Option<Instant> {
         self.0.lock().wakes.get(name).map(|demand| demand.last_asked)
     }
 
     /// Whether the database is held, or on its way in or out.
-    pub(crate) fn has_seat(&self, name: &DatabaseName) -> bool {
+    pub(super) fn has_seat(&self, name: &DatabaseName) -> bool {
         self.0.lock().seats.contains_key(name)
     }
 
-    pub(crate) fn open_database(&self, name: &DatabaseName) -> Option<Arc<OpenDatabase>> {
+    pub(super) fn open_database(&self, name: &DatabaseName) -> Option<Arc<OpenDatabase>> {
         match self.0.lock().seats.get(name)? {
             Seat::Held(held) => Some(held.0.clone()),
             Seat::Changing(_) => None,
         }
     }
 
-    pub(crate) fn open_databases(&self) -> Vec<Arc<OpenDatabase>> {
+    pub(super) fn open_databases(&self) -> Vec<Arc<OpenDatabase>> {
         let held = |seat: &Seat| match seat {
             Seat::Held(held) => Some(held.0.clone()),
             Seat::Changing(_) => None,
@@ -195,7 +192,7 @@ impl Table {
     /// Closes a database that is not in use and runs `release`. Requests that come meanwhile wait,
     /// and then claim it anew. Does nothing if the database is in use, or `is_wanted`. No request begins
     /// between that question and the closing.
-    pub(crate) async fn vacate(
+    pub(super) async fn vacate(
         &self,
         database: &Arc<OpenDatabase>,
         is_wanted: impl FnOnce() -> bool,
@@ -224,7 +221,7 @@ impl Table {
 
     /// The same for a database that has been closed, although it may be in use. If it is being
     /// handed to `next`, the requests that wait are sent there.
-    pub(crate) async fn evict(
+    pub(super) async fn evict(
         &self,
         database: &OpenDatabase,
         next: Option<TermId>,
@@ -258,32 +255,34 @@ impl Table {
         let _ = done.send(next.map_or(Ok(()), |next| Err(Absent::PerhapsAt(next))));
     }
 
-    /// Begins to claim a database that has been handed to this term. False if it cannot.
-    pub(crate) fn take_over(
+    /// For a database that has been handed to this term: calls `begin_wake` unless it has a seat. False if that fails.
+    pub(super) fn take_over(
         &self,
-        term: &Arc<Term>,
-        account: &Account,
-        released: Released,
+        name: &DatabaseName,
+        begin_wake: impl FnOnce(&mut Seats) -> Result<Change, Absent>,
     ) -> bool {
         let mut table = self.0.lock();
-        table.elsewhere.remove(&account.database);
-        table.seats.contains_key(&account.database)
-            || table.spawn_wake(term, account, Lead::HandedOver(Box::new(released))).is_ok()
+        table.elsewhere.remove(name);
+        table.seats.contains_key(name) || begin_wake(&mut table).is_ok()
     }
 
-    pub(crate) fn wreck(&self, name: &DatabaseName) -> Option<Arc<Wreck>> {
+    pub(super) fn note_wreck(&self, name: DatabaseName, wreck: Arc<Wreck>) {
+        self.0.lock().wrecks.insert(name, wreck);
+    }
+
+    pub(super) fn wreck(&self, name: &DatabaseName) -> Option<Arc<Wreck>> {
         self.0.lock().wrecks.get(name).cloned()
     }
 
     /// After a wake that failed.
-    pub(crate) fn free_seat(&self, name: &DatabaseName) {
+    pub(super) fn free_seat(&self, name: &DatabaseName) {
         let mut table = self.0.lock();
         table.seats.remove(name);
         table.wakes.remove(name);
         table.wrecks.remove(name);
     }
 
-    fn finish_wake(
+    pub(super) fn finish_wake(
         &self,
         name: DatabaseName,
         woken: Result<OpenDatabase, Absent>,
@@ -299,94 +298,25 @@ impl Table {
     }
 }
 
-/// A node that has just joined is at once the home of thousands of databases that others still hold.
-/// Reading all their records would take it many seconds, and their last home is a good guess.
-fn former_home(term: &Term, name: &DatabaseName) -> Option<TermId> {
-    if term.tasks.now() - term.began > FILLING_UP {
-        return None;
-    }
-    let (view, us) =
-        (term.service.cluster.roster.view(), term.service.cluster.roster.peer(term.id)?);
-    let former = &view.peers[view.successor(name, term.id)?].member;
-    let was_here_first =
-        former.started_ms.saturating_add(JOINED_TOGETHER_MS) < us.member.started_ms;
-    was_here_first.then_some(former.term)
-}
-
 impl Seats {
+    /// The term that the database was last seen with, or was handed to.
+    pub fn last_seen_with(&self, name: &DatabaseName) -> Option<TermId> {
+        self.elsewhere.get(name).copied()
+    }
+
+    /// Gives a seat to a database that is about to be woken.
+    pub fn reserve(&mut self, name: &DatabaseName) -> (Done, Change) {
+        self.elsewhere.remove(name);
+        let (done, change) = oneshot::channel();
+        let change = change.shared();
+        self.seats.insert(name.clone(), Seat::Changing(change.clone()));
+        (done, change)
+    }
+
     fn note_elsewhere(&mut self, name: &DatabaseName, owner: TermId) {
         if self.elsewhere.len() >= MAX_HINTS {
             self.elsewhere.clear();
         }
         self.elsewhere.insert(name.clone(), owner);
-    }
-
-    fn begin_wake(
-        &mut self,
-        term: &Arc<Term>,
-        account: &Account,
-        addressee: Addressee,
-        if_unused: IfUnused,
-    ) -> Result<Change, Absent> {
-        let name = &account.database;
-        if let (Some(&owner), Addressee::Home { not }) = (self.elsewhere.get(name), addressee)
-            && let Some(peer) = term.service.cluster.roster.peer(owner)
-        {
-            if not != Some(owner) {
-                return Err(Absent::OwnedBy(owner));
-            }
-            // The caller may know of a seal that we missed, and nobody else will make us look.
-            term.service.cluster.roster.suspect(&peer);
-        }
-        match addressee {
-            Addressee::Guessed => return Err(Absent::Unclaimed),
-            // Any wake of ours would have taken the hint away, so the record does not name us.
-            Addressee::Owner if self.elsewhere.contains_key(name) => return Err(Absent::Unclaimed),
-            Addressee::Home { not: None } if let Some(former) = former_home(term, name) => {
-                return Err(Absent::PerhapsAt(former));
-            }
-            _ => {}
-        }
-        let (may_claim, looks_new) = (addressee != Addressee::Owner, if_unused == IfUnused::Expect);
-        self.spawn_wake(term, account, Lead::Request { may_claim, looks_new })
-    }
-
-    fn spawn_wake(
-        &mut self,
-        term: &Arc<Term>,
-        account: &Account,
-        lead: Lead,
-    ) -> Result<Change, Absent> {
-        let (name, holder) = (&account.database, term.service.memory.holder(account));
-        let memory = holder.try_charge(Use::Databases, DATABASE_BYTES).map_err(Failure::from)?;
-        self.elsewhere.remove(name);
-        let (done, change) = oneshot::channel();
-        let change = change.shared();
-        self.seats.insert(name.clone(), Seat::Changing(change.clone()));
-
-        // A task of its own, because a claim must be seen through even if its client leaves.
-        let (owner, account, name) = (term.clone(), account.clone(), name.clone());
-        term.tasks.spawn(Runtime::Requests, async move {
-            let (began, _memory) = (owner.tasks.now(), memory);
-            let woken = claim::wake(&owner, &account, lead).await;
-            if woken.is_ok() {
-                owner.service.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
-            }
-            match woken {
-                Err(damaged @ Absent::Failed(Failure::Damaged(_))) => {
-                    let wreck = Wreck::new(owner.tasks.now() + FAILURE_KEPT);
-                    owner.databases.0.lock().wrecks.insert(name.clone(), wreck.clone());
-                    let _ = done.send(Err(damaged));
-                    wreck.expire(&owner, &name).await;
-                }
-                Err(failed @ Absent::Failed(_)) => {
-                    let _ = done.send(Err(failed));
-                    owner.tasks.sleep(FAILURE_KEPT).await;
-                    owner.databases.free_seat(&name);
-                }
-                _ => drop(done.send(owner.databases.finish_wake(name, woken))),
-            }
-        });
-        Ok(change)
     }
 }

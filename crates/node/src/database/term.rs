@@ -1,20 +1,46 @@
-//! One life of a node's log, and the databases that it owns. All of it ends together.
+//! The state of this layer: a [`Service`] lasts as long as the node, and holds one [`Term`] after another.
 
 use std::sync::Arc;
 
-use roost_format::TermId;
+use parking_lot::Mutex;
+use roost_engine::Engine;
+use roost_format::{DatabaseName, TermId};
+use roost_protocol::rebalance::Balancer;
+use roost_protocol::scheduler::memory::Ledger;
 
-use super::Service;
-use super::maintenance::maintain;
-use super::rebalance::{Rebalancer, rebalance};
 use super::table::Table;
-use crate::cluster::membership::{Reserved, mark_member};
-use crate::runtime::scheduler::Admission;
+use crate::cluster::Cluster;
+use crate::cluster::policy::Policy;
+use crate::config::Config;
+use crate::runtime::metrics::Metrics;
+use crate::runtime::scheduler::{Admission, CpuMeter, Scheduler};
 use crate::runtime::tasks::Tasks;
-use crate::timeline::gc::{GarbageCollector, collect_layers};
+use crate::storage::Storage;
+use crate::storage::store::Store;
+use crate::tenants::Quotas;
+use crate::timeline::{Backend, Writer};
 use crate::wal::Wal;
-use crate::world::{Instant, Runtime};
+use crate::world::Instant;
 
+/// What owning databases takes, apart from a [`Term`], and the term that is held now.
+pub(crate) struct Service {
+    pub config: Arc<Config>,
+    pub tasks: Tasks,
+    pub metrics: Arc<Metrics>,
+    pub store: Arc<Store>,
+    pub storage: Arc<Storage>,
+    pub cluster: Arc<Cluster>,
+    pub policy: Arc<Policy>,
+    pub engine: Engine,
+    pub scheduler: Arc<Scheduler>,
+    pub cpu_meter: Arc<CpuMeter>,
+    pub memory: Arc<Ledger>,
+    pub backend: Arc<Backend>,
+    pub quotas: Arc<Quotas>,
+    term: Mutex<Option<Arc<Term>>>,
+}
+
+/// One life of a node's log, and the databases that it owns. All of it ends together.
 pub(crate) struct Term {
     pub id: TermId,
     pub began: Instant,
@@ -22,34 +48,57 @@ pub(crate) struct Term {
     pub service: Arc<Service>,
     pub wal: Arc<Wal>,
     pub admission: Admission,
-    pub databases: Table,
-    pub garbage_collector: GarbageCollector,
-    pub rebalancer: Rebalancer,
+    pub(super) databases: Table,
+    pub(super) writer: Arc<Writer>,
+    pub(super) balancer: Mutex<Balancer>,
 }
 
-impl Term {
-    pub async fn begin(service: &Arc<Service>, reserved: Reserved) -> Arc<Self> {
-        let wal = Wal::new(&service.cluster, &reserved);
-        let term = Arc::new(Self {
-            id: wal.id,
-            began: wal.tasks.now(),
-            tasks: wal.tasks.clone(),
-            service: service.clone(),
-            wal,
-            admission: Admission::default(),
-            databases: Table::default(),
-            garbage_collector: GarbageCollector::default(),
-            rebalancer: Rebalancer::default(),
-        });
-        // A peer that finds it listed may ping at once, and would take any other answer for a death.
-        service.set_term(Some(term.clone()));
-        // Listed before it writes anything else, so that whatever it leaves is swept one day.
-        mark_member(&service.cluster, term.id).await;
-        service.cluster.roster.learn(reserved.record);
-        term.wal.start();
-        term.tasks.spawn(Runtime::Background, maintain(term.clone()));
-        term.tasks.spawn(Runtime::Background, collect_layers(term.clone()));
-        term.tasks.spawn(Runtime::Background, rebalance(term.clone()));
-        term
+impl Service {
+    pub fn new(
+        storage: Arc<Storage>,
+        cluster: Arc<Cluster>,
+        policy: Arc<Policy>,
+        engine: Engine,
+    ) -> Arc<Self> {
+        let cpu_meter = Arc::default();
+        let memory = Ledger::new(cluster.config.ledger_bytes());
+        let backend = Backend::new(storage.clone(), cluster.clone(), memory.clone());
+        Arc::new(Self {
+            config: cluster.config.clone(),
+            tasks: storage.tasks.clone(),
+            metrics: storage.metrics.clone(),
+            store: storage.store.clone(),
+            scheduler: Scheduler::new(&storage.tasks, &cpu_meter, cluster.config.threads),
+            cpu_meter,
+            memory,
+            quotas: Quotas::new(backend.clone(), policy.clone()),
+            backend,
+            term: Mutex::default(),
+            storage,
+            cluster,
+            policy,
+            engine,
+        })
+    }
+
+    pub fn term(&self) -> Option<Arc<Term>> {
+        self.term.lock().clone()
+    }
+
+    pub fn set_term(&self, term: Option<Arc<Term>>) {
+        *self.term.lock() = term;
+        self.metrics.databases.set(0);
+        self.metrics.uncheckpointed_bytes.set(0);
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.term().is_some_and(|term| term.wal.log.has_read_lease() && !term.admission.is_closed())
+    }
+
+    /// Whether this node has the database open, or may be about to.
+    pub fn holds(&self, name: &DatabaseName) -> bool {
+        let holds =
+            |term: Arc<Term>| term.databases.has_seat(name) && term.databases.wreck(name).is_none();
+        self.term().is_some_and(holds)
     }
 }

@@ -11,7 +11,7 @@ use roost_protocol::suspicion::sweeper;
 use super::sweep::{DATABASES_AT_ONCE, sweep};
 use crate::database::{Service, Term, orphans};
 use crate::runtime::purpose::Purpose;
-use crate::tenants::quota;
+use crate::tenants::hoarding;
 use crate::timeline::deferred::{FIRST_WAIT, defer_next};
 
 const LIST_EVERY: Duration = Duration::from_secs(30);
@@ -41,7 +41,7 @@ async fn make(service: &Arc<Service>, id: SearchId) {
     match service.store.read::<DeferredSearch>(Purpose::Cleanup, &key).await {
         Ok(Some((found, _))) => {
             if search(service, &found.subject).await {
-                defer_next(service, id, found).await;
+                defer_next(&service.backend, id, found).await;
             }
         }
         Ok(None) => return,
@@ -64,7 +64,7 @@ async fn search(service: &Arc<Service>, subject: &Subject) -> bool {
         Subject::Term(dead) => _ = tasks.within(FIRST_WAIT, sweep(service, *dead)).await,
         Subject::Quota(tenant, name) => {
             let account = Account { tenant: tenant.clone(), database: name.clone() };
-            return !quota::look_again(service, account).await;
+            return !hoarding::look_again(&service.quotas, account).await;
         }
     }
     true

@@ -79,6 +79,6 @@ async fn pack_for_successors(
 
 /// Lets successors read a term's last pack while the seal that will name it is finished.
 fn foretell(failover: &Arc<Failover>, pack: PackRef) {
-    failover.service.recovery_logs.expect(pack);
+    failover.service.backend.recovery_logs.expect(pack);
     tell_all(&failover.cluster, Message::LastPack(pack), None);
 }

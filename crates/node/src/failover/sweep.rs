@@ -135,7 +135,7 @@ async fn sweep_for_the_last_time(service: &Arc<Service>, dead: TermId, has_serve
     let swept = try_to_sweep(service, dead).await.inspect_err(|it| report(service, dead, it));
     if let Ok(true) = swept {
         if has_served {
-            defer(service, Subject::Term(dead), FIRST_WAIT).await;
+            defer(&service.backend, Subject::Term(dead), FIRST_WAIT).await;
         }
         return service.store.delete(Purpose::Upkeep, &[keys::member(dead)]).await;
     }
@@ -157,7 +157,7 @@ fn report(service: &Service, dead: TermId, damaged: &Damaged) {
 
 async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Damaged> {
     if service.cluster.roster.record(dead).is_some_and(|record| !record.losses.is_empty()) {
-        service.mend(dead).await;
+        service.backend.mend(dead).await;
     }
     let Some((record, version)) = service.cluster.read_term(dead).await else { return Ok(false) };
     if record.state != TermState::Sealed {
@@ -165,7 +165,7 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
     }
     let (mut newest, mut unread) = (Newest::default(), Ok(()));
     for pack in &record.packs {
-        match service.recovery_logs.index(&service.store, Purpose::Cleanup, pack).await {
+        match service.backend.recovery_logs.index(&service.store, Purpose::Cleanup, pack).await {
             Ok(index) => index.runs().for_each(|run| newest.note(&run.name, run.epoch, run.last)),
             Err(damaged) if broken!(ASweptPackIsDamage) => return Err(damaged),
             // Another sweeper has finished since the record was read.

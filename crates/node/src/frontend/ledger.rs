@@ -2,7 +2,7 @@
 //!
 //! It is an ordinary database, under a name that no client can use, with a row for each of the
 //! tenant's databases. So it is durable, serial and fenced as any other is, its commits share the log's
-//! writes, and it sleeps while the tenant does not grow. [`crate::tenants::quota`] says when it is asked.
+//! writes, and it sleeps while the tenant does not grow. [`crate::tenants`] says when it is asked.
 //!
 //! Each row has the version (epoch, then transaction) of the state that it was written for. A raise
 //! is safe at any time, since it can only overcount. A row is lowered only for a durable state
@@ -30,7 +30,7 @@ use serde_json::{Value, json};
 
 use super::Frontend;
 use crate::request::{Failure, Request};
-use crate::tenants::quota::{Entry, Ledgers};
+use crate::tenants::{Entry, Ledgers};
 use crate::timeline::deferred::defer;
 use crate::world::{BoxFuture, Instant, Runtime};
 
@@ -207,7 +207,7 @@ impl Ledgers for Frontend {
                 }
                 Err(_) => {
                     let subject = Subject::Quota(quota.tenant, name);
-                    defer(&frontend.service, subject, Duration::ZERO).await;
+                    defer(&frontend.service.backend, subject, Duration::ZERO).await;
                 }
             }
         });

@@ -56,7 +56,7 @@ impl Frontend {
             clients: Admission::default(),
             pauses: Mutex::default(),
         });
-        service.set_ledgers(Arc::downgrade(&frontend) as _);
+        service.quotas.set_ledgers(Arc::downgrade(&frontend) as _);
         frontend
     }
 

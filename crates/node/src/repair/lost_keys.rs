@@ -21,16 +21,14 @@ use roost_format::{
 };
 use roost_protocol::idempotency::LIFETIME;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::Holder;
 
-use super::salvage::read_marker;
+use super::write_off::read_marker;
 use crate::cluster::admin::{AdminKind, Replacement};
 use crate::cluster::messages::Call;
-use crate::database::open::OpenDatabase;
-use crate::database::{Service, Term};
-use crate::replies::repeats;
+use crate::replies::Finder;
 use crate::request::Failure;
-use crate::timeline::marker;
+use crate::runtime::tasks::Tasks;
+use crate::timeline::{Backend, Timeline, marker};
 
 const NOTICE: RequestKey = RequestKey(*b"records are lost");
 /// A database's age stands still while it sleeps, so the wall clock ends a notice too. This is twice
@@ -43,7 +41,7 @@ const NOTE_RENEWED_AFTER: Duration = Duration::from_secs(60);
 ///
 /// A transaction is called lost only while the record of its commit would still be kept. So the
 /// database is also made older than that for every baton there is, but not for the records that are left.
-pub(crate) fn leave_notice(term: &Term, record: &mut DatabaseRecord, jumped_to: Option<Epoch>) {
+pub(super) fn leave_notice(tasks: &Tasks, record: &mut DatabaseRecord, jumped_to: Option<Epoch>) {
     // Each jump is by more epochs than a database is ever awake for seconds.
     let past_the_unknown = Duration::from_secs(jumped_to.map_or(0, |epoch| epoch.0));
     let older_by = past_the_unknown.saturating_sub(record.age.0).max(LIFETIME * 2);
@@ -51,27 +49,26 @@ pub(crate) fn leave_notice(term: &Term, record: &mut DatabaseRecord, jumped_to: 
     for Age(age) in ages.chain([&mut record.age]) {
         *age = age.saturating_add(older_by);
     }
-    let written_ms = term.tasks.wall_clock().as_millis() as u64;
+    let written_ms = tasks.wall_clock().as_millis() as u64;
     let notice = IdempotencyRecord::new(NOTICE, written_ms, Bytes::new());
     record.idempotency_records.push(IdempotencyBlock::pack(&[notice], record.age));
 }
 
 /// For a request whose key has no record. `Some` is what it must be told in place of a commit.
 pub(crate) async fn refusal(
-    term: &Term,
+    finder: Finder<'_>,
+    timeline: &Timeline,
     call: &Call,
-    database: &OpenDatabase,
-    holder: &Holder,
     key: RequestKey,
 ) -> Result<Option<Failure>, Failure> {
     if key.is_made_up() && !call.is_in_doubt {
         return Ok(None);
     }
-    let Some(notice) = repeats::find(term, database, holder, NOTICE).await? else {
+    let Some(notice) = finder.read(timeline.look_up(NOTICE), NOTICE).await? else {
         return Ok(None);
     };
     let (written, stamp) = (Duration::from_millis(notice.request), notice.request as u32);
-    let is_over = term.tasks.wall_clock().saturating_sub(written) > NOTICE_LASTS;
+    let is_over = finder.tasks.wall_clock().saturating_sub(written) > NOTICE_LASTS;
     // A client that has sent only one copy would take a stamp as leave to send another.
     let refusal = || if call.is_in_doubt { in_doubt() } else { Failure::keys_lost(stamp) };
     Ok((!is_over && key.stamp() != stamp).then(refusal))
@@ -82,14 +79,14 @@ fn in_doubt() -> Failure {
 }
 
 /// What takes the place of a creation marker that is lost.
-pub(crate) fn marker_with_notice(service: &Service) -> CreationMarker {
-    let replacements = vec![(NOTICE, service.tasks.wall_clock().as_secs())];
+pub(super) fn marker_with_notice(backend: &Backend) -> CreationMarker {
+    let replacements = vec![(NOTICE, backend.tasks.wall_clock().as_secs())];
     CreationMarker { replacements, ..CreationMarker::default() }
 }
 
 /// Comes before anything that settles a replacement under a client's key.
 pub(crate) async fn note_replacement(
-    service: &Service,
+    backend: &Backend,
     account: &Account,
     has_marker: bool,
     Replacement { key, kind, .. }: &Replacement,
@@ -98,27 +95,27 @@ pub(crate) async fn note_replacement(
         return;
     }
     loop {
-        let (mut marker, when) = match marker::read(service, account).await {
+        let (mut marker, when) = match marker::read(backend, account).await {
             (Ok(marker), when) => (marker, when),
             (Err(damage), _) if damage.is_of_version() => return,
             (Err(Damage::Missing), when) if !has_marker => (CreationMarker::default(), when),
-            (Err(_), when) => (marker_with_notice(service), when),
+            (Err(_), when) => (marker_with_notice(backend), when),
         };
-        let now = service.tasks.wall_clock();
+        let now = backend.tasks.wall_clock();
         if noted_at(&marker, *key, now, NOTE_RENEWED_AFTER).is_some() {
             return;
         }
         marker.replacements.retain(|&(it, at_s)| it != *key && since(at_s, now) <= NOTICE_LASTS);
         marker.replacements.push((*key, now.as_secs()));
-        if marker::write(service, account, &marker, when).await {
+        if marker::write(backend, account, &marker, when).await {
             return;
         }
     }
 }
 
 /// For a replacement of a damaged database, whose key is not among the records that are left of it.
-pub(crate) async fn check_replacement(
-    service: &Service,
+pub(super) async fn check_replacement(
+    backend: &Backend,
     call: &Call,
     key: RequestKey,
 ) -> Result<(), Failure> {
@@ -127,17 +124,17 @@ pub(crate) async fn check_replacement(
     }
     let account = call.account();
     let marker = loop {
-        let (found, when) = read_marker(service, &account).await?;
+        let (found, when) = read_marker(backend, &account).await?;
         if let Some(marker) = found {
             break marker;
         }
         // Every node must name the same stamp.
-        let marker = marker_with_notice(service);
-        if marker::write(service, &account, &marker, when).await {
+        let marker = marker_with_notice(backend);
+        if marker::write(backend, &account, &marker, when).await {
             break marker;
         }
     };
-    let noted_at = |key| noted_at(&marker, key, service.tasks.wall_clock(), NOTICE_LASTS);
+    let noted_at = |key| noted_at(&marker, key, backend.tasks.wall_clock(), NOTICE_LASTS);
     if noted_at(key).is_some() {
         return Err(Failure::Damaged(
             "The database is damaged, and an earlier copy of this request may have applied before \

@@ -1,4 +1,19 @@
-//! All that answers damage to stored data. None of it is on the ordinary path.
+//! All that answers damage to a database's stored objects.
+//!
+//! A database that cannot wake may still be deleted, or replaced by an import ([`salvage`]). That takes
+//! what can be read of it ([`remains`]), and makes sure that no owner is left ([`lost_owner`]). If
+//! idempotency records are lost, [`lost_keys`] keeps old requests from applying twice. The ordinary path
+//! comes here only to look for that file's notice, and to note a replacement's key.
+//!
+//! Invariants:
+//! - Damage may yet be repaired, so nothing is given up before the one swap that replaces the database.
+//! - An object that is only of another format, or only denied to readers, is never [written off](write_off).
+//! - A database's epoch and transaction number never go back, even when their last values are lost.
 
 pub(crate) mod lost_keys;
-pub(crate) mod salvage;
+mod lost_owner;
+mod remains;
+mod salvage;
+mod write_off;
+
+pub(crate) use self::salvage::{Salvager, Wreck};

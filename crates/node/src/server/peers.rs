@@ -11,7 +11,6 @@ use crate::cluster::witness;
 use crate::cluster::{dialling, envelope, membership, placement, probe};
 use crate::database::{self, Origin, handover};
 use crate::failover::health;
-use crate::repair::salvage;
 use crate::runtime::tasks::unless;
 use crate::world::{CallError, HangUp};
 
@@ -37,7 +36,7 @@ impl Node {
                 Reply::of(&())
             }
             Message::LastPack(pack) => {
-                server.service.recovery_logs.expect(pack);
+                server.service.backend.recovery_logs.expect(pack);
                 Reply::of(&())
             }
             Message::Strays { name, parts } => {
@@ -69,9 +68,7 @@ impl Node {
                 let placement_revision = server.cluster.roster.placement().revision;
                 Reply::of(&Pong {
                     placement_revision,
-                    offer: (term.as_ref()).and_then(|term| {
-                        term.rebalancer.offer(&server.service, placement_revision)
-                    }),
+                    offer: (term.as_ref()).and_then(|term| term.offer(placement_revision)),
                     term: term.as_ref().map(|term| term.id),
                     landed_to: term.as_ref().map_or(Slot(0), |term| term.wal.log.landed_to()),
                     has_read_lease: term.is_some_and(|term| term.wal.log.has_read_lease()),
@@ -108,7 +105,7 @@ impl Node {
             Message::Claim(tenant, released) => {
                 Reply::of(&handover::handle_claim(&server.service, to, tenant, *released))
             }
-            Message::Holds(name) => Reply::of(&salvage::is_held(&server.service, &name)),
+            Message::Holds(name) => Reply::of(&server.service.holds(&name)),
             Message::Carry(parcel) => {
                 let carried = unless(hang_up, Box::pin(server.store.carry(*parcel)));
                 let won = server.tasks.within(server.config.patience, carried).await;

@@ -1,20 +1,18 @@
-//! What an open database is charged in the node's ledger, and taking that back when memory is short.
+//! What a database is charged in the node's ledger of memory, from its wake to its release.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use roost_engine::StreamId;
-use roost_format::{Age, DatabaseRecord, LayerRef, LogRecord, MAX_INLINE_BYTES};
-use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, Standing};
-use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, OverShare, Reclaimable, Use};
-use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
-use roost_protocol::scheduler::tuning::memory::{MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES};
+use roost_format::{Age, DatabaseRecord, LayerRef, MAX_INLINE_BYTES};
+use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
+use roost_protocol::scheduler::tuning::memory::{
+    DATABASE_BYTES, MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES,
+};
 
 use super::split_charge::SplitCharge;
-use crate::database::open::OpenDatabase;
 use crate::runtime::tasks::Tasks;
 use crate::storage::image::Image;
 use crate::storage::layer::has_live_idempotency_records;
+use crate::timeline::Footprint;
 use crate::world::Instant;
 
 /// A page of a record has a place in a list, one in a table, and an allocation of its own.
@@ -23,9 +21,6 @@ const BYTES_PER_INLINE_PAGE: usize = 96;
 const INDEX_GROWTH: usize = 3;
 /// About what the checkpoint or the replay that is in the way takes.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
-/// On a full node every database is near refusal. Checkpoints of them all would free next to
-/// nothing, and take the writes of the sleeps that would.
-const SMALLEST_EARLY_CHECKPOINT_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Charges {
     /// It is paid by whoever wrote last, or else by whoever woke the database.
@@ -49,7 +44,7 @@ impl Charges {
     }
 
     /// The same, with only those layers' replies that are live at `age`.
-    pub fn to_wake_at(
+    fn to_wake_at(
         holder: &Holder,
         record: &DatabaseRecord,
         age: Age,
@@ -63,17 +58,6 @@ impl Charges {
         let image_bytes = image_bytes(record).max(record.inline_bytes());
         let image = holder.try_charge_again(Use::Databases, image_bytes)?;
         Ok([image, holder.try_charge_again(purpose, written)?])
-    }
-
-    /// Waits for room to replay these commits, which are held unpacked and as pages.
-    pub async fn to_replay(tasks: &Tasks, holder: &Holder, commits: &[LogRecord]) -> Charge {
-        let bytes = 2 * commits.iter().map(LogRecord::plain_bytes).sum::<usize>();
-        loop {
-            match holder.try_charge_oversized(Use::Checkpoints, bytes) {
-                Ok(charge) => return charge,
-                Err(_) => tasks.sleep_about(ASK_AGAIN).await,
-            }
-        }
     }
 
     /// Whoever has the largest of the charges.
@@ -94,19 +78,14 @@ impl Charges {
 
     /// Whether `holder` may add to what the database's successor would have to read. The tenant that has
     /// most of that is refused first, so that a guest cannot stop the others' writes.
-    pub fn admits(
-        &self,
-        holder: &Holder,
-        commit_bytes: usize,
-        idempotency_bytes: usize,
-        reply_bytes: usize,
-    ) -> bool {
+    pub fn admits(&self, holder: &Holder, held: Footprint, reply_bytes: usize) -> bool {
         let admits = |charge: &SplitCharge, bytes| {
             bytes <= MAX_RECOVERY_BYTES
                 || bytes <= MAX_SHARED_RECOVERY_BYTES
                     && charge.is_mostly_others(holder, reply_bytes)
         };
-        admits(&self.commits, commit_bytes) && admits(&self.idempotency_records, idempotency_bytes)
+        admits(&self.commits, held.uncheckpointed_bytes)
+            && admits(&self.idempotency_records, held.reply_bytes)
     }
 
     /// Says who pays for what is added from now on.
@@ -118,14 +97,15 @@ impl Charges {
         self.image.resize(image_bytes(&image.record));
     }
 
-    /// For idempotency records that have come from the bucket.
-    pub fn inherit(&mut self, idempotency_bytes: usize) {
-        self.idempotency_records.inherit(idempotency_bytes, self.image.holder());
+    /// [`Self::set_writes`] for when idempotency records have come from the bucket.
+    pub fn inherit(&mut self, held: Footprint) {
+        self.idempotency_records.inherit(held.reply_bytes, self.image.holder());
+        self.set_writes(held);
     }
 
-    pub fn set_writes(&mut self, commit_bytes: usize, idempotency_bytes: usize) {
-        self.commits.resize(commit_bytes, self.image.holder());
-        self.idempotency_records.resize(idempotency_bytes, self.image.holder());
+    pub fn set_writes(&mut self, held: Footprint) {
+        self.commits.resize(held.commit_bytes(), self.image.holder());
+        self.idempotency_records.resize(held.reply_bytes, self.image.holder());
     }
 
     /// A checkpoint holds its changes first as pages, and then as the new layer too.
@@ -137,6 +117,39 @@ impl Charges {
     /// The same for what it takes from older layers.
     pub fn to_merge(&self, bytes: u64) -> Result<Charge, OverShare> {
         self.holder().try_charge(Use::Checkpoints, 2 * bytes as usize)
+    }
+}
+
+/// The memory that a wake holds for its database until that is open.
+pub(crate) struct WakeCharge {
+    holder: Holder,
+    /// The layers' replies that are live at this age are paid for. `None` if there was no room for any.
+    replies_live_at: Option<Age>,
+    charges: Option<[Charge; 2]>,
+}
+
+impl WakeCharge {
+    /// Reads need no kept replies, so if there is no room for those of the layers they are left unread.
+    pub fn new(holder: Holder, record: &DatabaseRecord) -> Result<Self, OverShare> {
+        let replies_live_at = Charges::to_wake(&holder, record).is_ok().then_some(record.age);
+        let mut charge = Self { holder, replies_live_at, charges: None };
+        charge.resize(record).map(|()| charge)
+    }
+
+    /// For when commits have been replayed onto the record.
+    pub fn resize(&mut self, record: &DatabaseRecord) -> Result<(), OverShare> {
+        self.charges = None;
+        self.charges = Some(Charges::to_wake_at(&self.holder, record, self.read_replies_at())?);
+        Ok(())
+    }
+
+    pub fn covers_replies(&self) -> bool {
+        self.replies_live_at.is_some()
+    }
+
+    /// Only the layers' replies that are live at this age may be read.
+    pub fn read_replies_at(&self) -> Age {
+        self.replies_live_at.unwrap_or(Age(Duration::MAX))
     }
 }
 
@@ -152,67 +165,4 @@ pub(crate) fn image_bytes(record: &DatabaseRecord) -> usize {
     let pages = record.pages.iter().map(|(_, page)| page.stored_bytes() + BYTES_PER_INLINE_PAGE);
     let index = |layer: &LayerRef| layer.index_bytes as usize * INDEX_GROWTH;
     DATABASE_BYTES + pages.chain(record.layers.iter().map(index)).sum::<usize>()
-}
-
-/// A way for a database to give memory back.
-#[derive(Clone, Copy)]
-enum Way {
-    End(StreamId),
-    Run(Job),
-}
-
-/// Ends the idle streams that the ledger wants back. Returns the jobs that it wants run, each with
-/// its index in `databases`.
-pub(crate) fn reclaim(
-    ledger: &Ledger,
-    databases: &[Arc<OpenDatabase>],
-    standings: &[Standing],
-) -> Vec<(usize, Job)> {
-    let mut jobs = early_checkpoints(databases, standings);
-    if !ledger.is_short() {
-        return jobs;
-    }
-    let (mut ways, mut offers) = (Vec::new(), Vec::new());
-    for (index, (database, standing)) in databases.iter().zip(standings).enumerate() {
-        let streams = database.engine.idle_streams().into_iter();
-        let streams = streams.map(|(id, offer)| (Way::End(id), offer));
-        for (way, offer) in streams.chain(best_job(database, standing)) {
-            ways.push((index, way));
-            offers.push(offer);
-        }
-    }
-    for chosen in ledger.reclaim(&offers) {
-        match ways[chosen] {
-            (index, Way::End(stream)) => databases[index].engine.reclaim_stream(stream),
-            (index, Way::Run(job)) => jobs.push((index, job)),
-        }
-    }
-    jobs
-}
-
-/// One database meets the threshold long before its tenant is asked to give anything back. Its
-/// commits wait only to save writes, so they are checkpointed before they can get it refused.
-fn early_checkpoints(databases: &[Arc<OpenDatabase>], standings: &[Standing]) -> Vec<(usize, Job)> {
-    let is_due = |&index: &usize| {
-        let Standing { is_in_maintenance, since_swap, uncheckpointed_bytes, .. } = standings[index];
-        let is_worthwhile = uncheckpointed_bytes >= SMALLEST_EARLY_CHECKPOINT_BYTES;
-        is_worthwhile
-            && !is_in_maintenance
-            && since_swap >= MIN_SWAP_GAP
-            && databases[index].is_near_refusal()
-    };
-    (0..databases.len()).filter(is_due).map(|index| (index, Job::Checkpoint)).collect()
-}
-
-/// Either costs a write, but a sleep may cost a wake too. So a database stays open if its commits
-/// are most of what it holds.
-fn best_job(database: &OpenDatabase, standing: &Standing) -> Option<(Way, Reclaimable)> {
-    let (holder, all_bytes, commit_bytes) = database.holdings();
-    let (job, bytes) = match standing.may_sleep && commit_bytes < all_bytes / 2 {
-        true => (Job::Sleep, all_bytes),
-        false => (Job::Checkpoint, commit_bytes),
-    };
-    let (idle, is_promised) = (standing.idle, standing.is_in_maintenance);
-    let is_possible = bytes > 0 && (is_promised || standing.since_swap >= MIN_SWAP_GAP);
-    is_possible.then_some((Way::Run(job), Reclaimable { holder, bytes, idle, is_promised }))
 }

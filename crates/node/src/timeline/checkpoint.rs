@@ -1,37 +1,36 @@
 //! A checkpoint: moving a database's changed pages from the log into its record, and from there,
 //! when the record has grown too large, into a layer.
-
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+//!
+//! It has three steps, between which its caller may look at the world again:
+//! [`Timeline::begin_checkpoint`] drafts the record, [`Checkpoint::compact`] writes a layer if one is
+//! due, and [`Checkpoint::finish`] swaps the record.
+//!
+//! The draft waits at the gate, so the record holds no commit that the log could still lose. Nothing
+//! is given up before the swap has won: only then may the log drop the commits, and are the merged
+//! layers retired. A checkpoint that is cut short leaves at most an orphan, under a GC intent.
 
 use roost_breaks::broken;
-use roost_format::{
-    Age, Damage, DatabaseRecord, IdempotencyBlock, LayerId, LayerRef, MAX_INLINE_BYTES, NewLayer,
-    PackedPage, PageNo, Stored, keys,
-};
-use roost_protocol::merge::{LayerSize, MAX_MERGE_BYTES, MAX_RELEASE_MERGE_BYTES, Merge};
-use roost_protocol::ownership::LostSwap;
-use roost_protocol::scheduler::memory::Charge;
+use roost_engine::Cut;
+use roost_format::{DatabaseRecord, LayerId, NewLayer, PackedPage, PageNo};
+use roost_protocol::merge::{MAX_MERGE_BYTES, MAX_RELEASE_MERGE_BYTES, Merge};
+use roost_protocol::scheduler::memory::{Charge, OverShare};
 
+use super::compaction::{
+    ExpiredReplies, Stock, affordable_merge, budget_to_shed, hoarded_bytes, live_pages, mergeable,
+    replies_left_after, sheds_expired_replies, sheds_returned_pages, stored_bytes, take_stock,
+};
 use super::gc::GcIntent;
 use super::marker;
 use super::spill::Spill;
+use super::state::{AtCut, Base, NextBase, Timeline};
+use super::writer::{Contradicted, Writer};
 use crate::cluster::messages::Released;
-use crate::database::Term;
-use crate::database::open::{Base, MaintenanceLock, OpenDatabase};
-use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::image::Image;
-use crate::storage::layer::{Layer, has_live_idempotency_records};
+use crate::storage::layer::Layer;
 use crate::storage::record::{is_new_to, pack_pages};
-use crate::storage::store::Written;
-use crate::tenants::quota;
-use crate::world::{Condition, Version};
 
-/// Layers are merged when they have more garbage than live bytes. No quota counts expired replies, so
-/// under one they weigh this much, and can stay only within the eighth by which a charge is rounded.
-const HOARD_WEIGHT: u64 = 8;
-
+/// What becomes of the database after a checkpoint.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Then {
     Keep,
@@ -42,240 +41,247 @@ pub(crate) enum Then {
     HandOver,
 }
 
-/// Waits for a turn at the bucket, and takes the memory, that a checkpoint must keep until it has ended.
-/// `None` if there is no memory for it.
-///
-/// While memory is crowded, wakes are refused until checkpoints and sleeps have made room. So clients are
-/// waiting for those, and the log and the peers should yield to them as they do to clients.
-/// But a checkpoint never holds clients' room on the link, since it waits for commits and reads that need it.
-pub(crate) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<impl Sized + use<>> {
-    let bytes = database.standing(term.tasks.now()).uncheckpointed_bytes;
-    let why = Purpose::Checkpoint(&database.account);
-    let token =
-        if term.service.memory.is_crowded() { Purpose::Client(&database.account) } else { why };
-    let turn = term.service.store.turn_as(token, why, bytes).await;
-    Some((turn, database.memory_to_checkpoint().ok()?))
+/// How a checkpoint ended.
+pub(crate) enum Checkpointed {
+    Kept(NextBase),
+    Released(Released),
+    /// It was a release, and someone has claimed the database already.
+    Overtaken,
 }
 
-/// Whether a checkpoint made now would probably merge more than a release may. Such a database is
-/// checkpointed while it is still open, and released afterwards.
-pub(crate) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool {
-    let now = term.tasks.now();
-    let (base, changed_bytes) = (database.base(), database.standing(now).uncheckpointed_bytes);
-    let record = &base.image.record;
-    let is_under_quota = quota::has_a_say(&term.service, &record.name, &database.account.tenant);
-    if is_under_quota {
-        let (layers, age) = (take_stock(&base, record), database.age(now));
-        let left_after = |budget| replies_left_after(&layers, age, budget);
-        let hoard = left_after(0);
-        // Again and again if there are many such layers, but not if the last try dropped nothing.
-        if left_after(budget_under_quota(&layers, age)) < left_after(MAX_RELEASE_MERGE_BYTES)
-            && database.hoard_at_last_merge.swap(hoard, Relaxed) != hoard
-        {
-            return true;
-        }
-    }
-    // How much that leaves of each layer is known only at a checkpoint.
-    let has_shrunk = database.engine.page_count_and_txid().0 < record.page_count;
-    let layer_bytes = base.image.layers.iter().map(|layer| layer.stored_bytes());
-    if has_shrunk && layer_bytes.sum::<u64>() > MAX_RELEASE_MERGE_BYTES {
-        return true;
-    }
-    let blocks = database.idempotency_blocks(base.first_inline_block..u32::MAX);
-    let new_bytes = changed_bytes + stored_bytes(&record.pages, &blocks);
-    if changed_bytes == 0 || new_bytes <= MAX_INLINE_BYTES as u64 {
-        return false;
-    }
-    let sizes = mergeable(&take_stock(&base, record), record.age, is_under_quota);
-    Merge::plan(new_bytes, &sizes, MAX_MERGE_BYTES).bytes > MAX_RELEASE_MERGE_BYTES
-}
-
-/// The bucket contradicts what this term knows, and the term resigns.
-pub(crate) struct Contradicted;
-
-/// The caller has had its turn. Returns the record of a release, unless someone has claimed it already.
-pub(crate) async fn checkpoint(
-    term: &Arc<Term>,
-    database: &MaintenanceLock,
+/// A checkpoint that is under way.
+pub(crate) struct Checkpoint<'a> {
+    timeline: &'a Timeline,
+    writer: &'a Writer,
     then: Then,
-) -> Result<Option<Released>, Contradicted> {
-    let service = &term.service;
-    // Requests queue behind a release, so it cannot be left to take its time.
-    // Its turn was for a write or two, and a merge may need hundreds of reads.
-    let account = &database.account;
-    let (why, why_read) = match then {
-        Then::Release | Then::HandOver => (Purpose::InTurn, Purpose::Client(account)),
-        Then::Keep => (Purpose::Upkeep, Purpose::Background(account)),
-    };
-    let may_merge = database.unread_layers().is_empty();
-    let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
-    let old = base.image.clone();
-    cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
-    let changed = cut.pages.into_iter().map(|(number, _, page)| (number, page)).collect();
-    // While the last commits are on their way to the bucket.
-    let changed = pack_pages(&term.tasks, changed).await;
-    if !broken!(NoGateOnCheckpoints) {
-        database.gate.pass(cut.txid).await;
-    }
+    /// False while some layer's idempotency records are unread, since a merge would lose them.
+    may_merge: bool,
+    at_cut: AtCut,
+    /// The next record, and its layers, newest first.
+    record: DatabaseRecord,
+    layers: Vec<Stock>,
+    first_inline_block: u32,
+    /// Held if a layer is written or dropped.
+    gc_intent: Option<GcIntent>,
+}
 
-    let mut record = DatabaseRecord {
-        name: database.name.clone(),
-        epoch: database.epoch,
-        owner: (then == Then::Keep).then_some(term.id),
-        revision: old.record.revision + 1,
-        // A handover's pause has no time to look for it again.
-        has_marker: old.record.has_marker
-            || then == Then::HandOver && database.marked.is_cancelled(),
-        txid: cut.txid,
-        replaced: old.record.replaced,
-        age: database.age(term.tasks.now()),
-        is_void_if_empty: old.record.is_void_if_empty,
-        page_count: cut.page_count,
-        serial: if then == Then::Keep { term.wal.serials.lock().issue() } else { 0 },
-        wakes: old.record.wakes,
-        layers: Vec::new(),
-        pages: hottest_first(&old, changed, cut.page_count),
-        idempotency_records: database.idempotency_blocks(base.first_inline_block..end_block),
-        borrowed: Vec::new(),
-    };
-    record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));
-    marker::make_sure(service, &mut record).await;
+impl Timeline {
+    /// Drafts the record that holds all commits up to the engine's `cut`. The caller has had its turn at
+    /// the bucket, and lets no other checkpoint or replacement begin until this one has ended.
+    pub async fn begin_checkpoint<'a>(
+        &'a self,
+        writer: &'a Writer,
+        then: Then,
+        cut: impl FnOnce() -> Cut,
+    ) -> Checkpoint<'a> {
+        let may_merge = self.unread_layers().is_empty();
+        let (mut cut, at_cut) = self.cut(cut);
+        let (old, first_inline_block) = (&at_cut.base.image, at_cut.base.first_inline_block);
+        cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
+        let changed = cut.pages.into_iter().map(|(number, _, page)| (number, page)).collect();
+        // While the last commits are on their way to the bucket.
+        let changed = pack_pages(&writer.tasks, changed).await;
+        if !broken!(NoGateOnCheckpoints) {
+            self.gate.pass(cut.txid).await;
+        }
 
-    let mut layers = take_stock(&base, &record);
-    let is_under_quota = quota::has_a_say(service, &record.name, &account.tenant);
-    let merge_budget = match then {
-        _ if !may_merge => 0,
-        Then::Release | Then::HandOver => MAX_RELEASE_MERGE_BYTES,
-        Then::Keep if is_under_quota => budget_under_quota(&layers, record.age),
-        Then::Keep => MAX_MERGE_BYTES,
-    };
-    let may_stay = is_under_quota
-        .then(|| replies_left_after(&layers, record.age, budget_under_quota(&layers, record.age)));
-    let mut spilled = None;
-    if then != Then::HandOver || Spill::is_needed(&record, &service.config) {
-        layers.retain(|stock| stock.live_bytes(record.age) > 0);
-        spilled = record.spill();
-        if sheds_returned_pages(&layers, &record, merge_budget)
-            || is_under_quota && sheds_expired_replies(&layers, record.age, merge_budget)
-        {
-            spilled.get_or_insert_default();
+        let mut record = DatabaseRecord {
+            name: self.name().clone(),
+            epoch: self.epoch,
+            owner: (then == Then::Keep).then_some(writer.term),
+            revision: old.record.revision + 1,
+            // A handover's pause has no time to look for it again.
+            has_marker: old.record.has_marker
+                || then == Then::HandOver && self.marked.is_cancelled(),
+            txid: cut.txid,
+            replaced: old.record.replaced,
+            age: self.age(writer.tasks.now()),
+            is_void_if_empty: old.record.is_void_if_empty,
+            page_count: cut.page_count,
+            serial: if then == Then::Keep { writer.wal.serials.lock().issue() } else { 0 },
+            wakes: old.record.wakes,
+            layers: Vec::new(),
+            pages: hottest_first(old, changed, cut.page_count),
+            idempotency_records: self.idempotency_blocks(first_inline_block..at_cut.end_block),
+            borrowed: Vec::new(),
+        };
+        record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));
+        marker::make_sure(&writer.backend, &mut record).await;
+
+        let layers = take_stock(&at_cut.base, &record);
+        Checkpoint {
+            timeline: self,
+            writer,
+            then,
+            may_merge,
+            at_cut,
+            record,
+            layers,
+            first_inline_block,
+            gc_intent: None,
         }
     }
-    let gc_intent = if spilled.is_some() || layers.len() < old.layers.len() {
-        Some(GcIntent::begin(term, &record.name).await)
-    } else {
-        None
-    };
-    if let Some((mut pages, gc_intent)) = spilled.zip(gc_intent.as_ref()) {
+}
+
+impl<'a> Checkpoint<'a> {
+    /// Drops the layers that hold nothing live, and writes a new one if the record is too large or a
+    /// merge is due. `memory_for` grants the memory for a merge of so many bytes.
+    ///
+    /// Returns true if replies that should have been shed are left, because the merge was cut short.
+    /// Only those that expired since this wake count. The caller's remedy is to wake the database again
+    /// later, so counting older ones too would loop for ever.
+    pub async fn compact(
+        &mut self,
+        expired: ExpiredReplies,
+        memory_for: impl Fn(u64) -> Result<Charge, OverShare>,
+    ) -> Result<bool, Contradicted> {
+        let (age, budget) = (self.record.age, self.merge_budget(expired));
+        let may_stay = (expired == ExpiredReplies::Shed)
+            .then(|| replies_left_after(&self.layers, age, budget_to_shed(&self.layers, age)));
+        let spilled = self.pages_for_layer(expired, budget);
+        if spilled.is_some() || self.layers.len() < self.at_cut.base.image.layers.len() {
+            let gc_intent = self.writer.gc.begin(&self.record.name).await;
+            if let Some(pages) = spilled {
+                let new_bytes = stored_bytes(&pages, &self.record.idempotency_records);
+                let sizes = mergeable(&self.layers, age, expired);
+                let (merge, _memory) = affordable_merge(memory_for, new_bytes, &sizes, budget);
+                let (layer, first_block) = self.merge(pages, &merge).await;
+                self.add_layer(&gc_intent, layer, first_block).await?;
+            }
+            self.gc_intent = Some(gc_intent);
+        }
+        self.record.layers = self.layers.iter().map(|stock| stock.layer.reference).collect();
+        let hoard_at =
+            |age| self.record.layers.iter().map(|it| hoarded_bytes(it, age)).sum::<u64>();
+        let at_wake = self.timeline.age_at_wake();
+        Ok(may_stay.is_some_and(|bytes| hoard_at(age) > bytes.max(hoard_at(at_wake))))
+    }
+
+    /// Swaps the record.
+    pub async fn finish(self) -> Result<Checkpointed, Contradicted> {
+        let (why, _) = self.purposes();
+        let Self { timeline, writer, then, at_cut, record, layers, gc_intent, .. } = self;
+        let Base { image: old, version, .. } = at_cut.base;
+        if broken!(DeleteBeforeTheSwap)
+            && let Some(gc_intent) = &gc_intent
+        {
+            let dropped = old.record.layers.iter().filter(|layer| !record.names(layer.id));
+            dropped.for_each(|layer| gc_intent.delete(layer));
+        }
+        writer.backend.store.charge(&timeline.account, 1);
+        let swapped = writer.swap(why, &record, version).await?;
+        writer.wal.serials.lock().retire(old.record.serial);
+        timeline.gate.mark_checkpointed(record.txid);
+        let Some(version) = swapped else {
+            gc_intent.inspect(|gc_intent| gc_intent.search_at(writer.tasks.now()));
+            return Ok(Checkpointed::Overtaken);
+        };
+        if let Some(gc_intent) = &gc_intent {
+            let dropped = old.layers.iter().filter(|layer| !record.names(layer.reference.id));
+            dropped.for_each(|layer| gc_intent.retire(layer));
+        }
+        if then != Then::Keep {
+            return Ok(Checkpointed::Released(Released { record, version }));
+        }
+        let (layers, first_blocks) =
+            layers.into_iter().map(|it| (it.layer, it.first_block)).unzip();
+        let image = Image::new(&writer.backend.storage, record, layers, old.first_reads());
+        let base =
+            Base { image, version, first_blocks, first_inline_block: self.first_inline_block };
+        Ok(Checkpointed::Kept(NextBase { base, saved: at_cut.footprint }))
+    }
+
+    /// The priorities of its writes, and of its reads.
+    ///
+    /// Requests queue behind a release, so it cannot be left to take its time. Its turn was for a write
+    /// or two, and a merge may need hundreds of reads.
+    fn purposes(&self) -> (Purpose<'a>, Purpose<'a>) {
+        let account = &self.timeline.account;
+        match self.then {
+            Then::Release | Then::HandOver => (Purpose::InTurn, Purpose::Client(account)),
+            Then::Keep => (Purpose::Upkeep, Purpose::Background(account)),
+        }
+    }
+
+    /// The most bytes that may be taken from older layers.
+    fn merge_budget(&self, expired: ExpiredReplies) -> u64 {
+        match (self.then, expired) {
+            _ if !self.may_merge => 0,
+            (Then::Release | Then::HandOver, _) => MAX_RELEASE_MERGE_BYTES,
+            (Then::Keep, ExpiredReplies::Shed) => budget_to_shed(&self.layers, self.record.age),
+            (Then::Keep, ExpiredReplies::MayStay) => MAX_MERGE_BYTES,
+        }
+    }
+
+    /// Forgets the dead layers, and takes out of the record the pages for a new layer, if one is due.
+    /// There may be no pages, when the layer is due only for what its merge drops.
+    fn pages_for_layer(
+        &mut self,
+        expired: ExpiredReplies,
+        budget: u64,
+    ) -> Option<Vec<(PageNo, PackedPage)>> {
+        let Self { record, layers, .. } = self;
+        if self.then == Then::HandOver && !Spill::is_needed(record, &self.writer.backend.config) {
+            return None;
+        }
+        layers.retain(|stock| stock.live_bytes(record.age) > 0);
+        record.spill().or_else(|| {
+            let is_worthwhile = sheds_returned_pages(layers, record, budget)
+                || expired == ExpiredReplies::Shed
+                    && sheds_expired_replies(layers, record.age, budget);
+            is_worthwhile.then(Vec::new)
+        })
+    }
+
+    /// Builds the layer that holds `pages`, the record's idempotency records and whatever `merge`
+    /// absorbs. Returns it with the number of its first block of idempotency records.
+    async fn merge(
+        &mut self,
+        mut pages: Vec<(PageNo, PackedPage)>,
+        merge: &Merge,
+    ) -> (NewLayer, u32) {
+        let ((_, why), end_block) = (self.purposes(), self.at_cut.end_block);
+        let Self { timeline, writer, record, layers, .. } = self;
         let mut idempotency_records = std::mem::take(&mut record.idempotency_records);
-        let mut first_block = std::mem::replace(&mut base.first_inline_block, end_block);
-        let (new_bytes, sizes) = (
-            stored_bytes(&pages, &idempotency_records),
-            mergeable(&layers, record.age, is_under_quota),
-        );
-        let (merge, _memory) = affordable_merge(database, new_bytes, &sizes, merge_budget);
+        let mut first_block = std::mem::replace(&mut self.first_inline_block, end_block);
         // A damaged layer is left as it is. The pages that can be saved still must be.
-        match live_pages(&layers, &merge, why_read).await {
+        match live_pages(layers, merge, why).await {
             Ok(older) => {
                 pages.extend(older);
                 first_block = layers[..merge.newest].last().map_or(first_block, |s| s.first_block);
                 let mut ranks = 0..;
                 layers.retain(|_| !ranks.next().is_some_and(|rank| merge.absorbs(rank)));
-                idempotency_records = database.idempotency_blocks(first_block..end_block);
+                idempotency_records = timeline.idempotency_blocks(first_block..end_block);
             }
             Err(damaged) => {
                 // A successor may have merged it away, unless this term is still unsealed after the read.
-                term.wal.log.until_leased(term.wal.log.need_read_lease(true)).await;
-                service.store.report_damage(&damaged, "layers cannot be merged");
+                writer.confirm_unsealed().await;
+                writer.backend.store.report_damage(&damaged, "layers cannot be merged");
             }
         }
         let id = LayerId { epoch: record.epoch, number: record.revision };
-        let new =
-            NewLayer::new(id, pages, idempotency_records).in_parts_of(service.config.part_bytes);
+        let layer = NewLayer::new(id, pages, idempotency_records);
+        (layer.in_parts_of(writer.backend.config.part_bytes), first_block)
+    }
+
+    /// Writes `new`, and puts it on top of the other layers.
+    async fn add_layer(
+        &mut self,
+        gc_intent: &GcIntent,
+        new: NewLayer,
+        first_block: u32,
+    ) -> Result<(), Contradicted> {
+        let ((why, _), account) = (self.purposes(), &self.timeline.account);
+        let Writer { backend, wal, .. } = self.writer;
         // Each part is written now, and deleted one day.
-        service.store.charge(&database.account, 2 * new.parts().count());
-        if !gc_intent.write_layer(term, why, &new).await {
-            term.wal.give_up("a layer's key was taken");
+        backend.store.charge(account, 2 * new.parts().count());
+        if !self.writer.write_layer(gc_intent, why, &new).await {
+            wal.give_up("a layer's key was taken");
             return Err(Contradicted);
         }
-        let layer =
-            Layer::written(&service.storage, &database.account, new, then == Then::Keep).await;
-        layers.insert(0, Stock { layer, first_block, live: Vec::new() });
-    }
-    record.layers = layers.iter().map(|stock| stock.layer.reference).collect();
-    let hoard_at = |age| record.layers.iter().map(|layer| hoarded_bytes(layer, age)).sum::<u64>();
-    if may_stay
-        .is_some_and(|bytes| hoard_at(record.age) > bytes.max(hoard_at(database.age_at_wake())))
-    {
-        // The merge was cut short, and no other checkpoint need ever come. Only the epoch in which
-        // the replies expired leaves a search, or each wake that the search makes would leave another.
-        quota::look_again_later(term, database);
-    }
-
-    if broken!(DeleteBeforeTheSwap)
-        && let Some(gc_intent) = &gc_intent
-    {
-        let dropped = old.record.layers.iter().filter(|layer| !record.names(layer.id));
-        dropped.for_each(|layer| gc_intent.delete(layer));
-    }
-    service.store.charge(&database.account, 1);
-    match swap(term, why, &record, base.version).await {
-        Written::Won(version) => base.version = version,
-        Written::Lost(found) => {
-            let found = found.and_then(|object| DatabaseRecord::decode(&object.bytes).ok());
-            if LostSwap::of(&record, found.as_ref()) == LostSwap::Overtaken {
-                term.wal.serials.lock().retire(old.record.serial);
-                database.gate.mark_checkpointed(record.txid);
-                gc_intent.inspect(|gc_intent| gc_intent.search_at(term.tasks.now()));
-                return Ok(None);
-            }
-            term.wal.give_up("a database's record was changed by another");
-            return Err(Contradicted);
-        }
-    }
-    term.wal.serials.lock().retire(old.record.serial);
-    database.gate.mark_checkpointed(record.txid);
-    if let Some(gc_intent) = &gc_intent {
-        let dropped = old.layers.iter().filter(|layer| !record.names(layer.reference.id));
-        dropped.for_each(|layer| gc_intent.retire(layer));
-    }
-    if then != Then::Keep {
-        return Ok(Some(Released { record, version: base.version }));
-    }
-    base.first_blocks = layers.iter().map(|stock| stock.first_block).collect();
-    let layers = layers.into_iter().map(|stock| stock.layer).collect();
-    base.image = Image::new(&service.storage, record, layers, old.first_reads());
-    database.rebase(base, uncheckpointed_bytes, term.tasks.now());
-    Ok(None)
-}
-
-/// An owner knows better than a record that someone has removed or set back, and writes over it.
-pub(crate) async fn swap(
-    term: &Term,
-    why: Purpose<'_>,
-    record: &DatabaseRecord,
-    from: Version,
-) -> Written {
-    let (key, bytes) = (keys::database(&record.name), record.encode());
-    let is_older = |bytes: &[u8]| {
-        DatabaseRecord::decode(bytes)
-            .is_ok_and(|found| LostSwap::of(record, Some(&found)) == LostSwap::SetBack)
-    };
-    let mut when = Condition::Matches(from);
-    loop {
-        let damage;
-        (damage, when) = match term.service.store.write(why, &key, bytes.clone(), when).await {
-            Written::Lost(None) => (Damage::Missing, Condition::Absent),
-            Written::Lost(Some(found)) if is_older(&found.bytes) => {
-                (Damage::Older, Condition::Matches(found.version))
-            }
-            written => return written,
-        };
-        // A successor would know better still, but there is none while this term is unsealed.
-        term.wal.log.until_leased(term.wal.log.need_read_lease(true)).await;
-        term.service
-            .store
-            .report_damage(&Damaged::at(&key)(damage), "its owner is writing it again");
+        let layer = Layer::written(&backend.storage, account, new, self.then == Then::Keep).await;
+        self.layers.insert(0, Stock::fresh(layer, first_block));
+        Ok(())
     }
 }
 
@@ -293,145 +299,4 @@ fn hottest_first(
     pages.extend(from_layers.filter_map(|&number| Some((number, old.packed(number)?))));
     pages.sort_by_key(|(number, _)| !first_reads.contains(number));
     pages
-}
-
-/// A layer, and what it still matters for.
-struct Stock {
-    layer: Arc<Layer>,
-    first_block: u32,
-    /// The positions of its pages that nothing newer hides.
-    live: Vec<usize>,
-}
-
-impl Stock {
-    fn bytes_at(&self, positions: impl Iterator<Item = usize>) -> u64 {
-        let places = positions.map(|position| self.layer.index.place(position..position + 1));
-        places.map(|place| place.end - place.start).sum()
-    }
-
-    /// Of its pages beyond the end of a database of this size.
-    fn bytes_beyond(&self, page_count: u32) -> u64 {
-        let index = &self.layer.index;
-        self.bytes_at((0..index.page_count()).filter(|&at| index.page_at(at).0 > page_count))
-    }
-
-    fn live_bytes(&self, age: Age) -> u64 {
-        let reference = &self.layer.reference;
-        let idempotency_records = if has_live_idempotency_records(reference, age) {
-            reference.idempotency_bytes
-        } else {
-            0
-        };
-        self.bytes_at(self.live.iter().copied()) + u64::from(idempotency_records)
-    }
-}
-
-/// What `record` still needs of each layer beneath its own pages, newest first.
-fn take_stock(base: &Base, record: &DatabaseRecord) -> Vec<Stock> {
-    let mut is_new = is_new_to(record.page_count);
-    for (number, _) in &record.pages {
-        is_new(*number);
-    }
-    let stock = |(layer, &first_block): (&Arc<Layer>, &u32)| {
-        let positions = 0..layer.index.page_count();
-        let live = positions.filter(|&position| is_new(layer.index.page_at(position))).collect();
-        Stock { layer: layer.clone(), first_block, live }
-    };
-    base.image.layers.iter().zip(&base.first_blocks).map(stock).collect()
-}
-
-fn stored_bytes(pages: &[(PageNo, PackedPage)], idempotency_records: &[IdempotencyBlock]) -> u64 {
-    let pages = pages.iter().map(|(_, page)| page.stored_bytes());
-    pages.chain(idempotency_records.iter().map(IdempotencyBlock::stored_bytes)).sum::<usize>()
-        as u64
-}
-
-/// The sizes of the layers above the first of an import's slices that is mostly live.
-fn mergeable(layers: &[Stock], age: Age, is_under_quota: bool) -> Vec<LayerSize> {
-    let reply_bytes = |layer: &LayerRef| {
-        let weighed = if is_under_quota { hoarded_bytes(layer, age) * HOARD_WEIGHT } else { 0 };
-        weighed.max(layer.idempotency_bytes.into())
-    };
-    let size = |stock: &Stock| LayerSize {
-        stored_bytes: stock.layer.stored_bytes() + reply_bytes(&stock.layer.reference),
-        live_bytes: stock.live_bytes(age),
-        has_idempotency_records: has_live_idempotency_records(&stock.layer.reference, age),
-    };
-    let may_merge = |stock: &&Stock| {
-        !stock.layer.reference.is_slice || stock.layer.stored_bytes() > 2 * stock.live_bytes(age)
-    };
-    layers.iter().take_while(may_merge).map(size).collect()
-}
-
-/// A layer's replies, if they have expired and are more than would fit in a record.
-fn hoarded_bytes(layer: &LayerRef, age: Age) -> u64 {
-    let bytes = u64::from(layer.idempotency_bytes);
-    let is_hoard = bytes > MAX_INLINE_BYTES as u64 && !has_live_idempotency_records(layer, age);
-    if is_hoard { bytes } else { 0 }
-}
-
-/// It has room besides for a layer that must shed its replies, which may be larger than any other merge.
-fn budget_under_quota(layers: &[Stock], age: Age) -> u64 {
-    let must_shed = |stock: &Stock| {
-        let live_bytes = stock.live_bytes(age);
-        (hoarded_bytes(&stock.layer.reference, age) * HOARD_WEIGHT > live_bytes)
-            .then_some(live_bytes)
-    };
-    MAX_MERGE_BYTES + layers.iter().filter_map(must_shed).max().unwrap_or(0)
-}
-
-/// The hoarded replies that a merge would not reach.
-fn replies_left_after(layers: &[Stock], age: Age, budget: u64) -> u64 {
-    let merge = Merge::plan(0, &mergeable(layers, age, true), budget);
-    let left = layers.iter().enumerate().filter(|&(rank, _)| !merge.absorbs(rank));
-    left.map(|(_, stock)| hoarded_bytes(&stock.layer.reference, age)).sum()
-}
-
-/// Whether a merge would drop more of the pages that the database has given back than it rewrites.
-/// No quota counts those, and a database that has shrunk may never need another layer.
-fn sheds_returned_pages(layers: &[Stock], record: &DatabaseRecord, budget: u64) -> bool {
-    let merge = Merge::plan(0, &mergeable(layers, record.age, false), budget);
-    let absorbed = layers.iter().enumerate().filter(|&(rank, _)| merge.absorbs(rank));
-    let returned: u64 = absorbed.map(|(_, stock)| stock.bytes_beyond(record.page_count)).sum();
-    returned > merge.bytes.max(MAX_INLINE_BYTES as u64)
-}
-
-/// Whether a merge is worth making for the expired replies that it would drop, which no quota counts.
-fn sheds_expired_replies(layers: &[Stock], age: Age, budget: u64) -> bool {
-    let merge = Merge::plan(0, &mergeable(layers, age, true), budget);
-    let absorbed = layers.iter().enumerate().filter(|&(rank, _)| merge.absorbs(rank));
-    let references = absorbed.map(|(_, stock)| &stock.layer.reference);
-    let expired = references.filter(|layer| !has_live_idempotency_records(layer, age));
-    expired.map(|layer| layer.idempotency_bytes as usize).sum::<usize>() > MAX_INLINE_BYTES
-}
-
-/// A merge can always be left for later, so it never waits for memory. It shrinks until there is room.
-fn affordable_merge(
-    database: &OpenDatabase,
-    new_bytes: u64,
-    layers: &[LayerSize],
-    mut budget: u64,
-) -> (Merge, Option<Charge>) {
-    loop {
-        let merge = Merge::plan(new_bytes, layers, budget);
-        match database.memory_to_merge(merge.bytes) {
-            Err(_) if merge.bytes > 0 => budget = merge.bytes / 2,
-            memory => return (merge, memory.ok()),
-        }
-    }
-}
-
-async fn live_pages(
-    layers: &[Stock],
-    merge: &Merge,
-    why: Purpose<'_>,
-) -> Result<Vec<(PageNo, PackedPage)>, Damaged> {
-    let mut pages = Vec::new();
-    for (rank, Stock { layer, live, .. }) in layers.iter().enumerate() {
-        if merge.absorbs(rank) {
-            let numbers = live.iter().map(|&position| layer.index.page_at(position));
-            pages.extend(numbers.zip(layer.pages(live, why).await?));
-        }
-    }
-    Ok(pages)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roost_format::{DeferredSearch, SearchId, Stored, Subject, keys};
 
-use crate::database::Service;
+use super::backend::Backend;
 use crate::runtime::purpose::Purpose;
 use crate::world::Condition;
 
@@ -17,25 +17,25 @@ pub(crate) const FIRST_WAIT: Duration = Duration::from_secs(390);
 const LAST_AGE: Duration = Duration::from_secs(30 * 3600);
 
 /// Returns once the bucket holds it.
-pub(crate) async fn defer(service: &Service, subject: Subject, wait: Duration) {
-    let due_s = (service.tasks.wall_clock() + wait).as_secs();
-    let id = SearchId { due_s, number: service.tasks.random() };
-    write(service, id, &DeferredSearch { subject, age: wait }).await;
+pub(crate) async fn defer(backend: &Backend, subject: Subject, wait: Duration) {
+    let due_s = (backend.tasks.wall_clock() + wait).as_secs();
+    let id = SearchId { due_s, number: backend.tasks.random() };
+    write(backend, id, &DeferredSearch { subject, age: wait }).await;
 }
 
 /// Leaves the search that follows one which has been made. Whoever does so writes the same object.
-pub(crate) async fn defer_next(service: &Service, id: SearchId, made: DeferredSearch) {
+pub(crate) async fn defer_next(backend: &Backend, id: SearchId, made: DeferredSearch) {
     let wait = made.age.max(FIRST_WAIT);
     let age = made.age.saturating_add(wait);
     if age <= LAST_AGE {
         let id = SearchId { due_s: id.due_s.saturating_add(wait.as_secs()), ..id };
-        write(service, id, &DeferredSearch { age, ..made }).await;
+        write(backend, id, &DeferredSearch { age, ..made }).await;
     }
 }
 
 /// It waits for no turn, since a term's last sweep or its list of GC intents is waiting for it.
-async fn write(service: &Service, id: SearchId, search: &DeferredSearch) {
-    service
+async fn write(backend: &Backend, id: SearchId, search: &DeferredSearch) {
+    backend
         .store
         .write(Purpose::Upkeep, &keys::search(id), search.encode(), Condition::Absent)
         .await;

@@ -6,95 +6,66 @@
 //! A rule that expires old objects would take both. It would also take `fleet`, which is the oldest of
 //! all. So while that is missing, no name is taken to be unused.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join;
 use roost_format::{CreationMarker, Damage, DatabaseName, DatabaseRecord, Stored, keys};
 use roost_protocol::scheduler::Account;
-use tokio::sync::Mutex;
 
-use crate::database::open::OpenDatabase;
-use crate::database::{Service, Term};
-use crate::request::{Damaged, Failure};
+use super::backend::Backend;
+use super::state::Timeline;
+use super::writer::Writer;
+use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
 use crate::storage::record::{is_marked, read_record_or_mark};
 use crate::storage::store::{Store, Written};
-use crate::world::{Condition, Instant, Runtime};
+use crate::world::{Condition, Runtime};
 
-const SIGHTING_KEPT: Duration = Duration::from_secs(1);
-
-/// The latest look for `fleet`: when it ended, and whether it found it.
-#[derive(Default)]
-pub(crate) struct FleetSighting(Mutex<Option<(Instant, bool)>>);
-
-/// All who ask at about the same time share one read.
-async fn has_fleet_record(service: &Service) -> bool {
-    let mut latest = service.fleet_sighting.0.lock().await;
-    match *latest {
-        Some((at, was_found)) if service.tasks.now() - at < SIGHTING_KEPT => was_found,
-        _ => {
-            let is_found = service.store.get(Purpose::InTurn, keys::FLEET, None).await.is_some();
-            latest.insert((service.tasks.now(), is_found)).1
-        }
-    }
-}
-
-/// A database's record, for a client. If it has none, a conditional write or [`confirm_unused`] must
-/// follow before the client is told anything.
+/// A database's record, for a client. If it has none, a conditional write or a listing must confirm
+/// that before the client is told anything.
 pub(crate) async fn find_record(
-    term: &Term,
+    writer: &Writer,
     account: &Account,
     looks_new: bool,
 ) -> Result<(DatabaseRecord, Condition), Damaged> {
-    let (service, mut has_fleet) = (&term.service, true);
-    let evidence = look_for_evidence(term, account, looks_new);
+    let (backend, mut has_fleet) = (&writer.backend, true);
+    let evidence = look_for_evidence(writer, account, looks_new);
     let is_marked = async {
         let is_marked;
         (is_marked, has_fleet) = evidence.await;
         is_marked
     };
     let why = Purpose::Client(account);
-    match read_record_or_mark(&service.store, why, &account.database, is_marked).await? {
+    match read_record_or_mark(&backend.store, why, &account.database, is_marked).await? {
         (_, Condition::Absent) if !has_fleet => Err(Damaged::at(keys::FLEET)(Damage::Missing)),
         found => Ok(found),
     }
 }
 
-/// A store that denies an object to readers may still list it.
-pub(crate) async fn confirm_unused(service: &Service, account: &Account) -> Result<(), Failure> {
-    let key = keys::database(&account.database);
-    if Box::pin(service.store.is_listed(Purpose::Client(account), &key)).await {
-        return Err(Failure::retry(format_args!("The bucket lists {key}, but did not give it")));
-    }
-    Ok(())
-}
-
 /// Whether the creation marker is there, and whether `fleet` is. The look is begun at once if the
 /// database `looks_new`, which saves its creation a round trip.
 fn look_for_evidence(
-    term: &Term,
+    writer: &Writer,
     account: &Account,
     looks_new: bool,
 ) -> impl Future<Output = (bool, bool)> {
-    let look = async |service: &Service, account: &Account| {
-        let is_marked = is_marked(&service.store, Purpose::Client(account), &account.database);
-        Box::pin(join(is_marked, has_fleet_record(service))).await
+    let look = async |backend: &Backend, account: &Account| {
+        let is_marked = is_marked(&backend.store, Purpose::Client(account), &account.database);
+        Box::pin(join(is_marked, backend.has_fleet_record())).await
     };
     let (mut tell, told) = oneshot::channel();
     if looks_new {
         // A task, since a read that is dropped takes its connection with it.
-        let (service, account) = (term.service.clone(), account.clone());
-        term.tasks.spawn(Runtime::Requests, async move {
+        let (backend, account) = (writer.backend.clone(), account.clone());
+        writer.tasks.spawn(Runtime::Requests, async move {
             let is_given_up = async {
                 tell.cancellation().await;
-                if !service.store.is_holding_back(&account) {
+                if !backend.store.is_holding_back(&account) {
                     std::future::pending::<()>().await;
                 }
             };
-            if let Some(evidence) = unless(is_given_up, look(&service, &account)).await {
+            if let Some(evidence) = unless(is_given_up, look(&backend, &account)).await {
                 let _ = tell.send(evidence);
             }
         });
@@ -102,18 +73,18 @@ fn look_for_evidence(
     async move {
         match told.await {
             Ok(evidence) => evidence,
-            Err(oneshot::Canceled) => look(&term.service, account).await,
+            Err(oneshot::Canceled) => look(&writer.backend, account).await,
         }
     }
 }
 
 /// With the condition on which it can be replaced.
 pub(crate) async fn read(
-    service: &Service,
+    backend: &Backend,
     account: &Account,
 ) -> (Result<CreationMarker, Damage>, Condition) {
     let (why, key) = (Purpose::Client(account), keys::creation_marker(&account.database));
-    match service.store.get_checked(why, &key, None, |it| CreationMarker::of(it)).await {
+    match backend.store.get_checked(why, &key, None, |it| CreationMarker::of(it)).await {
         Some((object, read)) => (read, Condition::Matches(object.version)),
         None => (Err(Damage::Missing), Condition::Absent),
     }
@@ -121,34 +92,34 @@ pub(crate) async fn read(
 
 /// Whether it has won.
 pub(crate) async fn write(
-    service: &Service,
+    backend: &Backend,
     account: &Account,
     marker: &CreationMarker,
     when: Condition,
 ) -> bool {
     let (why, key) = (Purpose::Client(account), keys::creation_marker(&account.database));
-    matches!(service.store.write(why, &key, marker.encode(), when).await, Written::Won(_))
+    matches!(backend.store.write(why, &key, marker.encode(), when).await, Written::Won(_))
 }
 
 /// For a claim that has won. The write goes out beside the first commit's segment. It shares the claim's
 /// turn, since a request that has committed can no longer be refused for its tenant's share.
-pub(crate) fn mark_soon(term: &Term, database: &OpenDatabase, is_new: bool) {
-    if database.image().record.has_marker {
-        return database.marked.cancel();
+pub(super) fn mark_soon(writer: &Writer, timeline: &Timeline, is_new: bool) {
+    if timeline.image().record.has_marker {
+        return timeline.marked.cancel();
     }
-    let (service, account) = (term.service.clone(), database.account.clone());
-    let marked = database.marked.clone();
-    term.tasks.spawn(Runtime::Requests, async move {
-        service.store.charge(&account, is_new.into());
-        mark(&service.store, Purpose::InTurn, &account.database, is_new).await;
+    let (backend, account) = (writer.backend.clone(), timeline.account.clone());
+    let marked = timeline.marked.clone();
+    writer.tasks.spawn(Runtime::Requests, async move {
+        backend.store.charge(&account, is_new.into());
+        mark(&backend.store, Purpose::InTurn, &account.database, is_new).await;
         marked.cancel();
     });
 }
 
 /// For the swaps that take commits out of a log. Whoever died before them, the mark is written then.
-pub(crate) async fn make_sure(service: &Service, record: &mut DatabaseRecord) {
+pub(super) async fn make_sure(backend: &Backend, record: &mut DatabaseRecord) {
     if !record.has_marker {
-        mark(&service.store, Purpose::Upkeep, &record.name, false).await;
+        mark(&backend.store, Purpose::Upkeep, &record.name, false).await;
         record.has_marker = true;
     }
 }

@@ -1,8 +1,51 @@
-//! One database's pages in the bucket: checkpoints, merges and garbage collection.
+//! One database's storage: its pages at each transaction, and how they get to the bucket and back.
+//!
+//! A database's state is its layers, then the pages in its record, then any commits that the record
+//! has borrowed, then the commits of its epoch in its owner's log. A [`Timeline`] owns all of that
+//! for one epoch.
+//!
+//! ```text
+//! Claim ──► Timeline ──► append       a commit goes to the log                          state
+//! (replay,      │──────► image        the pages as of the last checkpoint               state
+//!  borrow       │──────► checkpoint   commits go to the record, and on to layers        checkpoint, compaction
+//!  or spill)    └──────► replace      other contents take the place of all that         replacement
+//! ```
+//!
+//! This module knows nothing of tenants, quotas, SQL or clients' requests, and `tests/layers.rs`
+//! keeps it so. An `Account` passes through only as the label by which the scheduler queues and
+//! charges work.
+//!
+//! Invariants:
+//! - A record holds only commits that are durable in a log, and names only layers that have landed.
+//! - A record changes only by compare-and-swap, and by one task at a time: the claim, and after it
+//!   whoever holds the database's maintenance lock.
+//! - A log may drop a commit only once a swap has shown that the record no longer needs it.
+//! - A layer is deleted only after a swap of the deleter's own has ruled out every reference to it.
+//!   A term publishes a GC intent before it writes or drops one, so a crash leaves none unfound.
 
-pub(crate) mod checkpoint;
+mod backend;
+mod checkpoint;
+mod claim;
+mod compaction;
 pub(crate) mod deferred;
-pub(crate) mod gc;
+mod gc;
 pub(crate) mod marker;
-pub(crate) mod pins;
-pub(crate) mod spill;
+pub(crate) mod orphans;
+mod pins;
+mod replacement;
+mod replay;
+mod spill;
+mod state;
+mod writer;
+
+pub(crate) use self::backend::Backend;
+pub(crate) use self::checkpoint::{Checkpointed, Then};
+pub(crate) use self::claim::{Claim, Claimed, release_unowned};
+pub(crate) use self::compaction::ExpiredReplies;
+pub(crate) use self::gc::GcIntent;
+pub(crate) use self::pins::Pins;
+pub(crate) use self::replacement::NewContents;
+pub(crate) use self::replay::inherit;
+pub(crate) use self::spill::Spill;
+pub(crate) use self::state::{Footprint, NextBase, Timeline};
+pub(crate) use self::writer::{Contradicted, Writer};

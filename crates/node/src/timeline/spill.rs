@@ -4,7 +4,7 @@
 //! still live. Usually that is little, and costs no write but the swap. If it is too much for one
 //! object, the excess goes to a layer first, as it would at a checkpoint.
 //!
-//! **Why no search for [orphans](crate::database::orphans) deletes that layer before it is named.** The layer
+//! **Why no search for [orphans](super::orphans) deletes that layer before it is named.** The layer
 //! bears the epoch that the swap ends, and a random number far above that epoch's revisions, as an
 //! import's layers do. The epoch's own owner spares such numbers. Anyone else deletes the layer only
 //! after a swap of its own has taken the record to a later epoch, in a record that does not name it.
@@ -19,8 +19,8 @@
 use roost_format::{DatabaseRecord, IdempotencyBlock, LayerId, NewLayer};
 
 use super::gc::GcIntent;
+use super::writer::Writer;
 use crate::config::Config;
-use crate::database::Term;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::LATE_WRITES;
@@ -54,21 +54,25 @@ impl Spill {
 
     /// Moves the idempotency records and the colder pages of an oversized record to a new layer, on top of
     /// its others. The record must still bear the epoch that is ending.
-    pub async fn write(term: &Term, why: Purpose<'_>, record: &mut DatabaseRecord) -> Option<Self> {
-        let Term { service, tasks, .. } = term;
-        if !Self::is_needed(record, &service.config) {
+    pub async fn write(
+        writer: &Writer,
+        why: Purpose<'_>,
+        record: &mut DatabaseRecord,
+    ) -> Option<Self> {
+        let Writer { backend, tasks, gc, .. } = writer;
+        if !Self::is_needed(record, &backend.config) {
             return None;
         }
         let (pages, idempotency_records) =
             (record.spill()?, std::mem::take(&mut record.idempotency_records));
-        let gc_intent = GcIntent::begin(term, &record.name).await;
+        let gc_intent = gc.begin(&record.name).await;
         let unnamed = Unnamed { gc_intent: Some(gc_intent.clone()), tasks: tasks.clone() };
         let mut layer =
             NewLayer::new(LayerId::drawn(record.epoch, 0), pages, idempotency_records.clone())
-                .in_parts_of(service.config.part_bytes);
+                .in_parts_of(backend.config.part_bytes);
         loop {
             layer.reference.id = LayerId::drawn(record.epoch, tasks.random());
-            if gc_intent.write_layer(term, why, &layer).await {
+            if writer.write_layer(&gc_intent, why, &layer).await {
                 break;
             }
         }

@@ -26,7 +26,7 @@ use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::cluster::messages::{Outcome, Work};
 use crate::request::Failure;
 use crate::runtime::tasks::unless;
-use crate::tenants::quota::Ledgers;
+use crate::tenants::Ledgers;
 use crate::world::Runtime;
 
 /// A dated copy arrives with two minutes of its key left.

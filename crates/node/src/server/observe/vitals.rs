@@ -68,7 +68,7 @@ impl Levels {
             cache_bytes: caches.pages.bytes + caches.blocks.bytes,
             read_lease_age_ms: (term.as_ref().and_then(|term| term.wal.log.read_lease_age()))
                 .map(|age| age.as_millis() as u64),
-            utilization: term.as_ref().and_then(|term| term.rebalancer.utilization()),
+            utilization: term.as_ref().and_then(|term| term.utilization()),
             ring_room: term.map_or(server.config.ring.cells(), |term| term.wal.log.room()),
             terms_lost: metrics.terms_lost.get(),
         }

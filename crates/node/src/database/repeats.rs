@@ -5,39 +5,39 @@
 //! committed as an idempotency record before it is sent, and a later copy is told the same.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::channel::oneshot;
 use roost_breaks::broken;
-use roost_engine::{Caller, ExecuteError, Executed, Offload, Request};
-use roost_format::{IdempotencyBlock, IdempotencyRecord, RequestKey, Step};
-use roost_protocol::idempotency::{Kept, has_expired};
+use roost_engine::{Caller, ExecuteError, Executed, Request};
+use roost_format::{IdempotencyRecord, RequestKey, Step, TxId};
+use roost_protocol::idempotency::has_expired;
 use roost_protocol::scheduler::memory::{Holder, Use};
 
+use super::Term;
+use super::checkpoint::{checkpoint, room_for};
+use super::open::{MaintenanceLock, OpenDatabase};
 use crate::cluster::messages::{Call, Sql};
-use crate::database::Term;
-use crate::database::open::{HeldKey, MaintenanceLock, OpenDatabase, Ungated};
 use crate::repair::lost_keys;
+use crate::replies::{Finder, HeldKey, KeyUse};
 use crate::request::Failure;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
-use crate::timeline::checkpoint::{Then, checkpoint, room_for};
+use crate::timeline::Then;
 use crate::world::{Instant, Runtime};
 
-/// A repeat waits here this long for its first copy, and is then sent back to be sent again. Only
-/// the node that took it knows whether its client is still there, and one that has gone must not
-/// take the writer's turn long afterwards.
-const REPEAT_WAIT: Duration = Duration::from_secs(1);
-/// A block of this size takes about as long to unpack as its request did to read.
-const UNPACKED_IN_PLACE_BYTES: usize = 32 << 10;
+/// A reply that may leave the node once `needs` is durable.
+pub(super) struct Ungated {
+    pub reply: Bytes,
+    pub needs: Option<TxId>,
+    pub committed: bool,
+}
 
-pub(crate) enum Recalled {
+pub(super) enum Recalled {
     Repeat(Ungated),
     First(Box<FirstCopy>),
 }
 
 /// A request that has left no reply yet. Other copies of it wait until this is dropped.
-pub(crate) struct FirstCopy {
+pub(super) struct FirstCopy {
     key: RequestKey,
     hash: u64,
     step: Option<Step>,
@@ -86,7 +86,7 @@ fn refusal_binds_key(sql: &Sql) -> bool {
 }
 
 /// For a request that needs a commit after all, while a record of its key may lie unread.
-pub(crate) async fn read_for_next_copy(
+pub(super) async fn read_for_next_copy(
     term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     holder: &Holder,
@@ -96,16 +96,17 @@ pub(crate) async fn read_for_next_copy(
 }
 
 /// Reads the idempotency records that the database's wake had no memory for, if there is some now.
-pub(crate) async fn read_old_records(
+pub(super) async fn read_old_records(
     term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     holder: &Holder,
 ) -> Result<(), Failure> {
-    if database.unread_layers().is_empty() {
+    if database.timeline.unread_layers().is_empty() {
         return Ok(());
     }
     let lock = MaintenanceLock::wait_for(database).await.ok_or(ExecuteError::Closed)?;
-    let (image, unread, age) = (lock.image(), lock.unread_layers(), lock.age(term.tasks.now()));
+    let (image, unread, age) =
+        (lock.timeline.image(), lock.timeline.unread_layers(), lock.age(term.tasks.now()));
     let layers = image.record.layers.iter().enumerate();
     let layers = Vec::from_iter(layers.filter(|(_, layer)| unread.contains(&layer.id)));
     let live = layers.iter().filter(|(_, layer)| has_live_idempotency_records(layer, age));
@@ -117,18 +118,20 @@ pub(crate) async fn read_old_records(
             Ok((_, blocks)) => read.push((rank, blocks)),
             Err(damaged) => {
                 // A successor may have merged it away, unless this term is still unsealed after the read.
-                term.wal.log.until_leased(term.wal.log.need_read_lease(true)).await;
+                term.writer.confirm_unsealed().await;
                 term.service.store.report_damage(&damaged, "its database is being put to sleep");
                 term.tasks.spawn(Runtime::Background, release_damaged(term.clone(), lock));
                 return Err(ExecuteError::Closed.into());
             }
         }
     }
-    database.add_unread(&lock, read);
+    let mut charges = database.charges();
+    database.timeline.add_unread(read);
+    charges.inherit(database.timeline.footprint());
     Ok(())
 }
 
-/// Only a wake that meets the damage leads to [salvage](crate::repair::salvage), and reads could keep this one going.
+/// Only a wake that meets the damage leads to [salvage](crate::repair), and reads could keep this one going.
 async fn release_damaged(term: Arc<Term>, lock: MaintenanceLock) {
     let Some(_room) = room_for(&term, &lock).await else { return };
     lock.close_unless(|_| false);
@@ -136,32 +139,8 @@ async fn release_damaged(term: Arc<Term>, lock: MaintenanceLock) {
     term.databases.evict(&lock, None, release).await;
 }
 
-/// What a request's key has been used for.
-pub(crate) enum KeyUse {
-    Nothing,
-    ThisRequest(IdempotencyRecord),
-    AnotherRequest,
-}
-
-pub(crate) async fn key_use(
-    term: &Term,
-    holder: &Holder,
-    look_up: impl Fn(RequestKey) -> Option<Kept>,
-    key: RequestKey,
-    request: u64,
-) -> Result<KeyUse, Failure> {
-    for key in [key.of_reuse(request), key] {
-        match read(term, holder, look_up(key), key).await? {
-            Some(record) if record.request == request => return Ok(KeyUse::ThisRequest(record)),
-            Some(_) => return Ok(KeyUse::AnotherRequest),
-            None => {}
-        }
-    }
-    Ok(KeyUse::Nothing)
-}
-
 /// The refusal has a record of its own, since that of the key's first use may be about to expire.
-pub(crate) async fn bind_reused_key(
+pub(super) async fn bind_reused_key(
     term: &Term,
     database: &OpenDatabase,
     by: (Caller, &Holder),
@@ -174,14 +153,14 @@ pub(crate) async fn bind_reused_key(
 
 /// A client that sets no key may still send a COMMIT twice, and should get the same reply. So its
 /// step stands in for one.
-pub(crate) fn key_of(sql: &Sql, request: &Request) -> RequestKey {
+pub(super) fn key_of(sql: &Sql, request: &Request) -> RequestKey {
     let stand_in = request.transaction_step().filter(|_| !sql.key_is_clients);
     stand_in.map_or(sql.key, |(step, _)| Step::key(step))
 }
 
 /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
 /// no turn, so retries add nothing to the queue for CPU.
-pub(crate) async fn recall(
+pub(super) async fn recall(
     term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     call: &Call,
@@ -191,23 +170,24 @@ pub(crate) async fn recall(
     let (step, issued) = request.transaction_step().unzip();
     let looks_like_a_write = !sql.caller.read_only && !request.looks_like_a_read();
     // A step that is newer than the wake has left no record in the layers that the wake found.
-    let needs_old_records =
-        looks_like_a_write || issued.is_some_and(|issued| issued <= database.age_at_wake());
-    if needs_old_records && !database.unread_layers().is_empty() {
+    let needs_old_records = looks_like_a_write
+        || issued.is_some_and(|issued| issued <= database.timeline.age_at_wake());
+    if needs_old_records && !database.timeline.unread_layers().is_empty() {
         Box::pin(read_old_records(term, database, request.holder())).await?;
     }
-    let may_commit = database.unread_layers().is_empty();
+    let may_commit = database.timeline.unread_layers().is_empty();
     let key = key_of(sql, request);
     let held = (
-        hold(term, database, key).await?,
+        database.keys.hold(&term.tasks, key).await?,
         match step {
-            Some(step) => Some(hold(term, database, step.stream_key()).await?),
+            Some(step) => Some(database.keys.hold(&term.tasks, step.stream_key()).await?),
             None => None,
         },
     );
     database.note_request(term.tasks.now());
     let hash = request.body_hash();
-    match key_use(term, request.holder(), |key| database.look_up(key), key, hash).await? {
+    let look_up = |key| database.timeline.look_up(key);
+    match finder(term, request.holder()).key_use(look_up, key, hash).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return repeat(database, record),
         KeyUse::AnotherRequest if key != sql.key => return Err(baton_reused()),
@@ -243,7 +223,10 @@ pub(crate) async fn recall(
     // A step commits only in a transaction that this epoch has open, so no copy of it did before.
     let refusal = match step {
         Some(_) => None,
-        None => Box::pin(lost_keys::refusal(term, call, database, request.holder(), key)).await?,
+        None => {
+            let finder = finder(term, request.holder());
+            Box::pin(lost_keys::refusal(finder, &database.timeline, call, key)).await?
+        }
     };
     Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, may_commit, refusal, _held: held })))
 }
@@ -259,67 +242,18 @@ fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled
     Ok(Recalled::Repeat(Ungated { reply: record.reply, needs, committed: false }))
 }
 
-pub(crate) async fn hold(
-    term: &Term,
-    database: &Arc<OpenDatabase>,
-    key: RequestKey,
-) -> Result<HeldKey, Failure> {
-    let held = term.tasks.within(REPEAT_WAIT, database.hold_key(key)).await;
-    held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))
-}
-
 /// The latest record that `key` finds. `holder` pays for unpacking it.
-pub(crate) async fn find(
+pub(super) async fn find(
     term: &Term,
     database: &OpenDatabase,
     holder: &Holder,
     key: RequestKey,
 ) -> Result<Option<IdempotencyRecord>, Failure> {
-    read(term, holder, database.look_up(key), key).await
+    finder(term, holder).read(database.timeline.look_up(key), key).await
 }
 
-/// The record for `key`, from where it is kept.
-async fn read(
-    term: &Term,
-    holder: &Holder,
-    kept: Option<Kept>,
-    key: RequestKey,
-) -> Result<Option<IdempotencyRecord>, Failure> {
-    match kept {
-        None => Ok(None),
-        Some(Kept::Open(record)) => Ok(Some(record)),
-        Some(Kept::Packed(block)) if block.plain_bytes() <= UNPACKED_IN_PLACE_BYTES => {
-            unpack(&block, key)
-        }
-        Some(Kept::Packed(block)) => Box::pin(unpack_offloaded(term, holder, block, key)).await,
-    }
-}
-
-/// A repeat of a few bytes can ask for a reply of many megabytes, so it is charged for the memory
-/// first, and takes its account's turn on the offload threads.
-async fn unpack_offloaded(
-    term: &Term,
-    holder: &Holder,
-    block: IdempotencyBlock,
-    key: RequestKey,
-) -> Result<Option<IdempotencyRecord>, Failure> {
-    // No refusal will do here, since an earlier copy has probably committed.
-    let unknown = || Failure::unknown("There is no memory for the reply to an earlier copy");
-    // The block, and the reply that is copied out of it.
-    let memory = holder.charge_or_wait(2 * block.plain_bytes(), |time| term.tasks.sleep(time));
-    let memory = memory.await.map_err(|_| unknown())?;
-    let (send, sent) = oneshot::channel();
-    term.service.scheduler.offload.of(holder.account()).offload(Box::new(move || {
-        if !send.is_canceled() {
-            let _ = send.send((unpack(&block, key), memory));
-        }
-    }));
-    sent.await.map_err(|_| unknown())?.0
-}
-
-fn unpack(block: &IdempotencyBlock, key: RequestKey) -> Result<Option<IdempotencyRecord>, Failure> {
-    let damaged = |damage| Failure::Damaged(format!("An idempotency record is damaged: {damage}"));
-    block.find(key).map_err(damaged)
+pub(super) fn finder<'a>(term: &'a Term, holder: &'a Holder) -> Finder<'a> {
+    Finder { tasks: &term.tasks, scheduler: &term.service.scheduler, holder }
 }
 
 fn baton_reused() -> Failure {

@@ -1,0 +1,85 @@
+//! The one place where a transaction is published and handed to the log.
+//!
+//! The last checks of a request are made here, with no wait between them and the publishing: its
+//! caller is still allowed, its deadline has not passed, and there is memory for it. So a client that
+//! looks after its deadline sees every commit that its request can ever make.
+
+use roost_engine::{Caller, Closed, ExecuteError};
+use roost_format::{Changes, Commit, IdempotencyRecord, TxId};
+use roost_protocol::scheduler::memory::{Charge, Holder, Use};
+
+use super::Term;
+use super::open::OpenDatabase;
+use crate::request::Failure;
+use crate::world::Instant;
+
+/// What a commit needs, from whom, and by when.
+pub(super) struct Room {
+    pub caller: Caller,
+    pub page_bytes: usize,
+    /// As much as has been granted already.
+    pub memory: Charge,
+    pub deadline: Instant,
+}
+
+/// A reply is kept for repeats, and is in the commit both before and after that is compressed.
+pub(super) fn commit_bytes(page_bytes: usize, reply: &[u8]) -> usize {
+    page_bytes + 3 * reply.len()
+}
+
+impl OpenDatabase {
+    /// Commits a record and no pages, so that no copy of its request applies from now on.
+    pub async fn bind_key(
+        &self,
+        term: &Term,
+        idempotency_record: IdempotencyRecord,
+        (caller, holder): (Caller, &Holder),
+        deadline: Instant,
+    ) -> Result<TxId, Failure> {
+        let _not_asking = self.asking_quota.lock().await;
+        let room = Room { caller, page_bytes: 0, memory: holder.charge(Use::Writes, 0), deadline };
+        self.commit(term, idempotency_record, room, |log| self.engine.publish_nothing(log))
+    }
+
+    /// Has the engine `publish` a transaction, and hands that to the log with its record.
+    pub fn commit(
+        &self,
+        term: &Term,
+        idempotency_record: IdempotencyRecord,
+        Room { caller, page_bytes, mut memory, deadline }: Room,
+        publish: impl FnOnce(Box<dyn FnOnce(TxId, Changes) + '_>) -> Result<TxId, Closed>,
+    ) -> Result<TxId, Failure> {
+        // It may have waited for seconds, for the writer's turn above all.
+        term.service.policy.authorize(caller, Some(&memory.holder().account().tenant))?;
+        let mut charges = self.charges();
+        let mut append = self.timeline.begin_append();
+        let now = term.tasks.now();
+        if now >= deadline {
+            return Err(Failure::retry("The request ran out of time"));
+        }
+        let (holder, reply_bytes) = (memory.holder().clone(), idempotency_record.reply.len());
+        if !charges.admits(&holder, append.footprint(), reply_bytes) {
+            return Err(Failure::overloaded("This database has too many recent commits"));
+        }
+        // This stands in for what the commit will leave in memory, until that is known.
+        let bytes = commit_bytes(page_bytes, &idempotency_record.reply);
+        memory.try_resize(bytes).map_err(Failure::out_of_memory)?;
+        charges.set_writer(&holder);
+        // The log's copy of the pages, before another can be given the room that was left for it.
+        memory.resize(bytes + page_bytes);
+        let age = self.age(now);
+        let mut written_bytes = 0;
+        let published = publish(Box::new(|txid, changes| {
+            let changes = changes.as_bytes().clone();
+            written_bytes = (changes.len() + reply_bytes) as u64;
+            append.push(&term.writer, txid, &Commit { age, idempotency_record, changes });
+            drop(memory);
+            charges.set_writes(append.footprint());
+        }));
+        let txid = published.map_err(|_| ExecuteError::Closed)?;
+        drop((append, charges));
+        let by_account = &term.service.metrics.by_account;
+        by_account.count(holder.account(), |it| it.written_bytes += written_bytes);
+        Ok(txid)
+    }
+}

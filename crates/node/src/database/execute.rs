@@ -1,0 +1,76 @@
+//! Running the first copy of a request, and committing what it wrote.
+
+use std::sync::Arc;
+
+use roost_breaks::broken;
+use roost_engine::Offload;
+use roost_protocol::scheduler::memory::Use;
+use roost_protocol::scheduler::tuning::memory::{COMMIT_PATIENCE, PATIENT_COMMIT_BYTES};
+
+use super::commit::{Room, commit_bytes};
+use super::open::{OpenDatabase, Runner};
+use super::repeats::{FirstCopy, Ungated, read_for_next_copy};
+use super::{Term, foreign_keys};
+use crate::request::Failure;
+use crate::runtime::scheduler::Permit;
+use crate::tenants::SizeChange;
+use crate::tenants::memory::until_room;
+use crate::world::Instant;
+
+impl OpenDatabase {
+    /// Runs a request, and hands whatever it committed to the log.
+    pub async fn execute(
+        self: &Arc<Self>,
+        term: &Arc<Term>,
+        first: &FirstCopy,
+        request: &roost_engine::Request,
+        running: Option<Permit<Runner>>,
+        offload: &dyn Offload,
+        deadline: Instant,
+    ) -> Result<Ungated, Failure> {
+        let account = request.holder().account();
+        term.service.policy.authorize(request.caller(), Some(&account.tenant))?;
+        let _executing = self.begin_executing(request)?;
+        let key = u128::from_le_bytes(first.key().0);
+        let began = term.tasks.now();
+        // As long as it would wait for CPU, which leaves it time to run.
+        let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
+        let executed = self.engine.execute_in(running, patience, request, key, offload).await?;
+        let mut needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
+        if let Some(are_on) = executed.foreign_keys {
+            let remember = foreign_keys::remember(term, self, request, are_on, deadline);
+            needs = needs.max(Box::pin(remember).await?);
+        }
+        let Some(write) = executed.write else {
+            return Ok(Ungated { reply: executed.reply, needs, committed: false });
+        };
+        if !first.may_commit {
+            drop(write);
+            return Err(read_for_next_copy(term, self, request.holder()).await);
+        }
+        if let Some(refusal) = &first.refusal {
+            return Err(refusal.clone());
+        }
+        let (holder, bytes) = (request.holder(), commit_bytes(write.page_bytes(), &executed.reply));
+        let mut memory = holder.charge(Use::Writes, 0);
+        let granted = memory.resize_or_wait(bytes, |time| term.tasks.sleep(time)).await;
+        if granted.is_err() && bytes <= PATIENT_COMMIT_BYTES {
+            let until = began + COMMIT_PATIENCE.min(patience);
+            Box::pin(until_room(&term.tasks, holder, bytes, until)).await;
+        }
+        let change = SizeChange::of(&write);
+        // A write that changes no page need not have the writer's turn, and another may be asking.
+        let asking = self.asking_quota.lock().await;
+        if change.is_rise() {
+            let txid = self.engine.txid().next();
+            Box::pin(self.quota.raise(change, txid, &account.tenant, deadline)).await?;
+        }
+        let idempotency_record = first.record(executed.reply.clone());
+        let room =
+            Room { caller: request.caller(), page_bytes: write.page_bytes(), memory, deadline };
+        let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;
+        drop(asking);
+        self.quota.give_back(change);
+        Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })
+    }
+}

@@ -1,0 +1,47 @@
+//! Beginning a term: joining the fleet, starting the log, and starting the tasks that look after its databases.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::maintenance::maintain;
+use super::rebalance::rebalance;
+use super::table::Table;
+use super::{Service, Term, orphans};
+use crate::cluster::membership::{Reserved, mark_member};
+use crate::runtime::scheduler::Admission;
+use crate::timeline::Writer;
+use crate::wal::Wal;
+use crate::world::Runtime;
+
+impl Term {
+    pub async fn begin(service: &Arc<Service>, reserved: Reserved) -> Arc<Self> {
+        let wal = Wal::new(&service.cluster, &reserved);
+        let term = Arc::new(Self {
+            id: wal.id,
+            began: wal.tasks.now(),
+            tasks: wal.tasks.clone(),
+            service: service.clone(),
+            writer: Writer::new(service.backend.clone(), wal.clone()),
+            wal,
+            admission: Admission::default(),
+            databases: Table::default(),
+            balancer: Mutex::default(),
+        });
+        // A peer that finds it listed may ping at once, and would take any other answer for a death.
+        service.set_term(Some(term.clone()));
+        // Listed before it writes anything else, so that whatever it leaves is swept one day.
+        mark_member(&service.cluster, term.id).await;
+        service.cluster.roster.learn(reserved.record);
+        term.wal.start();
+        term.tasks.spawn(Runtime::Background, maintain(term.clone()));
+        term.tasks.spawn(Runtime::Background, collect_layers(term.clone()));
+        term.tasks.spawn(Runtime::Background, rebalance(term.clone()));
+        term
+    }
+}
+
+async fn collect_layers(term: Arc<Term>) {
+    let service = &term.service;
+    term.writer.gc.run(|name| async move { orphans::remove(service, &name).await }).await;
+}

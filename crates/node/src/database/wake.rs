@@ -1,0 +1,227 @@
+//! Waking a database: deciding whether this term may have it, and seeing its [`Claim`] through.
+//!
+//! It takes three round trips to the first commit: the record, then its swap beside the layers' heads,
+//! then the log. A wake may be given up at any step before the swap is sent, and at none after.
+
+use std::time::Duration;
+
+use futures::future::join;
+use roost_format::{DatabaseRecord, TermId, keys};
+use roost_protocol::ownership;
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::tuning::bucket::LONGEST_WAIT_OF_PATIENCE;
+
+use super::home::Home;
+use super::open::OpenDatabase;
+use super::table::Absent;
+use super::{Service, Term};
+use crate::cluster::messages::Released;
+use crate::request::{Damaged, Failure};
+use crate::runtime::purpose::Purpose;
+use crate::runtime::steps::Steps;
+use crate::runtime::tasks::{unless, until};
+use crate::storage::record::read_record;
+use crate::tenants::DatabaseQuota;
+use crate::tenants::memory::WakeCharge;
+use crate::timeline::{Claim, Claimed, marker};
+use crate::wal::recovery::Unreadable;
+use crate::world::{Condition, Version};
+
+const SEAL_EXPECTED: Duration = Duration::from_secs(1);
+
+/// What leads to a wake.
+pub(super) enum Lead {
+    Request { may_claim: bool, looks_new: bool },
+    HandedOver(Box<Released>),
+}
+
+pub(super) async fn wake(
+    term: &Term,
+    account: &Account,
+    lead: Lead,
+) -> Result<OpenDatabase, Absent> {
+    let (may_claim, looks_new, mut released) = match lead {
+        Lead::Request { may_claim, looks_new } => (may_claim, looks_new, None),
+        Lead::HandedOver(released) => (true, false, Some(released)),
+    };
+    let home = may_claim.then(|| Home::of(term, &account.database));
+    let wake = Wake { term, account, home };
+    loop {
+        let mut steps = Steps::begin(&term.service.tasks);
+        let (mut record, when) = match released.take() {
+            Some(released) => (released.record, Condition::Matches(released.version)),
+            None => wake.find_record(looks_new).await?,
+        };
+        steps.end("record");
+        wake.check_owner(&record).await?;
+        if when == Condition::Absent {
+            wake.prepare_creation(&mut record).await?;
+        }
+        if let Some(database) = wake.open(record, when, steps).await? {
+            return Ok(database);
+        }
+    }
+}
+
+struct Wake<'a> {
+    term: &'a Term,
+    account: &'a Account,
+    /// `None` unless this node was asked as the database's home. It may then only resume a claim of its own.
+    home: Option<Home<'a>>,
+}
+
+impl<'a> Wake<'a> {
+    async fn find_record(&self, looks_new: bool) -> Result<(DatabaseRecord, Condition), Absent> {
+        let read = marker::find_record(&self.term.writer, self.account, looks_new);
+        let read = unless(self.until_home(Home::has_moved), read);
+        let read = unless(self.until_over_its_share(), read).await;
+        Ok(read.ok_or_else(over_its_share)?.ok_or(Absent::HomeMoved)??)
+    }
+
+    /// Fails if the database is another's to serve.
+    async fn check_owner(&self, record: &DatabaseRecord) -> Result<(), Absent> {
+        if let Some(owner) = ownership::predecessor(record, self.term.id)
+            && is_in_office(&self.term.service, owner).await
+        {
+            return Err(Absent::OwnedBy(owner));
+        }
+        if self.home.is_none() && record.owner != Some(self.term.id) {
+            return Err(Absent::Unclaimed);
+        }
+        Ok(())
+    }
+
+    /// For a name that has no record. Fails unless one of the wake's callers may create it.
+    async fn prepare_creation(&self, record: &mut DatabaseRecord) -> Result<(), Absent> {
+        let Term { service, databases, .. } = self.term;
+        let Some(creator) = databases.creator(&record.name) else {
+            confirm_unused(service, self.account).await?;
+            return Err(Absent::Unused);
+        };
+        // A quota counts a database from its first page, so under one it exists only from then.
+        record.is_void_if_empty = service.quotas.has_a_say(&record.name, &creator);
+        Ok(())
+    }
+
+    /// Claims the database while it reads the heads of its layers. `None` if the record must be read again.
+    async fn open(
+        &self,
+        record: DatabaseRecord,
+        when: Condition,
+        mut steps: Steps<'_>,
+    ) -> Result<Option<OpenDatabase>, Absent> {
+        let (service, account) = (&self.term.service, self.account);
+        let holder = service.memory.holder(account);
+        let mut memory = WakeCharge::new(holder, &record).map_err(Failure::from)?;
+        let unread = record.layers.iter().filter(|_| !memory.covers_replies());
+        let unread = unread.map(|layer| layer.id).collect();
+        let previous = record.owner;
+        let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
+            .is_some_and(|owner| owner.state.is_being_sealed());
+
+        let heads = service.storage.open_layers(account, &record, memory.read_replies_at());
+        let (claimed, heads) = join(self.claim(record, when, &mut memory, &mut steps), heads).await;
+        let Some(claimed) = claimed? else { return Ok(None) };
+        let layers = match heads {
+            Ok(layers) => layers,
+            // Unless the record is still ours, the next owner may have merged the layer away.
+            Err(_) if !self.is_current(&claimed.version).await? => return Ok(None),
+            Err(damaged) => return Err(damaged.into()),
+        };
+        steps.end("layers");
+        let Claimed { record, commits, has_borrowed, .. } = &claimed;
+        tracing::debug!(name = %record.name, commits, bytes = record.inline_bytes(), has_borrowed, ms = %steps, "claimed");
+        if is_failover {
+            service.storage.prefetcher.make_way(service.tasks.now());
+        }
+        let timeline = claimed.open(layers, unread);
+        let quota = DatabaseQuota::new(service.quotas.clone(), &timeline, previous.is_some());
+        let holder = service.memory.holder(account);
+        Ok(Some(OpenDatabase::new(&service.engine, timeline, quota, &holder, service.tasks.now())))
+    }
+
+    /// `None` if the record has changed since it was read.
+    async fn claim(
+        &self,
+        record: DatabaseRecord,
+        when: Condition,
+        memory: &mut WakeCharge,
+        steps: &mut Steps<'_>,
+    ) -> Result<Option<Claimed<'a>>, Absent> {
+        let dead = ownership::predecessor(&record, self.term.id);
+        let mut claim = Claim::new(&self.term.writer, self.account, record, when);
+        let replay = claim.replay(steps);
+        let replayed = match dead {
+            None => Some(replay.await),
+            Some(_) => unless(self.until_home(Home::has_moved_from_newcomer), replay).await,
+        };
+        match replayed.ok_or(Absent::HomeMoved)? {
+            Ok(0) => {}
+            Ok(_) => memory.resize(claim.record()).map_err(Failure::from)?,
+            Err(Unreadable::Stale) => return Ok(None),
+            Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),
+        }
+        claim.place_commits().await;
+        let turn = unless(self.until_over_its_share(), claim.turn()).await;
+        let _turn = turn.ok_or_else(over_its_share)?;
+        let claimed = claim.swap().await;
+        steps.end("swap");
+        Ok(claimed)
+    }
+
+    /// Returns once the database's home `has_moved`, and never if this node was not asked as its home.
+    async fn until_home(&self, has_moved: fn(&Home<'a>) -> bool) {
+        let changed = &self.term.service.cluster.roster.changed;
+        until(changed, || has_moved(self.home.as_ref()?).then_some(())).await;
+    }
+
+    /// Returns if a wake is still queued for the bucket when the time of its last request is nearly up. The
+    /// queue is fair, so its tenant is asking for more than its share, and would otherwise fill the node with
+    /// wakes that nobody waits for. One whose client keeps retrying keeps its place.
+    async fn until_over_its_share(&self) {
+        let (Term { tasks, service, databases, .. }, account) = (self.term, self.account);
+        let longest = service.config.patience.mul_f64(LONGEST_WAIT_OF_PATIENCE);
+        loop {
+            let asked = databases.last_asked(&account.database).unwrap_or(tasks.now());
+            let left = asked + longest - tasks.now();
+            if left.is_zero() && service.store.is_holding_back(account) {
+                return;
+            }
+            tasks.sleep(if left.is_zero() { longest } else { left }).await;
+        }
+    }
+
+    /// Whether the record in the bucket still has this version.
+    async fn is_current(&self, version: &Version) -> Result<bool, Damaged> {
+        let (store, why) = (&self.term.service.store, Purpose::Client(self.account));
+        let (_, when) = read_record(store, why, &self.account.database).await?;
+        Ok(when == Condition::Matches(version.clone()))
+    }
+}
+
+/// Must pass before a client is told that a name has no record, unless a conditional write has shown that.
+/// A store that denies an object to readers may still list it.
+pub(super) async fn confirm_unused(service: &Service, account: &Account) -> Result<(), Failure> {
+    let key = keys::database(&account.database);
+    if Box::pin(service.store.is_listed(Purpose::Client(account), &key)).await {
+        return Err(Failure::retry(format_args!("The bucket lists {key}, but did not give it")));
+    }
+    Ok(())
+}
+
+fn over_its_share() -> Failure {
+    Failure::overloaded(
+        "This tenant is opening databases faster than its share of the bucket allows",
+    )
+}
+
+/// Whether callers should be sent to `owner`. One that does not answer is probably about to be
+/// sealed, and is given a moment, so that the record need not be read all over again.
+async fn is_in_office(service: &Service, owner: TermId) -> bool {
+    let Some(peer) = service.cluster.peer(owner).await else { return false };
+    let is_gone = !peer.is_reachable() || peer.member.address == service.config.address;
+    if is_gone {
+        service.cluster.roster.suspect(&peer);
+    }
+    !is_gone || service.tasks.within(SEAL_EXPECTED, peer.over.cancelled()).await.is_none()
+}

@@ -1,0 +1,88 @@
+//! Making sure that a database has no owner, when the records that would say so are lost.
+//!
+//! No claim can succeed meanwhile, as none can read what is lost. So an owner that is shown to be gone
+//! stays gone.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use roost_format::{TermId, keys};
+use roost_protocol::log::READ_LEASE_OUTLASTED;
+use roost_protocol::scheduler::Account;
+
+use super::write_off::is_sealed;
+use crate::cluster::envelope::ask;
+use crate::cluster::messages::Message;
+use crate::cluster::roster::Peer;
+use crate::cluster::{membership, unlisted};
+use crate::request::Failure;
+use crate::runtime::purpose::Purpose;
+use crate::timeline::{Backend, Writer};
+use crate::wal::{Unfenced, fence_without_record};
+
+/// For a database whose own record is lost, so that any term may own it. Every open term must deny that.
+/// Returns the terms that cannot be asked, because their records are lost too.
+pub(super) async fn ask_every_term(
+    writer: &Writer,
+    account: &Account,
+) -> Result<Vec<TermId>, Failure> {
+    let (backend, why) = (&*writer.backend, Purpose::Client(account));
+    let Backend { cluster, config, .. } = backend;
+    let mut members = membership::refresh(cluster).await;
+    members.extend(unlisted::find(cluster, why, &members).await);
+    let question = Message::Holds(account.database.clone());
+    let denies = async |peer: &Arc<Peer>| {
+        let relay = peer.route().relay;
+        let answer = ask(cluster, &peer.member, relay.as_deref(), &question);
+        peer.member.term == writer.term
+            || writer.tasks.within(config.lease / 2, answer).await == Some(Ok(false))
+    };
+    let peers = cluster.roster.open_terms();
+    let denials = join_all(peers.iter().map(&denies)).await;
+    if denials.contains(&false) || !cluster.roster.sealing_terms().is_empty() {
+        return Err(Failure::retry("The database may still have an owner"));
+    }
+    let mut unrecorded = Vec::new();
+    for member in members {
+        if cluster.roster.record(member).is_none() && !is_sealed(backend, why, member).await? {
+            unrecorded.push(member);
+        }
+    }
+    Ok(unrecorded)
+}
+
+/// Ends the logs of terms whose records are lost. Their holders may be alive, and a read lease comes
+/// from the log alone, so this also waits until any such lease is over.
+pub(super) async fn fence(
+    writer: &Writer,
+    account: &Account,
+    unrecorded: &[TermId],
+) -> Result<(), Failure> {
+    let (cluster, why) = (&writer.backend.cluster, Purpose::Client(account));
+    if !unrecorded.is_empty() {
+        let fence = async |&lost: &TermId| {
+            fence_without_record(cluster, why, lost).await.map_err(|it| unfenced(lost, &it))
+        };
+        join_all(unrecorded.iter().map(&fence)).await.into_iter().collect::<Result<(), _>>()?;
+        writer.tasks.sleep(READ_LEASE_OUTLASTED).await;
+    }
+    Ok(())
+}
+
+fn unfenced(term: TermId, why: &Unfenced) -> Failure {
+    let (record, log) = (keys::term(term), keys::log(term));
+    let reason = match why {
+        Unfenced::BeforeUpgrade => format!(
+            "{record} cannot be read and the fleet has an earlier format. Put that back, or run \
+            `roost upgrade` once every node has this build"
+        ),
+        Unfenced::Uncopied(cell) => format!(
+            "neither {record} nor {cell} can be read and the bucket makes no conditional copy of \
+            the latter. Try again, put one back, or give up all the damaged objects under {log} \
+            by removing them"
+        ),
+    };
+    Failure::Damaged(format!(
+        "The database may still have an owner, which cannot be fenced while {reason}"
+    ))
+}

@@ -1,0 +1,232 @@
+//! Reading what is left of a damaged database, and the swap that puts new contents in its place.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use roost_format::{CreationMarker, Damage, DatabaseRecord, Epoch, Stored, TxId, keys};
+use roost_protocol::idempotency::IdempotencyIndex;
+use roost_protocol::ownership::{begin_epoch, predecessor};
+use roost_protocol::scheduler::Account;
+
+use super::write_off::{changing, is_sealed, read_marker, write_off};
+use super::{lost_keys, lost_owner};
+use crate::cluster::admin::{Answer, Contents, Replacement};
+use crate::cluster::policy::Policy;
+use crate::replies::{Finder, KeyUse, replacements};
+use crate::request::{Damaged, Failure};
+use crate::runtime::purpose::Purpose;
+use crate::runtime::scheduler::Scheduler;
+use crate::runtime::steps::Steps;
+use crate::storage::layer::{Layer, has_live_idempotency_records};
+use crate::storage::record::is_marked;
+use crate::storage::store::Written;
+use crate::timeline::{Backend, NewContents, Spill, Writer, inherit, marker};
+use crate::wal::recovery::Unreadable;
+use crate::world::Condition;
+
+/// More claims than any database sees between two losses, and in thousands, more commits.
+const LEAST_JUMP: u64 = 1 << 30;
+
+/// As much of a database as can be read.
+pub(super) struct Remains {
+    pub record: DatabaseRecord,
+    when: Condition,
+    lost: Lost,
+    /// A layer that cannot be read has idempotency records that have not expired.
+    lacks_keys: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lost {
+    /// At most some layers.
+    Layers,
+    /// Commits in a sealed log.
+    Commits,
+    /// The record of its owner's term, which therefore cannot be sealed.
+    Term,
+    /// Its own record, so nothing says who owns it.
+    Record,
+}
+
+/// `epoch` and `txid` never start again, so where their last values are lost they jump past any that they
+/// can have had. Each jump is kept for the next, both in the creation marker and in the name of an
+/// empty object, which no damage to bytes can reach. Should both be lost, the wall clock is left: no
+/// database has had a claim in each millisecond, or a commit in each microsecond.
+pub(super) struct Jump {
+    pub marker: CreationMarker,
+    when: Condition,
+}
+
+impl Remains {
+    /// `None` if the name has no record and no marker, so that the damage is not the database's own.
+    pub async fn find(writer: &Writer, account: &Account) -> Result<Option<Self>, Failure> {
+        let (backend, name, why) = (&writer.backend, &account.database, Purpose::Client(account));
+        let key = keys::database(name);
+        let decode = |bytes: &Bytes| match DatabaseRecord::decode(bytes)? {
+            record if record.name == *name => Ok(record),
+            _ => Err(Damage::Misplaced),
+        };
+        let (read, when) = match backend.store.get_checked(why, &key, None, decode).await {
+            Some((object, read)) => (read, Condition::Matches(object.version)),
+            None if is_marked(&backend.store, why, name).await => {
+                (Err(Damage::Missing), Condition::Absent)
+            }
+            None => return Ok(None),
+        };
+        let (record, lost) = match read {
+            Ok(record) => match predecessor(&record, writer.term) {
+                Some(owner) if !is_sealed(backend, why, owner).await? => (record, Lost::Term),
+                _ => (record, Lost::Layers),
+            },
+            Err(damage) => {
+                write_off(backend, why, Damaged { key, damage }).await?;
+                (DatabaseRecord::unused(name.clone()), Lost::Record)
+            }
+        };
+        Ok(Some(Self { record, when, lost, lacks_keys: false }))
+    }
+
+    /// Takes in its dead owner's commits and its layers' idempotency records, as far as they can be
+    /// read, and looks there for an earlier copy of the request.
+    pub async fn recall(
+        &mut self,
+        writer: &Writer,
+        scheduler: &Scheduler,
+        account: &Account,
+        replacement: &Replacement,
+    ) -> Result<Option<Answer>, Failure> {
+        let (backend, why, record) = (&writer.backend, Purpose::Client(account), &mut self.record);
+        if self.lost == Lost::Layers {
+            let dead = predecessor(record, writer.term);
+            match inherit(backend, why, dead, record, &mut Steps::begin(&writer.tasks)).await {
+                Ok(_) => {}
+                Err(Unreadable::Stale) => return Err(changing()),
+                Err(Unreadable::Damaged(damaged)) => {
+                    write_off(backend, why, damaged).await?;
+                    self.lost = Lost::Commits;
+                }
+            }
+        }
+        let mut index = IdempotencyIndex::default();
+        let open = |&layer| Layer::open(&backend.storage, account, layer, record.age);
+        let opened = join_all(record.layers.iter().rev().map(open)).await;
+        for (layer, opened) in record.layers.iter().rev().zip(opened) {
+            match opened {
+                Ok((_, blocks)) => blocks.into_iter().for_each(|block| index.push_block(block)),
+                Err(damaged) => {
+                    write_off(backend, why, damaged).await?;
+                    self.lacks_keys |= has_live_idempotency_records(layer, record.age);
+                }
+            }
+        }
+        record.idempotency_records.drain(..).for_each(|block| index.push_block(block));
+        index.expire(record.age);
+        record.idempotency_records = index.blocks_from(0).map(|(_, it)| it.clone()).collect();
+        let (holder, key) = (backend.memory.holder(account), replacement.key);
+        let look_up = |key| index.look_up(key);
+        let finder = Finder { tasks: &writer.tasks, scheduler, holder: &holder };
+        match finder.key_use(look_up, key, replacement.request).await? {
+            KeyUse::Nothing => Ok(None),
+            KeyUse::ThisRequest(record) => Ok(Some(replacements::recall(&record))),
+            KeyUse::AnotherRequest => Err(unbound(Failure::key_reused())),
+        }
+    }
+
+    /// Whether the record of an earlier replacement may be among what is lost. It is never in a log alone.
+    pub fn may_lack_replacements(&self) -> bool {
+        self.lacks_keys || self.lost == Lost::Record
+    }
+
+    /// Returns once no owner can be serving the database.
+    pub async fn wait_out_owner(&self, writer: &Writer, account: &Account) -> Result<(), Failure> {
+        let unrecorded = match self.lost {
+            Lost::Layers | Lost::Commits => Vec::new(),
+            Lost::Term => Vec::from_iter(self.record.owner),
+            Lost::Record => lost_owner::ask_every_term(writer, account).await?,
+        };
+        lost_owner::fence(writer, account, &unrecorded).await
+    }
+
+    /// `None` if the last `epoch` and `txid` are known.
+    pub async fn jump(
+        &self,
+        backend: &Backend,
+        account: &Account,
+    ) -> Result<Option<Jump>, Failure> {
+        if self.lost == Lost::Layers {
+            return Ok(None);
+        }
+        let (marker, when) = read_marker(backend, account).await?;
+        let CreationMarker { jumped_to: earlier, replacements } =
+            marker.unwrap_or_else(|| lost_keys::marker_with_notice(backend));
+        let why = Purpose::Client(account);
+        let listed = backend.store.list(why, &keys::jumps(&self.record.name), None).await;
+        let listed = listed.iter().filter_map(|key| keys::number_of(key)).map(Epoch);
+        let earlier = listed.fold(earlier, Epoch::max);
+        let by_the_clock = backend.tasks.wall_clock().as_millis() as u64;
+        let past_the_known = earlier.max(self.record.epoch).0.saturating_add(LEAST_JUMP);
+        let jumped_to = Epoch(by_the_clock.max(past_the_known));
+        Ok(Some(Jump { marker: CreationMarker { jumped_to, replacements }, when }))
+    }
+
+    /// `None` unless the swap is known to have won.
+    pub async fn replace(
+        self,
+        writer: &Writer,
+        policy: &Policy,
+        account: &Account,
+        replacement: &Replacement,
+        contents: &Contents,
+        jump: Option<Jump>,
+    ) -> Option<Answer> {
+        let (backend, why) = (&writer.backend, Purpose::Client(account));
+        let Self { record: mut old, when, lost, lacks_keys } = self;
+        if lacks_keys || jump.is_some() {
+            lost_keys::leave_notice(
+                &writer.tasks,
+                &mut old,
+                jump.as_ref().map(|jump| jump.marker.jumped_to),
+            );
+        }
+        let (mut epoch, mut txid) = (old.epoch, old.txid);
+        if let Some(Jump { marker, when }) = jump {
+            epoch = marker.jumped_to;
+            txid = txid.max(TxId(epoch.0.saturating_mul(1000)));
+            if !marker::write(backend, account, &marker, when).await {
+                return None;
+            }
+            let key = keys::jump(&old.name, epoch);
+            backend.store.write(why, &key, Bytes::new(), Condition::Absent).await;
+        }
+        let own_serial = (old.owner == Some(writer.term)).then_some(old.serial);
+        let existed = lost != Lost::Layers || old.exists_with(old.page_count);
+        let new = NewContents::new(replacement, contents, existed);
+        let mut record = new.record_after(writer, DatabaseRecord { txid, ..old }).await;
+        let spill = Spill::write(writer, why, &mut record).await;
+        lost_keys::note_replacement(backend, account, record.has_marker, replacement).await;
+        // Those writes may have stalled, and nothing has been given up yet.
+        policy.authorize(replacement.caller, Some(&account.tenant)).ok()?;
+        record.epoch = epoch;
+        begin_epoch(&mut record);
+        let key = keys::database(&record.name);
+        let Written::Won(_) = backend.store.write(why, &key, record.encode(), when).await else {
+            return None;
+        };
+        tracing::warn!(name = %record.name, "a damaged database has been deleted or replaced");
+        spill.map(Spill::named);
+        own_serial.inspect(|&serial| writer.wal.serials.lock().retire(serial));
+        Some(replacements::recall(&new.idempotency_record))
+    }
+}
+
+/// No key can be bound to a refusal here, so none must pass for final. `KEYS_LOST` never speaks for
+/// another copy.
+pub(super) fn unbound(refusal: Failure) -> Failure {
+    match refusal {
+        Failure::BadRequest { code, message } if code != Failure::KEYS_LOST => {
+            Failure::Damaged(format!(
+                "The database is damaged, and this copy of the request did not replace it. {message}"
+            ))
+        }
+        other => other,
+    }
+}

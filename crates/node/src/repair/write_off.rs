@@ -1,0 +1,56 @@
+//! Deciding that an object is lost, so that a salvage may go on without it.
+
+use roost_format::{CreationMarker, Damage, TermId, TermRecord, TermState, keys};
+use roost_protocol::scheduler::Account;
+
+use crate::request::{Damaged, Failure};
+use crate::runtime::purpose::Purpose;
+use crate::timeline::{Backend, marker};
+use crate::world::Condition;
+
+/// Whether to go on without an object. Not if it is of another format, or is denied only to readers.
+pub(super) async fn write_off(
+    backend: &Backend,
+    why: Purpose<'_>,
+    damaged: Damaged,
+) -> Result<(), Failure> {
+    match damaged.damage {
+        Damage::Checksum | Damage::Malformed | Damage::Misplaced | Damage::Older => Ok(()),
+        Damage::Missing if !backend.store.is_listed(why, &damaged.key).await => Ok(()),
+        _ => Err(damaged.into()),
+    }
+}
+
+/// `None` if it is lost.
+pub(super) async fn read_marker(
+    backend: &Backend,
+    account: &Account,
+) -> Result<(Option<CreationMarker>, Condition), Failure> {
+    let (read, when) = marker::read(backend, account).await;
+    if let Err(damage) = read {
+        let key = keys::creation_marker(&account.database);
+        write_off(backend, Purpose::Client(account), Damaged { key, damage }).await?;
+    }
+    Ok((read.ok(), when))
+}
+
+/// False if the term's record is lost. One that is not sealed yet is a reason to try again.
+pub(super) async fn is_sealed(
+    backend: &Backend,
+    why: Purpose<'_>,
+    term: TermId,
+) -> Result<bool, Failure> {
+    let key = keys::term(term);
+    let damaged = match backend.store.read::<TermRecord>(why, &key).await {
+        Ok(Some((found, _))) if found.member.term != term => Damaged::at(&key)(Damage::Misplaced),
+        Ok(Some((found, _))) if found.state == TermState::Sealed => return Ok(true),
+        Ok(Some(_)) => return Err(changing()),
+        Ok(None) => Damaged::at(&key)(Damage::Missing),
+        Err(damaged) => damaged,
+    };
+    write_off(backend, why, damaged).await.map(|()| false)
+}
+
+pub(super) fn changing() -> Failure {
+    Failure::retry("The database is changing hands")
+}

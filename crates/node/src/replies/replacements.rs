@@ -1,0 +1,31 @@
+//! The idempotency record that a deletion, an import or a fork leaves.
+
+use bytes::Bytes;
+use roost_format::IdempotencyRecord;
+
+use crate::cluster::admin::{AdminKind, Answer, Replacement};
+use crate::request::Failure;
+
+/// The replies in a replacement's idempotency record. They tell nothing of the data, so no deletion erases them.
+const DONE: &[u8] = b"+";
+const WAS_MISSING: &[u8] = b"-";
+
+/// The idempotency record that a replacement leaves.
+pub(crate) fn own_record(replacement: &Replacement, existed: bool) -> IdempotencyRecord {
+    // Deleting nothing binds its key too, or a late copy could delete what is made afterwards.
+    let reply = if existed || replacement.kind != AdminKind::Delete { DONE } else { WAS_MISSING };
+    IdempotencyRecord::new(replacement.key, replacement.request, Bytes::from(reply))
+}
+
+/// What a request is told that finds the idempotency record of an earlier copy.
+pub(crate) fn recall(idempotency_record: &IdempotencyRecord) -> Answer {
+    match &idempotency_record.reply[..] {
+        WAS_MISSING => Answer::Missing,
+        _ => Failure::recorded_in(idempotency_record).map_or(Answer::Done, Answer::Refused),
+    }
+}
+
+/// Whether a record's reply stays when its database is deleted.
+pub(crate) fn outlasts_deletion(record: &IdempotencyRecord) -> bool {
+    [DONE, WAS_MISSING].contains(&&*record.reply)
+}

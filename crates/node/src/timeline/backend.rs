@@ -1,0 +1,66 @@
+//! What all of a node's timelines share, whichever term the node holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_format::{TermId, keys};
+use roost_protocol::scheduler::memory::Ledger;
+use tokio::sync::Mutex;
+
+use crate::cluster::Cluster;
+use crate::config::Config;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
+use crate::storage::Storage;
+use crate::storage::store::Store;
+use crate::wal::mend;
+use crate::wal::recovery::RecoveryLogs;
+use crate::world::Instant;
+
+const SIGHTING_KEPT: Duration = Duration::from_secs(1);
+
+/// All that it takes to read a database from the bucket, a dead owner's log included.
+pub(crate) struct Backend {
+    pub config: Arc<Config>,
+    /// The node's, which outlast any term.
+    pub tasks: Tasks,
+    pub store: Arc<Store>,
+    pub storage: Arc<Storage>,
+    pub cluster: Arc<Cluster>,
+    pub memory: Arc<Ledger>,
+    pub recovery_logs: RecoveryLogs,
+    /// The latest look for `fleet`: when it ended, and whether it found it.
+    fleet_sighting: Mutex<Option<(Instant, bool)>>,
+}
+
+impl Backend {
+    pub fn new(storage: Arc<Storage>, cluster: Arc<Cluster>, memory: Arc<Ledger>) -> Arc<Self> {
+        Arc::new(Self {
+            config: cluster.config.clone(),
+            tasks: storage.tasks.clone(),
+            store: storage.store.clone(),
+            storage,
+            cluster,
+            memory,
+            recovery_logs: RecoveryLogs::default(),
+            fleet_sighting: Mutex::default(),
+        })
+    }
+
+    /// Returns once an attempt has lately been made to read the lost segments of a sealed term.
+    pub async fn mend(&self, term: TermId) {
+        mend::mend(&self.cluster, &self.recovery_logs.mending, term).await;
+    }
+
+    /// Whether the bucket has `fleet`. All who ask at about the same time share one read.
+    pub(super) async fn has_fleet_record(&self) -> bool {
+        let mut latest = self.fleet_sighting.lock().await;
+        match *latest {
+            Some((at, was_found)) if self.tasks.now() - at < SIGHTING_KEPT => was_found,
+            _ => {
+                let is_found = self.store.get(Purpose::InTurn, keys::FLEET, None).await.is_some();
+                latest.insert((self.tasks.now(), is_found)).1
+            }
+        }
+    }
+}

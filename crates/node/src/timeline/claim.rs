@@ -1,0 +1,239 @@
+//! Claiming a database: the swap that begins an epoch, and with it a [`Timeline`].
+//!
+//! A claim from a sealed term first [replays](super::replay) that term's commits. It then has three
+//! places for them. Usually they go into the record that it writes. If they are too large for that,
+//! they are [spilled](super::spill) into a layer beneath it.
+//!
+//! On a narrow link either would take as long again as reading them did. The claim then *borrows* them: it
+//! writes the record as it found it, with a note of where they are, and serves from what it has replayed.
+//! Its first checkpoint, which is due at once, writes them. Only two could delete them meanwhile. The
+//! sweep waits while a record has such a note, and their sealed owner learns of it from the swap that it loses.
+
+use std::time::Duration;
+
+use roost_breaks::broken;
+use roost_format::{
+    Age, Borrowed, DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, Stored, keys,
+};
+use roost_protocol::misses::Urgency;
+use roost_protocol::scheduler::Account;
+use roost_protocol::{misses, ownership};
+
+use super::backend::Backend;
+use super::marker;
+use super::replay::{Replayed, inherit};
+use super::spill::Spill;
+use super::state::Timeline;
+use super::writer::Writer;
+use crate::cluster::upgrade::is_upgraded;
+use crate::config::Config;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::steps::Steps;
+use crate::storage::layer::Layer;
+use crate::storage::store::Written;
+use crate::storage::warm::Opened;
+use crate::wal::recovery::Unreadable;
+use crate::world::{Condition, Version};
+
+/// If more owners than this die in a row before a checkpoint, the next writes all their commits.
+const MOST_LENDERS: usize = 4;
+
+/// A claim that has not been sent. Call `replay`, `place_commits`, `turn` and `swap`, in that order.
+/// It may be dropped at any point before `swap`, which must be seen through.
+pub(crate) struct Claim<'a> {
+    writer: &'a Writer,
+    account: &'a Account,
+    /// The condition on which the record that was found can be swapped.
+    when: Condition,
+    /// The record as it was found, if its owner is dead.
+    abandoned: Option<DatabaseRecord>,
+    /// The state to serve from.
+    record: DatabaseRecord,
+    why: Purpose<'a>,
+    age_at_checkpoint: Age,
+    replayed: Replayed,
+    /// The record to write in place of `record`, if the commits are borrowed.
+    borrower: Option<DatabaseRecord>,
+    spill: Option<Spill>,
+}
+
+/// A claim that has won.
+pub(crate) struct Claimed<'a> {
+    writer: &'a Writer,
+    account: &'a Account,
+    pub record: DatabaseRecord,
+    pub version: Version,
+    /// How many were replayed.
+    pub commits: usize,
+    pub has_borrowed: bool,
+    is_new: bool,
+    /// The replayed commits came so fast that the database will soon want all of its pages.
+    is_busy: bool,
+    spilled: Option<(NewLayer, Vec<IdempotencyBlock>)>,
+}
+
+impl<'a> Claim<'a> {
+    /// `record` names no owner, or this term, or one that is over.
+    pub fn new(
+        writer: &'a Writer,
+        account: &'a Account,
+        record: DatabaseRecord,
+        when: Condition,
+    ) -> Self {
+        let dead = ownership::predecessor(&record, writer.term);
+        Self {
+            writer,
+            account,
+            when,
+            abandoned: dead.map(|_| record.clone()),
+            why: dead.map_or(Purpose::Client(account), |_| Purpose::Recovery(account)),
+            age_at_checkpoint: record.age,
+            record,
+            replayed: Replayed::default(),
+            borrower: None,
+            spill: None,
+        }
+    }
+
+    pub fn record(&self) -> &DatabaseRecord {
+        &self.record
+    }
+
+    /// Takes in the commits that are only in dead terms' logs, and returns how many there were.
+    pub async fn replay(&mut self, steps: &mut Steps<'_>) -> Result<usize, Unreadable> {
+        let dead = ownership::predecessor(&self.record, self.writer.term);
+        self.replayed =
+            inherit(&self.writer.backend, self.why, dead, &mut self.record, steps).await?;
+        Ok(self.replayed.commits)
+    }
+
+    /// Borrows or spills the replayed commits, unless they can go into the record.
+    pub async fn place_commits(&mut self) {
+        if broken!(ReusedEpoch) && self.record.owner.is_some() {
+            self.record.revision = 0;
+        }
+        let Backend { config, cluster, .. } = &*self.writer.backend;
+        let borrow = |found| borrow(config, found, &self.record, self.replayed.reading);
+        let borrower = self.abandoned.take().and_then(borrow);
+        if borrower.is_some() && Box::pin(is_upgraded(cluster, self.why)).await {
+            self.borrower = borrower;
+        } else {
+            self.spill = Box::pin(Spill::write(self.writer, self.why, &mut self.record)).await;
+        }
+    }
+
+    /// Waits for the swap's turn at the bucket, which must be kept until the swap has ended.
+    pub async fn turn(&self) -> impl Sized + use<'a> {
+        let stored = self.borrower.as_ref().unwrap_or(&self.record);
+        self.writer.backend.store.turn(self.why, stored.inline_bytes() as u64).await
+    }
+
+    /// `None` if the record has changed since it was read.
+    pub async fn swap(self) -> Option<Claimed<'a>> {
+        let Self { writer, account, when, mut record, mut borrower, spill, .. } = self;
+        let (is_new, commits) = (when == Condition::Absent, self.replayed.commits);
+        let version = take(writer, borrower.as_mut().unwrap_or(&mut record), when).await?;
+        if let Some(DatabaseRecord { epoch, owner, revision, serial, wakes, .. }) = borrower {
+            (record.epoch, record.owner, record.revision) = (epoch, owner, revision);
+            (record.serial, record.wakes) = (serial, wakes);
+        }
+        let is_busy =
+            misses::is_busy(commits, record.age.0.saturating_sub(self.age_at_checkpoint.0));
+        let (has_borrowed, spilled) = (borrower.is_some(), spill.map(Spill::named));
+        Some(Claimed {
+            writer,
+            account,
+            record,
+            version,
+            commits,
+            has_borrowed,
+            is_new,
+            is_busy,
+            spilled,
+        })
+    }
+}
+
+impl Claimed<'_> {
+    /// `layers` are those of the record as it was found, each with its idempotency records, unless it
+    /// is among the `unread`.
+    pub fn open(self, mut layers: Vec<Opened>, unread: Vec<LayerId>) -> Timeline {
+        let Self { writer, account, record, version, has_borrowed, .. } = self;
+        let storage = &writer.backend.storage;
+        if let Some((layer, idempotency_records)) = self.spilled {
+            layers.insert(0, (Layer::spilled(storage, account, layer), idempotency_records));
+        }
+        let timeline =
+            Timeline::new(storage, account.clone(), record, version, layers, unread, has_borrowed);
+        writer.wal.epochs.lock().note(timeline.name(), timeline.epoch, &timeline.gate);
+        marker::mark_soon(writer, &timeline, self.is_new);
+        if self.is_busy {
+            timeline.image().prefetch(Urgency::Now);
+        }
+        timeline
+    }
+}
+
+/// A claim that releases at once. `record` must hold all the commits of its last owner. False if
+/// the record has changed since it was read, or may have.
+pub(crate) async fn release_unowned(
+    backend: &Backend,
+    record: &mut DatabaseRecord,
+    when: Condition,
+) -> bool {
+    record.owner = None;
+    marker::make_sure(backend, record).await;
+    matches!(swap(backend, Purpose::Cleanup, record, when).await, Written::Won(_))
+}
+
+/// The record as it was `found`, with the commits that have been `replayed` onto it borrowed. `None` if
+/// it is quick enough to write them.
+fn borrow(
+    config: &Config,
+    mut found: DatabaseRecord,
+    replayed: &DatabaseRecord,
+    reading: Duration,
+) -> Option<DatabaseRecord> {
+    if replayed.txid > found.last_txid() {
+        let (term, epoch) = (found.owner?, found.epoch);
+        found.borrowed.push(Borrowed { term, epoch, last: replayed.txid });
+    }
+    let (bytes, time) = config.borrow_from;
+    let is_slow =
+        replayed.inline_bytes().saturating_sub(found.inline_bytes()) >= bytes && reading >= time;
+    (is_slow && (1..=MOST_LENDERS).contains(&found.borrowed.len())).then_some(found)
+}
+
+/// The claim itself, which has had its turn. `None` if the record has changed since it was read.
+async fn take(writer: &Writer, record: &mut DatabaseRecord, when: Condition) -> Option<Version> {
+    let own_earlier = (record.owner == Some(writer.term)).then_some(record.serial);
+    (record.owner, record.serial) = (Some(writer.term), writer.wal.serials.lock().issue());
+    record.wakes += 1;
+    record.epoch = record.epoch.max(writer.wal.epochs.lock().last(&record.name));
+    let written = swap(&writer.backend, Purpose::InTurn, record, when).await;
+    let mut serials = writer.wal.serials.lock();
+    match written {
+        Written::Won(version) => {
+            own_earlier.inspect(|&serial| serials.retire(serial));
+            serials.count_wake();
+            return Some(version);
+        }
+        Written::Lost(Some(found)) if DatabaseRecord::decode(&found.bytes).is_ok() => {
+            serials.retire(record.serial);
+        }
+        // Only another record in its place shows that no copy of ours is there.
+        Written::Lost(_) => {}
+    }
+    None
+}
+
+/// The swap that begins a new epoch.
+async fn swap(
+    backend: &Backend,
+    why: Purpose<'_>,
+    record: &mut DatabaseRecord,
+    when: Condition,
+) -> Written {
+    ownership::begin_epoch(record);
+    backend.store.write(why, &keys::database(&record.name), record.encode(), when).await
+}

@@ -1,0 +1,47 @@
+//! Finding the layers of a database that no record names, and that nobody is going to delete.
+//!
+//! An owner may die between writing a layer and naming it, or between dropping one and deleting it.
+//! And a late copy of a write may bring back a layer that was deleted.
+//!
+//! What is found here is only a candidate. It may be deleted by the database's owner, once its
+//! timeline [is done with it](super::Timeline::is_done_with), or by whoever has won a swap that ends
+//! the epoch of the record that it was held against.
+
+use roost_format::{Damage, DatabaseName, DatabaseRecord, PartId, keys};
+use roost_protocol::ownership::is_orphan;
+
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+use crate::storage::record::read_record;
+use crate::storage::store::Store;
+use crate::world::Condition;
+
+/// The parts of layers that a record does not name.
+pub(crate) struct Strays {
+    pub parts: Vec<PartId>,
+    /// It was read after the parts were listed.
+    pub record: DatabaseRecord,
+    pub when: Condition,
+}
+
+/// `None` if there are none.
+pub(crate) async fn find(store: &Store, name: &DatabaseName) -> Result<Option<Strays>, Damaged> {
+    let listed = store.list(Purpose::Cleanup, &keys::layers(name), None).await;
+    if listed.is_empty() {
+        return Ok(None);
+    }
+    let (record, when) = read_record(store, Purpose::Cleanup, name).await?;
+    let mut parts: Vec<_> = listed.iter().filter_map(|key| keys::part_of(name, key)).collect();
+    // They were listed first, so this record has been put back. Each swap would take it an epoch
+    // nearer to theirs, until a later search took them for orphans.
+    if parts.iter().any(|part| part.layer.epoch > record.epoch) {
+        return Err(Damaged::at(&keys::database(name))(Damage::Older));
+    }
+    parts.retain(|part| is_orphan(part.layer, &record));
+    Ok((!parts.is_empty()).then_some(Strays { parts, record, when }))
+}
+
+pub(crate) async fn delete(store: &Store, name: &DatabaseName, parts: Vec<PartId>) {
+    let keys: Vec<_> = parts.into_iter().map(|part| keys::part(name, part)).collect();
+    store.delete(Purpose::Cleanup, &keys).await;
+}

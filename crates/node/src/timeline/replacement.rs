@@ -1,0 +1,122 @@
+//! Replacing all of a database's contents, which is what a deletion, an import and a fork end with.
+//!
+//! It is one swap: a release that writes other pages in place of the database's own, as one more
+//! transaction. So it is atomic, it ends the epoch and with it every open transaction, and no
+//! commit from before it is ever replayed on top. Idempotency records are carried over, its own among them.
+
+use roost_breaks::broken;
+use roost_engine::Cut;
+use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord};
+
+use super::gc::GcIntent;
+use super::marker;
+use super::spill::Spill;
+use super::state::{AtCut, Timeline};
+use super::writer::{Contradicted, Writer};
+use crate::cluster::admin::{AdminKind, Contents, Replacement};
+use crate::replies::replacements;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
+
+/// Unpacking and packing this many blocks of idempotency records takes about a millisecond.
+const BLOCKS_PER_TURN: usize = 32;
+
+/// What takes a database's place.
+pub(crate) struct NewContents<'a> {
+    contents: &'a Contents,
+    /// The replacement's own.
+    pub idempotency_record: IdempotencyRecord,
+    is_deletion: bool,
+    /// Whether the name stood for a database until now.
+    existed: bool,
+}
+
+impl Timeline {
+    /// Ends the epoch with `new` in the place of all commits up to the engine's last `cut`. The engine
+    /// must be closed, and `gc_intent` is needed if the database has layers.
+    ///
+    /// Returns false if a later epoch has begun, and it is not known whether the swap landed first.
+    pub async fn replace(
+        &self,
+        writer: &Writer,
+        cut: impl FnOnce() -> Cut,
+        new: &NewContents<'_>,
+        gc_intent: Option<&GcIntent>,
+    ) -> Result<bool, Contradicted> {
+        let (cut, AtCut { base, end_block, .. }) = self.cut(cut);
+        if !broken!(NoGateOnReplacements) {
+            self.gate.pass(cut.txid).await;
+        }
+        let old = &base.image.record;
+        let last = DatabaseRecord {
+            txid: cut.txid,
+            age: self.age(writer.tasks.now()),
+            idempotency_records: self.idempotency_blocks(0..end_block),
+            ..old.clone()
+        };
+        let mut record = new.record_after(writer, last).await;
+        let why = Purpose::Client(&self.account);
+        let spill = Spill::write(writer, why, &mut record).await;
+        let has_won = writer.swap(why, &record, base.version).await?.is_some();
+        if has_won {
+            spill.map(Spill::named);
+            if let Some(gc_intent) = gc_intent {
+                base.image.layers.iter().for_each(|layer| gc_intent.retire(layer));
+            }
+            if !new.contents.layers.is_empty() && new.contents.was_written_once {
+                self.pins().account_for_layers();
+            }
+        } else if let Some(gc_intent) = gc_intent {
+            gc_intent.search_at(writer.tasks.now());
+        }
+        writer.wal.serials.lock().retire(old.serial);
+        self.gate.mark_checkpointed(cut.txid);
+        Ok(has_won)
+    }
+}
+
+impl<'a> NewContents<'a> {
+    pub fn new(replacement: &Replacement, contents: &'a Contents, existed: bool) -> Self {
+        let idempotency_record = replacements::own_record(replacement, existed);
+        Self {
+            contents,
+            idempotency_record,
+            is_deletion: replacement.kind == AdminKind::Delete,
+            existed,
+        }
+    }
+
+    /// The release that puts these contents in the place of a database's `last` state.
+    pub async fn record_after(&self, writer: &Writer, mut last: DatabaseRecord) -> DatabaseRecord {
+        let Self { contents, idempotency_record: own, .. } = self;
+        if !last.layers.is_empty() || self.is_deletion && self.existed {
+            writer.gc.note_replacement(&last.name);
+        }
+        if self.is_deletion {
+            erase_replies(&writer.tasks, &mut last.idempotency_records).await;
+            last.idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
+        }
+        last.idempotency_records.push(IdempotencyBlock::pack(std::slice::from_ref(own), last.age));
+        marker::make_sure(&writer.backend, &mut last).await;
+        DatabaseRecord {
+            owner: None,
+            revision: last.revision + 1,
+            txid: last.txid.next(),
+            replaced: last.txid.next(),
+            is_void_if_empty: true,
+            page_count: contents.page_count,
+            layers: contents.layers.clone(),
+            pages: contents.pages.clone(),
+            borrowed: Vec::new(),
+            ..last
+        }
+    }
+}
+
+/// The keys stay, so that a repeat of a request from before the deletion applies nothing.
+async fn erase_replies(tasks: &Tasks, blocks: &mut [IdempotencyBlock]) {
+    for turn in blocks.chunks_mut(BLOCKS_PER_TURN) {
+        turn.iter_mut().for_each(|block| block.erase_replies(replacements::outlasts_deletion));
+        tasks.yield_now().await;
+    }
+}

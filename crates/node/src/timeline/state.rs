@@ -1,0 +1,302 @@
+//! [`Timeline`]: what an owner holds of one database's storage, from its claim to its release.
+//!
+//! The *base* is the record as this term last wrote it. Commits since then are in the log, and their
+//! pages are in the engine's memory, on top of the base's image. A checkpoint takes a *cut* of those
+//! commits, writes it, and makes it the next base.
+//!
+//! One lock is held around each commit and each cut, so a cut has the idempotency records of exactly
+//! its own commits. The engine's lock is taken inside this one, and never the other way round.
+
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use roost_engine::Cut;
+use roost_format::{
+    Age, Commit, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, LayerId, LogRecord,
+    MAX_INLINE_BYTES, RequestKey, TxId,
+};
+use roost_protocol::idempotency::Kept;
+use roost_protocol::ownership::is_ruled_out;
+use roost_protocol::scheduler::Account;
+use tokio_util::sync::CancellationToken;
+
+use super::pins::Pins;
+use super::writer::Writer;
+use crate::replies::KeptReplies;
+use crate::storage::Storage;
+use crate::storage::image::Image;
+use crate::storage::layer::Layer;
+use crate::storage::warm::Opened;
+use crate::wal::Gate;
+use crate::world::{Instant, Version};
+
+pub(crate) struct Timeline {
+    /// The database, and who pays for its upkeep.
+    pub account: Account,
+    pub epoch: Epoch,
+    pub gate: Arc<Gate>,
+    /// Cancelled once its creation marker is known to be in the bucket.
+    pub marked: CancellationToken,
+    /// The expired replies in its layers when a sleep was last put off to merge them away.
+    pub(super) hoard_at_last_merge: AtomicU64,
+    state: Mutex<State>,
+    woke: Instant,
+    age_at_wake: Age,
+}
+
+struct State {
+    base: Base,
+    /// Layers that the base no longer has, and that older snapshots may still read.
+    dropped: Vec<Weak<Layer>>,
+    replies: KeptReplies,
+    pins: Pins,
+    backlog: Backlog,
+    /// The size of the log's records of the uncheckpointed commits.
+    logged_bytes: usize,
+}
+
+/// The database's record as this term last wrote it.
+#[derive(Clone)]
+pub(super) struct Base {
+    pub image: Arc<Image>,
+    pub version: Version,
+    /// The number of the first block of idempotency records in each of the image's layers, and in the record.
+    pub first_blocks: Vec<u32>,
+    pub first_inline_block: u32,
+}
+
+/// How far the record in the bucket is behind the database.
+#[derive(Clone, Copy)]
+pub(crate) struct Backlog {
+    pub last_swap: Instant,
+    /// The bytes of the commits since the last checkpoint, before compression. The changed pages
+    /// in memory take no more than this, as each was logged whole.
+    pub uncheckpointed_bytes: u64,
+    /// The claim has borrowed commits, so the image has more than the record in the bucket.
+    pub has_borrowed: bool,
+}
+
+/// The memory that a timeline's commits take.
+#[derive(Clone, Copy)]
+pub(crate) struct Footprint {
+    /// The uncheckpointed commits, as changed pages.
+    pub uncheckpointed_bytes: usize,
+    /// The same commits, as the log's records.
+    pub logged_bytes: usize,
+    pub reply_bytes: usize,
+}
+
+impl Footprint {
+    /// What a checkpoint would give back.
+    pub fn commit_bytes(self) -> usize {
+        self.uncheckpointed_bytes + self.logged_bytes
+    }
+}
+
+/// What a timeline held at the moment of a cut.
+pub(super) struct AtCut {
+    pub base: Base,
+    /// The first block of idempotency records that came after the cut.
+    pub end_block: u32,
+    pub footprint: Footprint,
+}
+
+/// A checkpoint that is in the bucket, and that the timeline has yet to be [rebased](Timeline::rebase) on.
+pub(crate) struct NextBase {
+    pub(super) base: Base,
+    /// As of its cut.
+    pub(super) saved: Footprint,
+}
+
+impl NextBase {
+    pub fn image(&self) -> &Arc<Image> {
+        &self.base.image
+    }
+}
+
+impl State {
+    fn footprint(&self) -> Footprint {
+        Footprint {
+            uncheckpointed_bytes: self.backlog.uncheckpointed_bytes as usize,
+            logged_bytes: self.logged_bytes,
+            reply_bytes: self.replies.memory_bytes(),
+        }
+    }
+}
+
+impl Timeline {
+    /// `layers` are the record's, each with its idempotency records, unless it is among the `unread`.
+    pub(super) fn new(
+        storage: &Arc<Storage>,
+        account: Account,
+        mut record: DatabaseRecord,
+        version: Version,
+        layers: Vec<Opened>,
+        unread: Vec<LayerId>,
+        has_borrowed: bool,
+    ) -> Self {
+        let now = storage.tasks.now();
+        let uncheckpointed_bytes = record.inline_bytes().saturating_sub(MAX_INLINE_BYTES) as u64;
+        let (layers, layer_blocks): (Vec<_>, Vec<_>) = layers.into_iter().unzip();
+        let mut replies = KeptReplies::new(unread);
+        let mut first_blocks =
+            Vec::from_iter(layer_blocks.into_iter().rev().map(|it| replies.load(it)));
+        first_blocks.reverse();
+        let first_inline_block = replies.load(std::mem::take(&mut record.idempotency_records));
+
+        let DatabaseRecord { epoch, txid, age, .. } = record;
+        let image = Image::new(storage, record, layers, Vec::new());
+        Self {
+            account,
+            epoch,
+            gate: Arc::new(Gate::new(txid)),
+            marked: CancellationToken::new(),
+            hoard_at_last_merge: AtomicU64::new(0),
+            state: Mutex::new(State {
+                base: Base { image, version, first_blocks, first_inline_block },
+                dropped: Vec::new(),
+                replies,
+                pins: Pins::default(),
+                backlog: Backlog { last_swap: now, uncheckpointed_bytes, has_borrowed },
+                logged_bytes: 0,
+            }),
+            woke: now,
+            age_at_wake: age,
+        }
+    }
+
+    pub fn name(&self) -> &DatabaseName {
+        &self.account.database
+    }
+
+    /// Every page as of the last checkpoint's transaction. Its layers stay for as long as it is held.
+    pub fn image(&self) -> Arc<Image> {
+        self.state.lock().base.image.clone()
+    }
+
+    pub(super) fn base(&self) -> Base {
+        self.state.lock().base.clone()
+    }
+
+    pub fn age(&self, now: Instant) -> Age {
+        Age(self.age_at_wake.0.saturating_add(now - self.woke))
+    }
+
+    pub fn age_at_wake(&self) -> Age {
+        self.age_at_wake
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.state.lock().backlog
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        self.state.lock().footprint()
+    }
+
+    pub fn pins(&self) -> MappedMutexGuard<'_, Pins> {
+        MutexGuard::map(self.state.lock(), |state| &mut state.pins)
+    }
+
+    /// Keeps cuts out while the engine publishes a commit.
+    pub fn begin_append(&self) -> Append<'_> {
+        Append { timeline: self, state: self.state.lock() }
+    }
+
+    /// Has the engine `cut` its commits, with no commit between that and what is returned beside it.
+    pub(super) fn cut(&self, cut: impl FnOnce() -> Cut) -> (Cut, AtCut) {
+        let mut state = self.state.lock();
+        let (cut, end_block) = (cut(), state.replies.close_block());
+        (cut, AtCut { base: state.base.clone(), end_block, footprint: state.footprint() })
+    }
+
+    pub fn rebase(&self, NextBase { base, saved }: NextBase, now: Instant) {
+        let mut state = self.state.lock();
+        let State { base: old, dropped, .. } = &mut *state;
+        dropped.retain(|layer| layer.strong_count() > 0);
+        let is_dropped = |layer: &&Arc<Layer>| !base.image.record.names(layer.reference.id);
+        dropped.extend(old.image.layers.iter().filter(is_dropped).map(Arc::downgrade));
+        *old = base;
+        let uncheckpointed_bytes =
+            state.backlog.uncheckpointed_bytes - saved.uncheckpointed_bytes as u64;
+        state.backlog = Backlog { last_swap: now, uncheckpointed_bytes, has_borrowed: false };
+        state.logged_bytes -= saved.logged_bytes;
+    }
+
+    /// Whether the swaps of this epoch have ruled out every reference to a layer, and nothing reads it.
+    pub fn is_done_with(&self, id: LayerId) -> bool {
+        let state = self.state.lock();
+        is_ruled_out(id, &state.base.image.record)
+            && state.dropped.iter().filter_map(Weak::upgrade).all(|layer| layer.reference.id != id)
+    }
+
+    /// Whether a checkpoint made now might write or drop a layer.
+    pub fn may_change_layers(&self) -> bool {
+        let state = self.state.lock();
+        let record = &state.base.image.record;
+        let bytes = record.inline_bytes() + state.replies.memory_bytes();
+        !record.layers.is_empty()
+            || bytes + state.backlog.uncheckpointed_bytes as usize > MAX_INLINE_BYTES
+    }
+
+    pub fn look_up(&self, key: RequestKey) -> Option<Kept> {
+        self.state.lock().replies.look_up(key)
+    }
+
+    pub(super) fn idempotency_blocks(&self, numbers: Range<u32>) -> Vec<IdempotencyBlock> {
+        self.state.lock().replies.blocks(numbers)
+    }
+
+    /// What its idempotency records would take in the bucket.
+    pub fn kept_reply_bytes(&self) -> usize {
+        self.state.lock().replies.stored_bytes()
+    }
+
+    pub fn expire_replies(&self, now: Instant, retried_for: Duration) {
+        let State { replies, base, .. } = &mut *self.state.lock();
+        replies.expire(self.age(now), retried_for, &base.image.record.layers);
+    }
+
+    /// The layers whose idempotency records the wake left unread. Until those have been read, the lack
+    /// of a record proves nothing, and the layers must not be merged.
+    pub fn unread_layers(&self) -> Vec<LayerId> {
+        self.state.lock().replies.unread_layers().to_vec()
+    }
+
+    /// Takes the idempotency records of the unread layers that are left, newest first, each with its rank.
+    /// No checkpoint may be under way.
+    pub fn add_unread(&self, layers: Vec<(usize, Vec<IdempotencyBlock>)>) {
+        let State { replies, base, .. } = &mut *self.state.lock();
+        let (ranks, blocks): (Vec<_>, Vec<_>) = layers.into_iter().unzip();
+        for (rank, first_block) in ranks.into_iter().zip(replies.load_unread(blocks)) {
+            base.first_blocks[rank] = first_block;
+        }
+    }
+}
+
+/// The right to add a timeline's next commit.
+pub(crate) struct Append<'a> {
+    timeline: &'a Timeline,
+    state: MutexGuard<'a, State>,
+}
+
+impl Append<'_> {
+    pub fn footprint(&self) -> Footprint {
+        self.state.footprint()
+    }
+
+    /// Hands a commit to the log. The timeline's gate opens for `txid` once that is durable.
+    pub fn push(&mut self, writer: &Writer, txid: TxId, commit: &Commit) {
+        let Self { timeline: Timeline { account, epoch, gate, .. }, state } = self;
+        let Commit { age, idempotency_record, changes } = commit;
+        state.backlog.uncheckpointed_bytes +=
+            (changes.len() + idempotency_record.reply.len()) as u64;
+        state.replies.insert(idempotency_record.clone(), *age);
+        let record = LogRecord::new(account.database.clone(), *epoch, txid, commit);
+        state.logged_bytes += record.stored_bytes();
+        writer.wal.append(account, record, gate.clone());
+    }
+}
