@@ -23,6 +23,7 @@ When you add a file, add its line here.
 - [bad-disk](bad-disk.md): Going on without a cache disk that hangs, and past a log that blocks.
 - [transfers](transfers.md): A transfer pays for what it holds, and waits only for its own tenant.
 - [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.
+- [format-4](format-4.md): The design of the next format: history, shared forks, a key for each life of a database, and keys that begin with a hash.
 
 ## Failover
 

@@ -9,6 +9,8 @@
 //! | [`packs`] | Packs keep what the record lacks, and go only when nobody needs them. | `log` |
 //! | [`ownership`] | A database has one history, with every acknowledged commit in it. | `log`, `packs` |
 //! | [`layers`] | A layer that the record names is there. | |
+//! | [`forks`] | For format 4: a shared layer stays while a fork uses it or ever could, and no longer. | `layers` |
+//! | [`history`] | For format 4: expiry takes nothing that a restore names or a held export reads. | `layers` |
 //!
 //! No model has a step for a crash or a pause. Any actor may take no further step, or take its next
 //! one arbitrarily late, and a write that it has sent may land all the same.
@@ -20,6 +22,8 @@
 pub mod check;
 pub mod conformance;
 pub mod fence;
+pub mod forks;
+pub mod history;
 pub mod layers;
 pub mod log;
 pub mod ownership;

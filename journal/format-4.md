@@ -1,0 +1,335 @@
+# Format 4: history, shared forks and cheaper wakes, designed together
+
+**Status: a design.** No node writes any of it. Two of its protocols are [modelled](#the-models). Every size and count of requests below
+is arithmetic, unless it is said to be measured. Until `roost upgrade` offers format 4, write it only behind a switch for tests, and change it freely.
+
+## The problem
+
+Six wishes each change what is stored. One at a time they would be six upgrades, and several would undo each other.
+
+| wish | what format 3 does |
+|---|---|
+| Restore any commit of the last day, or month | A checkpoint discards the commits that it takes in |
+| A fork in under a second at any size | It copies every page: 3 s for 50 MB, measured, and never on a narrow link |
+| About two reads for a wake | The record, then each layer's index, then pages: three to five, measured. Reads bound a restart |
+| Kept replies that never stop a busy database | They lie in the layers' heads, and a successor reads them all, so they are capped at 256 MiB |
+| A deletion that erases, wherever the bytes lie | Blanking, rewriting of packs, and nine deferred searches, with three open bugs |
+| Many ranges of keys, and quick listings | Each kind of object has its own prefix, and a listing reads every record |
+
+What stays: one record for each database, changed only by compare-and-swap; the hot pages in it; the log, its seal and its packs; GC intents;
+the creation marker; and all of [the rules](../docs/design.md#the-rules).
+
+## Words
+
+| word | meaning |
+|---|---|
+| **life** | A name's existence from a creation to a deletion. It has a random id of 64 bits and a random key of 256. A salvage begins one too. An import and a restore do not |
+| **object** | An immutable blob of one life, made of *sections*. Over 4 MB it is in parts, as today |
+| **layer** | A section of pages, in *chunks* of up to 64 |
+| **run** | A section of consecutive commits, with their replies |
+| **key table** | A section of idempotency records without their replies |
+| **span** | A stretch of history: a *base*, which is the layers of one checkpoint, and the runs that follow it |
+| **pin** | An entry in a parent's record that keeps objects for one fork. In the child's record the same arrangement is a **loan** |
+| **hold** | An owner's promise, in memory only, not to expire a span that a transfer is reading. Today's snapshot pin is one |
+
+## Keys
+
+`fleet` gains a *layout*, fixed when the fleet is created. No swap spans two keys, so a record can never move.
+
+| object | a new fleet: hash first | a fleet that began in format 3 |
+|---|---|---|
+| record | `<s>/db/<name>` | `entities/<hash>/<name>` |
+| creation marker | `<s>/born/<name>` | `births/<hash>/<name>` |
+| object | `<s>/data/<name>/<life>-<epoch>-<n>[.<part>]` | `data/<hash>/<name>/<life>-<epoch>-<n>[.<part>]` |
+| segment or seal | `<s>/log/<term>/<cell>` | `log/<term>/<cell>` |
+| pack; overflow | `<s>/packs/<term>/<writer>-<n>`; `<s>/overflow/<term>/<n>` | as today |
+| term's record | `<s>/terms/<term>` | `terms/<term>` |
+| `fleet`, `policy`, `rules/`, `placement`, `members/`, `searches/` | as today. They are few, and are listed whole | as today |
+
+`<s>` is a *shard*: two hex digits, one of 64 by default, and the count is in `fleet`. A database's shard is the top bits of its name's hash.
+A term's is the top bits of its id, and a node draws ids until it has one in a least-used shard. Without that, 24 logs would fall unevenly on 16 ranges.
+So the log, which writes all the time, earns the very ranges on which a failover's claims and reads then burst.
+
+The store decides where ranges begin, and does not say. A node therefore keeps a budget for each shard, and a 503 lowers only that shard's.
+Shards that share a range are throttled together, and so find its limit together. A 429 for one key delays only that key.
+
+**Options.** With 16 shards, a store that split anywhere but at their edges would leave ranges uneven. With 256, each page of a listing by prefix
+costs 256 requests. To spread one log's cells over all shards would be more even still, but a sealer and a sweeper list a log, and would need 64 listings for it.
+An upgraded fleet gains everything but the ranges and the listing by prefix. It can have those by a backup to a new prefix.
+
+## Objects
+
+    record    name, epoch, owner, revision, txid, replaced, age, page_count, serial, wakes, has_marker     as today
+              life, key          the key is absent while the name stands for no database
+              written_at         the time of the last commit
+              borrowed           commits that are still in dead terms' logs
+              layers             newest first: a reference, and the layer's map
+              key tables         a reference and the newest age in each
+              open span          its base, its first txid and time, and its runs
+              closed spans       for each: first txid, first time, time of closing, whether a replacement began it, and its manifest
+              loans, pins        see "Forks"
+              visit_due          when the note that will bring a visitor is due, if one has been left
+              inline             hot pages, the newest commits and the newest keys: 160 KB in all, as today
+              padding            see "Listings"
+
+    object    [ layer | run | key table | span manifest | pin table ]     any of them, each sealed apart
+    layer     chunk, chunk, ...       chunk: the numbers and lengths of its pages, and then the packed pages
+    reference home (name and life), epoch, n, offset, length, the section's key, and the loan if it is not our own
+
+A checkpoint still writes at most one object, and none while all fits in the record. There is one exception. A run lives for the retention, and would keep a
+dead layer with it. So a layer that is larger than both 256 KB and its run is an object of its own, written beside the other.
+
+A list that would pass 16 KB in the record (spans, runs or pins) has its older half moved to a section of the next object, and the record keeps one reference to that. Such references
+are folded in the same way, so a month of the busiest database is three levels deep.
+
+### The index in the record
+
+A layer's *map* is the set of its page numbers, as runs or as a bitmap, and the length of each chunk. For 50 MB that is at most 1.6 KB and 0.8 KB,
+where today's index of every page is about 100 KB. The rank of a page in the set gives its chunk, so a miss is one ranged read with nothing read before it.
+The maps may take 32 KB of a record, which is enough for about 600 MB. Beyond that the largest lie at the heads of their layers, and are read beside the claim, as indexes are today.
+
+A wake that expects to need the pages reads each layer whole, beside the claim. On a narrow route it reads nothing until a miss. The format allows both.
+The disk's cache is keyed by object and chunk. Objects never change and each chunk proves itself, so the cache is good across a sleep and a restart, and for all forks of one template.
+
+**Options.** The whole index in the record would nearly double each swap of a 50 MB database. One index object beside the record costs a write at each checkpoint.
+
+### Replies apart from pages
+
+A successor needs to know *which* keys have been used, and needs a reply only if a repeat comes. So a key table has, for each idempotency record, the key, the
+request's hash, the step and the `txid`: about 28 bytes. The reply stays in its commit, in a run. A final refusal's few words stay in the table, since they must outlast a deletion.
+
+At 800 commits a second with replies of 2 KB, ten and a half minutes are 14 MB of keys, where they are 1 GB today. A repeat of a commit that has left memory costs one ranged read,
+for which a run has a small index of its blocks. If that read fails the client is told that the outcome is unknown, and the request is never run again, because its key is in the table.
+
+Key tables are merged among themselves and expire by age, so a merge of layers no longer waits for unread replies. A read never needs them. A write waits for them, and they are read beside the claim.
+Keys expire by waking time and history by the store's, so a sleeper's span may expire while its replies are live. The same swap then keeps those replies in a run that has no changes in it. With `--retain 0` every run is of that kind.
+
+**Option.** A section of replies beside the runs would store each reply twice.
+
+## A key and an id for each life
+
+All that a database puts outside its record is encrypted with AES-256-GCM, after compression.
+
+| what | its key is derived from the life's key and | nonce |
+|---|---|---|
+| a commit in a log | the term and the epoch | `txid` |
+| a section | 128 random bits, drawn when it is built | the number of the chunk or block |
+
+A term's id is random and is written to one bucket only. So no nonce comes twice, even if a record is put back, or a backup is served beside the original.
+A write that is sent again has the same bytes. A commit's checksum covers the ciphertext, so packing, sealing and mending need no key.
+
+**A deletion is one swap, to a record that has no key.** From then on no segment, pack, overflow object or late copy can be read, wherever it lies and whenever it lands.
+No late write can bring the key back: every write of a record is conditional, the record is never removed, and no version of it comes twice.
+The idempotency keys, with no replies, go into the new record or a table of the next life. The owner then deletes the old life's objects, which is now a matter of cost only.
+
+This is erasure and not secrecy, since whoever reads the record has the key. It has three limits, which the docs must state. A bucket that keeps old versions keeps old keys.
+A lost record now takes its log's commits with it, where today only its layers are useless without it. And a fork keeps whole layers, with any pages in them that were already hidden when it was made.
+
+**The id** is in each object's key and each log's index. A replay takes only commits of the record's own life, so a name that was salvaged or given up by hand can never
+be continued from an old log, whatever its epoch. `jumps/` and the term's memory of its epochs (`wal/epochs.rs`) then guard nothing, and go. Clients are still promised
+that `epoch` and `txid` never fall, so a salvage still jumps them, by the clock and the marker.
+
+Ids have no order. So a sweep still drops a commit only for a record of a *later epoch*, whatever its life. A record of another life and no later epoch may be an old copy, and is damage, as now.
+
+**Options.** A key for the whole fleet erases nothing. A key in an object of its own costs a read at each wake, and makes a deletion two writes that can be torn apart.
+Giving a fork its parent's key would let it read the parent's history, and would keep that readable after the parent's deletion. So a reference holds the key of its own section and no more.
+
+## Waking, and one way to recover
+
+A claim always **borrows**: it writes the record as it found it, with a note of the dead term's commits. It replays them in memory, and its first checkpoint writes them.
+Replay into the record and spills go, and commits reach the history by one path. A claimant that would be the fifth borrower in a row, and a sweeper, write the checkpoint's object first, under a drawn number,
+and name it in their one swap. The argument for today's spill covers that object.
+
+A read of a sleeper needs no claim if the record, read after the request arrived, names no owner. An object that has gone meanwhile means "read the record again".
+
+## History
+
+A checkpoint keeps the commits that it takes in: in the record while they fit, and then as a run. It **closes the span** and begins another, whose base is its own layers and inline pages, once
+
+- the span's runs are larger than both the database and 16 MB; or
+- the span is older than a quarter of the retention; or
+- it is an import or a restore, which has no commit to keep.
+
+The closed span's manifest is a section of that checkpoint's object, or stays inline while it is small. Only a base keeps layers. Those that a merge makes and drops within a span are deleted at once, as today.
+So history takes the commits' bytes, at most as much again for the bases that their size calls for, and up to five more bases, which share their unchanged layers.
+
+**The state at a transaction** is its span's base with the span's commits replayed up to it. That reads at most one span, however long the history is.
+Each commit has a time, which never falls within a life, so a time names a transaction.
+
+**Options.**
+
+| | to reach a transaction | stored | expiry |
+|---|---|---|---|
+| Keep every record, and all that it names | one read | all that merges ever wrote, which is several times the commits | deletes |
+| Undo: keep each checkpoint's old pages | an object for each checkpoint since: 43,000 after a month at one a minute | commits, and their pages again | deletes |
+| One base, rolled forward | up to the whole retention | least | rewrites the base, even a sleeper's |
+| Keep the logs' packs | every term that ever owned it | commits | by term, but no `txid` can be found without an index of all terms |
+| **Spans** | one span | up to twice the commits | deletes |
+
+### Time
+
+No node's wall clock is used. *Store time* is the store's own date on the node's term record, which the node renews every few seconds and looks at once a minute.
+A commit is stamped with the last such date, plus the monotonic time since. Expiry uses the last such date alone, which can only be too early, and allows a minute for the store's own clocks.
+The `Bucket` trait must come to return dates and sizes.
+
+### Expiry
+
+1. The owner picks the oldest span, if it was closed more than the retention ago and has no hold. The open span of a database that has not been written for that long is closed first.
+2. It reads that span's manifest, the next one's, and those of later spans that a restore began. The garbage is what the first names, and none of the others, no live reply and no pin does.
+3. It swaps the record for one without the span. This rides on a checkpoint if one is due.
+4. Only if that swap is known to have won, it deletes the garbage, under a GC intent. Objects on loan are never deleted by the borrower.
+
+**Why step 2 is enough.** A base takes its layers from the base before it, or has new ones. So a layer that the next base lacks is in no later base, unless a restore has named it again.
+
+A search for orphans must now hold a listing against all manifests. To keep that short after a crash, it lists only from the dead term's epoch on. The scrubber does the rest, at its own pace.
+
+**Sleepers.** A release that leaves history, and finds no `visit_due` in the future, sets one and leaves a note under `searches/`. The database keeps its GC intent until the note has landed, as a deleted one does today.
+One note serves all that a node released in 10 s. Later sleeps leave none. The visitor reads the record. If there is an owner it does nothing, since that owner's release will find `visit_due` past.
+Otherwise it expires what is due by a claim that releases at once, and leaves the next note if history remains. So a database is visited at most four times in a retention,
+however often it sleeps, and never again once its history is gone. A visit also makes any merge that is due.
+
+Rows that SQL deleted are in the history for up to one and a half times the retention. History is not counted in a quota of stored bytes, since a tenant at its limit could then not delete its way out.
+It is reported beside it.
+
+### Restore and export
+
+1. The owner checkpoints if the transaction is newer than its record, and puts a hold on the span. It refuses if the span is missing from the record **that it last sent**, and not only from the one that it last heard back about.
+2. The node that took the request reads the base and the runs, and renews the hold as it does a snapshot pin today. An export streams the pages, and ends here.
+3. For a restore it writes the pages that the commits changed as one layer, under the owner's epoch, as an import does.
+4. The owner checks **that the span is still in its record**. It then makes a replacement: one swap that names the new layer on top of the base's, closes the open span, adds a transaction and the idempotency record, and ends the epoch.
+
+The state before a restore is the end of the span that it closed, so a restore can be undone.
+
+**Safety rests on no hold.** A hold dies with its owner. Expiry and a restore are swaps of the same record, so one comes first. If expiry does, step 4 fails, and the client gets 410 with nothing changed.
+If the restore does, expiry's step 2 finds its base. A reader that misses an object reads the record again: if the span has gone it says 410, or cuts the export short, and only otherwise is it damage.
+It can never read wrong bytes, since no key is used for a second object, and each chunk proves itself.
+
+## Forks
+
+1. The child's owner claims the name, in some epoch *e*. It refuses if a database is there.
+2. The parent's owner swaps its record to add a **pin**: the child's name, *e*, and the layers of a state that the record still names. This is the checkpoint that a fork needs anyway. Forks that wait share one swap, and one list of layers.
+3. Only once that swap has won, and **only in epoch *e***, the child's owner swaps in a record with a new life, the parent's inline pages, a **loan** (parent, *e*), and references to those layers. It has no history from before, and no key but its own idempotency record.
+
+A fork at an earlier transaction pins that span's base, and writes the replayed pages as the child's first layer. It alone takes time that grows with the data, by at most one span.
+
+A record *uses* a loan while its layers, its history or **its own pins** name anything under it. So a fork of a fork pins only its parent, whatever the depth, and reads each layer straight from its home.
+A deleted parent's record keeps its pins and the loans that they use, and no key. A child never merges a borrowed layer merely for its size, and takes it in only once most of it is hidden.
+
+**Unpinning** is done by the parent's owner, or by a claim that releases at once.
+
+1. Read the child's record. If it uses the loan, or is missing, unreadable or of an epoch before *e*, keep the pin.
+2. If epoch *e* has not ended, **fence** it: have the child's owner release it, or swap it if the owner is dead. If that is not known to have won, go back to 1.
+3. Swap the parent's record for one without *that* pin. Then delete what nothing names any more, and if a loan is no longer used, tell its lender.
+
+A child that stops using a loan tells the lender at once, and keeps its GC intent until a note to the same effect has landed. The parent leaves a note when it pins, for the fork that is abandoned.
+A note only says where to look, so one that comes early, late or twice is harmless. A deletion thus passes up a chain in a few round trips for each link.
+
+**Why no layer goes too soon.** Only the swap of step 3 can make a record use the loan (parent, *e*), and it can win only in epoch *e*. So a record that is past *e* and does not use the loan
+never will, and the pin is needless for good. Until then the pin is in the parent's record, so the parent neither deletes the layers nor gives up its own loan of them. By induction the same holds up to their home.
+
+**Why none stays for ever.** A pin waits only for pins that were made after it, so pins form no cycle, even if names do.
+
+**Options.** A count of references cannot be retried safely, and says nobody's name. A pin as an object of its own makes deletion rest on a listing that found nothing.
+Pinning at each layer's home costs a swap for each ancestor, and a template's record would be written for every descendant. A pin that expires needs a clock for safety, and a renewal by sleepers.
+
+## Listings
+
+LIST gives each key's length and date. The record is padded so that its **length says the rest**. The remainder of the length by 4,096 holds 12 bits:
+
+| bits | meaning |
+|---|---|
+| 2 | no database; asleep; owned; or "read me" |
+| 7 | stored bytes, on a scale of logarithms, to within 9% from 4 KB to 4 TB |
+| 3 | how long before the record's date the last write was: under 2 minutes, 20 minutes, 3 hours, 1, 2, 8 or 32 days, or more |
+
+That costs 2 KB a record on average, and no request. It is written by the same swap as what it describes, so it cannot disagree with it.
+Three million names are 3,000 requests, 47 in a row on each of 64 shards. In the hash-first layout each shard is in order of name, so a prefix is 64 listings merged.
+
+An owned record may be behind its log, so its size and time may be as stale as its last checkpoint. Whether it *exists* must still settle a request in doubt,
+so whatever a listing does today for such a record it goes on doing, and "read me" marks those that need it.
+The last write is exact to two minutes for a database that was written in its last wake and not visited since. Otherwise the listing gives the latest time that it can have been.
+Deleting by idleness uses the earliest to choose candidates, and decides by `written_at`, under a claim.
+
+**Options.** An empty object with the figures in its name is exact, but costs a write and a delete at each sleep, and can be torn from the swap.
+Adding up a listing of `data/` is exact too, but pages through all history. A catalogue database puts a second commit in every creation.
+If exact figures turn out to be wanted, a ranged read of the records on one page of the listing gives them.
+
+## Requests
+
+*L* is the number of layers, which is at most four in 64 MB. Writes of the log are shared, and are counted as a round trip only.
+
+| operation | reads | writes | round trips | format 3 |
+|---|---|---|---|---|
+| creation, to its first commit | 2 | 2 | 3 | the same |
+| wake, to its first commit | 1 + *L*, and large key tables | 1 | 3 | 1 + *L*, and then pages; 4 or more trips with a miss |
+| one read of a sleeper | 1, and 1 for each chunk missed | 0 | 1, and the misses | 2 writes |
+| claim after a failure | as a wake, and its share of the packs | 1, and its next checkpoint | 3 after the seal | all live replies; up to 3 MB in the swap, or a spill |
+| checkpoint or sleep | those of a merge | 1 or 2; 3 with a large layer | 1 or 2 | 1 or 2 |
+| repeat of an old request | 1 or 2 | 0 | 1 or 2 | 0 |
+| fork | 3, and the parent's wake | 4, and the parent's wake | 4, with the parent's wake beside the first two | every page, read and written |
+| restore | a manifest, and up to one span | 2 | about 5 | |
+| expiry: awake; asleep | 2; 3 | 0 or 1; 1; and deletes | | |
+| deletion | 0, and the manifests | 1, and deletes | 1 | nine listings besides |
+| listing 1,000 names | 1 | 0 | | 1,001 |
+
+## From format 3, under load
+
+1. **Deploy** the new build a node at a time. It reads both formats, writes 3, and marks its entry in `members/` with 4. It can still be rolled back.
+2. **`roost upgrade`** raises `fleet` to 4, if every open term is so marked. An earlier build can no longer start.
+3. **Each node**, when it next reads `fleet`, renews its lease with a term record of version 4. Only after that has landed does its log hold a commit of format 4. It does not restart, and nodes do this at different times.
+4. **Each database** changes at its next claim by such a node. That swap gives it a life and a key, so the key is in the bucket before any commit that needs it. An epoch has one format.
+   A database that never sleeps is released and claimed again by its own node, at the pace of handovers. Its history begins then.
+5. **Its old layers stay where they are,** named by references that have no key and no map, until ordinary merges take them in. A fork may pin them.
+   A sleeper is never touched, so records, layers and logs of format 3 stay readable for good.
+
+A node that has not reached step 3 and meets a record of format 4 reads `fleet`, and takes that step first.
+
+**A process of the earlier build that was frozen through all this** can do no harm. To seal a term it must swap the term's record. Either that beats the renewal of step 3,
+and the log has nothing of format 4, or it finds a version that it does not know, and stops. It refuses a record of format 4 in the same way, and deletes nothing on the word of a record that it cannot read.
+It never lists `data/`. It may claim a sleeper of format 3, and what it then writes is good format 3.
+
+Two things linger in an upgraded fleet. Data that was written in format 3 has no key, so deleting a database that ever had any still needs the deferred searches, and the eraser stays while a term of format 3 is unswept.
+And the length of an old record means nothing. So once the last epoch of format 3 has ended, `fleet` notes the store time, and a listing reads the head of each record that is older, as it does today.
+For three million sleepers that is nine minutes at 5,500 reads a second. An operator who wants better can have them all claimed once, in the background.
+
+## The five bugs
+
+| bug | what becomes of it |
+|---|---|
+| [late_layer](bugs/late_layer.md) | A late copy is ciphertext with no key. The scrubber removes it, for its cost |
+| [refused_segment_keeps_rows](bugs/refused_segment_keeps_rows.md) | So is a segment that stays. The empty segments that chase it can go, and so can the rewriting of packs after five minutes |
+| [damaged_term_keeps_packs](bugs/damaged_term_keeps_packs.md) | So is a pack that cannot be rewritten. Blanking goes |
+| [returned_pages_stay](bugs/returned_pages_stay.md) | A release that leaves a merge undone sets `visit_due`, whoever makes it and with `--retain 0` too. The visitor merges |
+| [long_fork_given_up](bugs/long_fork_given_up.md) | A fork moves one record. A fork at an earlier transaction and a restore still upload, so they must be limited by progress and not by time |
+
+The first three are closed only for data that was written in format 4. Their tests must then try to *decrypt* all that is in the bucket with every key that is in it: a search for plain text would pass whatever happened.
+
+## The models
+
+`cargo test -p roost-model -- --nocapture forks:: history::` visits every state, and prints the shortest way to each failure.
+
+| model | size | states | flaws, all caught |
+|---|---|---|---|
+| `forks` | 3 names, 3 forks between any of them | 26,440 | a pin of what the parent has dropped; a creation beside the pin, or in a later epoch; unpinning with no fence, after a lost fence, or by name; overlooking a child's own pins; asking about the layer and not the loan; collecting despite pins |
+| `history` | 4 spans, 2 owners, 1 transfer | 839,787 | deleting before the swap, after a lost one, what the next base shares, or what a restore named again; restoring a span that has expired; expiring despite a hold; a hold on what a swap in flight expires; taking expiry for damage |
+
+Three of those flaws are the obvious design, and are why the text above is as particular as it is.
+
+- **Asking whether the child still names the layer** leaks. Fork A to B, delete A, begin to fork B back to A, and delete B: each record's pin keeps the other's for ever. A loan has an identity for that reason.
+- **A pin for each child's name** loses data. The review of an abandoned attempt takes away the pin of its retry.
+- **Comparing a span only with the next** loses data once a restore has named old layers again.
+
+They do not cover encryption, the upgrade, notes and visits, or a pin on a span that is expiring, which `forks` sees only as a parent that drops its layer. Those are for the simulator.
+
+## What to measure first
+
+- **Visits, when the retention is short.** At 120 s nearly every sleep is followed by one, which is a third swap beside the wake's and the sleep's: up to 300 more writes a second at 300 wakes.
+  At 24 hours, three million databases cost 35 to 140. If the first is too much, let a visit wait for spare budget. Late expiry breaks no promise.
+- **Commits in the record** fill its 160 KB sooner, so more checkpoints write an object. They repeat the pages beside them, so compress the two together.
+- **Encryption** should cost about a microsecond for a commit, and some tens for a chunk. A miss on the disk's cache must not pay for a whole chunk, so the cache may have to keep pages, with checksums of its own.
+- **A template's record** takes a swap for each batch of forks, and some stores allow one a second. A fork's p99 would then be over a second there.
+
+## An order of work
+
+Each step can be tested alone, behind the switch: (1) lives, keys and sections, with maps; (2) always borrowing; (3) runs and key tables; (4) spans, expiry and visits; (5) restore; (6) pins and loans;
+(7) the layout of keys, and padding; (8) the upgrade. The first six belong in `node/src/timeline` and `node/src/replies`. The tests' knowledge of layouts is in `crates/layout` and `tests/repro/layout.py`.
