@@ -178,7 +178,7 @@ pub enum Denied {
         "a node without keys answers only to localhost or an IP address; use one, or give it --keys"
     )]
     ForeignHost,
-    #[error("a node without keys takes no requests from other web sites; give it --keys")]
+    #[error("this node takes no requests from that web site's pages; see --allow-origin")]
     ForeignOrigin,
 }
 

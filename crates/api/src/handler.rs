@@ -28,6 +28,7 @@ use crate::access::{Access, Denied, Guard};
 use crate::admin::{Errors, FleetHead, FleetRoute};
 use crate::connections::{Connection, OpenRequest};
 use crate::files::Operation;
+use crate::origins::{self, Origin};
 use crate::problem::Problem;
 use crate::route::Route;
 use crate::shedding::{Attempt, Shedder};
@@ -73,6 +74,7 @@ pub struct Handler {
     pub errors: Errors,
     /// It changes now and then while a tenant waits for memory.
     pub deficit: watch::Sender<()>,
+    origins: Vec<Arc<Origin>>,
     shedder: Arc<Shedder>,
     refused_heads: Semaphore,
 }
@@ -87,6 +89,8 @@ pub struct Received {
     /// Its client sends no body until it is told to.
     asked_first: bool,
     open: OpenRequest,
+    /// The allowed site whose page sent it, if any.
+    origin: Option<Arc<Origin>>,
 }
 
 /// All that is kept of a request's head.
@@ -126,14 +130,15 @@ impl Job {
 }
 
 impl Handler {
-    pub fn new(node: Node, guard: Guard, threads: usize) -> Self {
+    pub fn new(node: Node, guard: Guard, origins: Vec<Origin>, threads: usize) -> Self {
         if let Guard::Tokens(verifier) = &guard {
             let verifier = verifier.clone();
             node.follow_keys(move |signer| verifier.was_removed(signer));
         }
         let (shedder, refused_heads) = (Shedder::new(threads), Semaphore::new(MAX_REFUSED_HEADS));
         let (errors, deficit) = Default::default();
-        Self { node, guard, errors, deficit, shedder, refused_heads }
+        let origins = origins.into_iter().map(Arc::new).collect();
+        Self { node, guard, errors, deficit, origins, shedder, refused_heads }
     }
 
     pub fn receive(
@@ -144,7 +149,8 @@ impl Handler {
         let (head, body) = request.into_parts();
         let asked_first = head.headers.contains_key(EXPECT);
         let mut open = connection.begin_request();
-        let job = self.admit(head, &mut open);
+        let origin = self.origins.iter().find(|origin| origin.has_sent(&head)).cloned();
+        let job = self.admit(head, origin.is_some(), &mut open);
         open.hold(if let Ok(Job::Fleet(.., head)) = &job { head.query.len() } else { 0 });
         let body = match &job {
             // HTTP/2 would go on taking it in, for nobody.
@@ -154,7 +160,7 @@ impl Handler {
         let is_over_share = job.as_ref().is_err_and(Problem::is_over_share);
         // A problem may quote the whole head, and its reply does not.
         let job = job.map_err(|problem| Box::new(problem.into_reply()));
-        Box::new(Received { job, is_over_share, body, asked_first, open })
+        Box::new(Received { job, is_over_share, body, asked_first, open, origin })
     }
 
     /// An error is for HTTP/2 to [refuse](crate::refusals) the request with.
@@ -176,8 +182,13 @@ impl Handler {
             }
             received.job = Err(Box::new(problem.into_reply()));
         }
+        let origin = received.origin.take();
         // Boxed, so that a surplus request has no room for it.
-        Ok(Box::pin(self.work_on(*received)).await)
+        let mut reply = Box::pin(self.work_on(*received)).await;
+        if let Some(origin) = origin {
+            origin.disclose(reply.headers_mut());
+        }
+        Ok(reply)
     }
 
     fn refuse_stream(&self) -> h2::Error {
@@ -186,7 +197,7 @@ impl Handler {
     }
 
     async fn work_on(&self, received: Received) -> Reply {
-        let Received { job, mut is_over_share, mut body, asked_first, open } = received;
+        let Received { job, mut is_over_share, mut body, asked_first, open, .. } = received;
         let arrived = Instant::now();
         let (refusal, is_body_late) = match job {
             Ok(job) => match self.run(job, &mut body, open.connection()).await {
@@ -212,8 +223,22 @@ impl Handler {
         open.until_sent(refusal)
     }
 
-    fn admit(&self, head: Parts, open: &mut OpenRequest) -> Result<Job, Problem> {
-        self.guard.check_sender(&head)?;
+    fn admit(
+        &self,
+        head: Parts,
+        is_from_allowed_site: bool,
+        open: &mut OpenRequest,
+    ) -> Result<Job, Problem> {
+        match (origins::is_preflight(&head), is_from_allowed_site) {
+            (true, true) => {
+                let mut reply = json_reply(&json!({ "ok": true }));
+                origins::grant_preflight(reply.headers_mut());
+                return Ok(Job::Answered(reply));
+            }
+            (true, false) => return Err(Denied::ForeignOrigin.into()),
+            (false, true) => {}
+            (false, false) => self.guard.check_sender(&head)?,
+        }
         check_in_time(&head.headers)?;
         let (headers, connection) = (&head.headers, open.connection().clone());
         let access = |database: Option<&DatabaseName>| {
@@ -411,7 +436,8 @@ fn check_in_time(headers: &HeaderMap) -> Result<(), Problem> {
     let Some(value) = headers.get(&ROOST_NOT_AFTER) else { return Ok(()) };
     let last =
         value.to_str().ok().and_then(|text| text.parse().ok()).ok_or(Problem::BadNotAfter)?;
-    if UnixTime::now() > UnixTime(last) { Err(Problem::TooLate) } else { Ok(()) }
+    let UnixTime(now) = UnixTime::now();
+    if now > last { Err(Problem::TooLate { now }) } else { Ok(()) }
 }
 
 /// A misspelt value is refused, since ignoring it would silently give a weaker read.

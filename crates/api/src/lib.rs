@@ -12,6 +12,7 @@ mod files;
 mod handler;
 mod http2;
 mod listing;
+mod origins;
 mod problem;
 mod read_buffer;
 mod refusals;
@@ -25,5 +26,6 @@ pub mod token;
 mod turns;
 
 pub use access::{Access, Denied, Guard};
+pub use origins::{BadOrigin, Origin};
 pub use server::Server;
 pub use tls::{BadCertificate, Tls};

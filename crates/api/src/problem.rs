@@ -35,7 +35,7 @@ pub enum Problem {
     #[error(
         "by this node's clock, Roost-Not-After has passed, so this copy of the request was not executed"
     )]
-    TooLate,
+    TooLate { now: u64 },
     #[error(r#"the body must name the copy, as in {{"to": "NAME"}}"#)]
     BadFork,
     #[error("/fleet takes only the parameters load and history=SECONDS")]
@@ -90,7 +90,7 @@ impl Problem {
             Self::BadKey | Self::BadReadMode | Self::BadNotAfter | Self::BadHandshake(_) => {
                 (StatusCode::BAD_REQUEST, "BAD_HEADER")
             }
-            Self::TooLate => (StatusCode::PRECONDITION_FAILED, "TOO_LATE"),
+            Self::TooLate { .. } => (StatusCode::PRECONDITION_FAILED, "TOO_LATE"),
             Self::TooLarge | Self::TooLargeForNode => {
                 (StatusCode::PAYLOAD_TOO_LARGE, Failure::BODY_TOO_LARGE)
             }
@@ -125,7 +125,12 @@ impl Problem {
 
     pub fn into_reply(self) -> Reply {
         let (status, code) = self.status_and_code();
-        let mut reply = json_reply(&json!({ "message": self.message(), "code": code }));
+        let mut body = json!({ "message": self.message(), "code": code });
+        if let Self::TooLate { now } = self {
+            // A client whose clock is wrong dates its next copy by this.
+            body["now"] = now.into();
+        }
+        let mut reply = json_reply(&body);
         *reply.status_mut() = status;
         if matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS) {
             reply.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));

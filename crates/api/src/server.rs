@@ -1,12 +1,13 @@
 //! Client connections: HTTP/1.1, or HTTP/2 for a client that starts with its preface.
 
 use std::io::{self, Cursor};
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::CONNECTION;
-use http::{HeaderValue, Request, StatusCode, Version};
+use http::{HeaderName, HeaderValue, Request, StatusCode, Version};
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -25,6 +26,7 @@ use crate::connections::{Connection, Connections};
 use crate::cork::Corked;
 use crate::handler::Handler;
 use crate::http2::{Meter, Metered, PREFACE};
+use crate::origins::Origin;
 use crate::read_buffer::{Counted, ReadBuffer};
 use crate::refusals::SlowToRefuse;
 use crate::tls::Tls;
@@ -48,6 +50,10 @@ pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// is [charged](crate::body::unread_bytes) or [suspected](crate::http2).
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 
+/// On a refusal, the two ends of the connection as this node sees them. A client that sees the same
+/// two knows that no proxy stands between, and so that no other copy of its request can have run.
+static ROOST_CONNECTION: HeaderName = HeaderName::from_static("roost-connection");
+
 /// A client's connection, plain or TLS.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
@@ -58,10 +64,16 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(listener: Listener, node: Node, guard: Guard, tls: Option<Tls>) -> Self {
+    pub fn start(
+        listener: Listener,
+        node: Node,
+        guard: Guard,
+        origins: Vec<Origin>,
+        tls: Option<Tls>,
+    ) -> Self {
         let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
         tokio::spawn(look_for_pauses(node.clone()));
-        let handler = Arc::new(Handler::new(node, guard, threads()));
+        let handler = Arc::new(Handler::new(node, guard, origins, threads()));
         tokio::spawn(closing.clone().run_until_cancelled_owned(look_for_deficits(handler.clone())));
         let accept = accept(listener, tls, handler, closing.clone(), tasks.clone());
         tasks.spawn(closing.clone().run_until_cancelled_owned(accept));
@@ -145,9 +157,10 @@ async fn accept(
         };
         taken_since += 1;
         // This fails only if the client has gone already.
-        let Ok(client) = stream.peer_addr().map(|address| address.ip()) else { continue };
+        let (Ok(from), Ok(to)) = (stream.peer_addr(), stream.local_addr()) else { continue };
         let client = Client {
-            connection: connections.add(client, generation.pauses),
+            ends: [from, to],
+            connection: connections.add(from.ip(), generation.pauses),
             handler: handler.clone(),
             turns: turns.clone(),
             // A token of its own, because every poll of a token takes that token's lock.
@@ -166,6 +179,8 @@ async fn accept(
 }
 
 struct Client {
+    /// The client's address, and then the node's.
+    ends: [SocketAddr; 2],
     connection: Arc<Connection>,
     handler: Arc<Handler>,
     turns: Arc<Turns>,
@@ -202,6 +217,7 @@ impl Client {
         let Self { connection, handler, closing, .. } = self;
         let buffer = ReadBuffer::new(connection);
         let socket = Corked::new(Counted(Metered(stream, meter.clone()), buffer.clone()));
+        let ends = Arc::new(self.ends);
         let service = service_fn(|request: Request<_>| {
             buffer.end_head();
             let is_http2 = request.version() == Version::HTTP_2;
@@ -211,9 +227,12 @@ impl Client {
                 connection.note_multiplexing();
             }
             let received = handler.receive(request, connection);
-            let (handler, buffer) = (handler.clone(), buffer.clone());
+            let (handler, buffer, ends) = (handler.clone(), buffer.clone(), ends.clone());
             async move {
                 let mut reply = handler.answer(received).await?;
+                if reply.status().is_client_error() || reply.status().is_server_error() {
+                    reply.headers_mut().insert(&ROOST_CONNECTION, describe_ends(&ends));
+                }
                 if reply.status() == StatusCode::SWITCHING_PROTOCOLS {
                     buffer.end();
                 } else if !is_http2 && !buffer.end_request() {
@@ -250,6 +269,12 @@ impl Client {
             drive(&socket, http, stop, |http| http.graceful_shutdown()).await;
         }
     }
+}
+
+fn describe_ends(ends: &[SocketAddr; 2]) -> HeaderValue {
+    // A listener on `[::]` sees an IPv4 client under a mapped address, which the client does not.
+    let [from, to] = ends.map(|end| SocketAddr::new(end.ip().to_canonical(), end.port()));
+    format!("{from} {to}").try_into().expect("two addresses and a space")
 }
 
 /// Reads as far as it takes to tell whether a connection begins with HTTP/2's preface.

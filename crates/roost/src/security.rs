@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
 use roost_api::token::{PublicKeys, Verifier};
-use roost_api::{Guard, Tls};
+use roost_api::{Guard, Origin, Tls};
 
 /// Files are read again rather than watched, which also works for a mounted secret or over NFS.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -48,10 +48,22 @@ pub struct Args {
     /// Listen beyond loopback without keys, so that anyone who can connect may do everything
     #[arg(long, env = "ROOST_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,
+    #[command(flatten)]
+    sites: Sites,
+}
+
+#[derive(clap::Args)]
+pub struct Sites {
+    // Gains calls straight from a web page. Off because only the operator knows which sites are
+    // theirs. Turn it on if your pages hold tokens of their own. See journal/clients.md.
+    /// Let this site's pages call the node, as in https://app.example.com; may be repeated
+    #[arg(long, env = "ROOST_ALLOW_ORIGIN", value_name = "URL", value_delimiter = ',')]
+    pub allow_origin: Vec<Origin>,
 }
 
 pub struct Security {
     pub guard: Guard,
+    pub origins: Vec<Origin>,
     pub tls: Option<Tls>,
 }
 
@@ -73,7 +85,7 @@ impl Args {
         if self.keys.is_some() && tls.is_none() && !clients.ip().is_loopback() {
             tracing::warn!("tokens and data reach this node unencrypted; see --tls-cert");
         }
-        Ok(Security { guard, tls })
+        Ok(Security { guard, origins: self.sites.allow_origin.clone(), tls })
     }
 }
 

@@ -171,7 +171,13 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     let key = network.key().expect("the node has read the fleet's secret");
     let peers = PeerServer::start(peer_listener, key, memory_bytes, answer);
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
-    let clients = roost_api::Server::start(listener, node.clone(), security.guard, security.tls);
+    let clients = roost_api::Server::start(
+        listener,
+        node.clone(),
+        security.guard,
+        security.origins,
+        security.tls,
+    );
     tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.place.bucket, "serving");
     // Standard output may be as blocked as the log.
     std::thread::spawn(move || writeln!(stdout(), "listening on {client_address}"));

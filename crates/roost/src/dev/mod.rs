@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use self::child::Child;
+use crate::security::Sites;
 use crate::stop::StopSignals;
 
 const START_TIMEOUT: Duration = Duration::from_secs(90);
@@ -52,6 +53,8 @@ pub struct Args {
     /// Take only tokens signed by these public keys, from `roost token keygen`
     #[arg(long, env = "ROOST_KEYS", value_name = "FILE")]
     keys: Option<PathBuf>,
+    #[command(flatten)]
+    sites: Sites,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -114,7 +117,9 @@ async fn start_node(args: &Args, index: u16, bucket: SocketAddr) -> Result<Child
         &format!("--name={name}"),
     ];
     let keys = args.keys.as_ref().map(|file| format!("--keys={}", file.display()));
-    let flags: Vec<&str> = flags.into_iter().chain(keys.as_deref()).collect();
+    let origins = args.sites.allow_origin.iter().map(|site| format!("--allow-origin={site}"));
+    let passed_on: Vec<String> = keys.into_iter().chain(origins).collect();
+    let flags: Vec<&str> = flags.into_iter().chain(passed_on.iter().map(String::as_str)).collect();
     let mut node = Child::start(&name, &flags, &args.data).await?;
     while !is_ready(node.address).await.unwrap_or(false) {
         if let Ok(error) = timeout(READY_POLL, node.failure()).await {

@@ -43,7 +43,13 @@ impl OwnNode {
         let config = Config::new("n0", "127.0.0.1:1");
         let config = Config { memory_bytes: 1 << 30, cache_bytes: 64 << 20, ..config };
         let node = Node::start(config, world).await.unwrap();
-        let server = Server::start(port.listen(100).unwrap(), node.clone(), Guard::Loopback, None);
+        let server = Server::start(
+            port.listen(100).unwrap(),
+            node.clone(),
+            Guard::Loopback,
+            Vec::new(),
+            None,
+        );
         Db::new(address, "calm").create_notes().await;
         Self { node, address, _running: (server, fleet) }
     }

@@ -15,6 +15,7 @@ mod hostile_sql;
 mod idempotency;
 mod keyless;
 mod observing;
+mod origins;
 mod peers;
 mod quarantine;
 mod quotas;
