@@ -79,17 +79,20 @@ test("SQL applies once, though the browser sends it again when a connection brea
 test("an answer that may follow a commit says so, and a stamp that is asked for is used", async (t) => {
   const answers = [
     { status: 502, body: "<html>" },
+    { status: 403, json: { code: "TENANT_SUSPENDED", message: "suspended" } },
     { status: 409, json: { code: "KEYS_LOST", message: "begin it with after-0123abcd- and so on" } },
   ];
-  let key;
+  let key, notAfter;
   const page = await open(t, `${fleet.nodes[0].url}/#db/doubts`, (page) =>
     page.route("**/pipeline", (route) => {
       key = route.request().headers()["idempotency-key"];
+      notAfter = route.request().headers()["roost-not-after"];
       return answers.length ? route.fulfill(answers.shift()) : route.continue();
     }),
   );
-  for (const outcome of ["may or may not have run", "cannot tell", "0 rows changed"]) await run(page, "CREATE TABLE t (x)", outcome);
+  for (const outcome of ["may or may not have run", "suspended. The SQL may or may not", "cannot tell", "0 rows changed"]) await run(page, "CREATE TABLE t (x)", outcome);
   assert.match(key, /^after-0123abcd-/);
+  assert.ok(Math.abs(notAfter - Date.now() / 1000 - 480) < 120);
 });
 
 test("a busy database is among the heaviest, and leads to its page", async (t) => {

@@ -2,7 +2,12 @@
 
 import { $ } from "./dom.js";
 
+// A key lasts ten minutes, and no copy of its request may arrive after that.
+const LAST_ARRIVAL_MS = 480_000;
+
 let signingIn = null;
+/** How far the node's clock is ahead of this machine's. */
+let leadMs = 0;
 
 export function askForToken(refusal = "") {
   signingIn ??= new Promise((resolve) => {
@@ -20,16 +25,18 @@ export function askForToken(refusal = "") {
   return signingIn;
 }
 
-/** Gives the reply's JSON. A 401 executed nothing, so the request is sent again with a new token. */
+/** Gives the reply's JSON. After a 401 the request is sent again, with a new token and the same key. */
 export async function request(path, { patienceMs = 30_000, key, ...options } = {}) {
+  const notAfter = Math.round((Date.now() + leadMs + LAST_ARRIVAL_MS) / 1000);
   for (;;) {
     const { token } = sessionStorage;
     $("change-token").hidden = !token;
-    const headers = { ...(token && { Authorization: `Bearer ${token}` }), ...(key && { "Idempotency-Key": key }) };
+    const headers = { ...(token && { Authorization: `Bearer ${token}` }), ...(key && { "Idempotency-Key": key, "Roost-Not-After": notAfter }) };
     const signal = AbortSignal.timeout(patienceMs);
     const reply = await fetch(path, { ...options, headers, signal }).catch(() => {
       throw new Error(`${location.host} does not answer. Every node serves this console.`);
     });
+    leadMs = Date.parse(reply.headers.get("Date")) - Date.now() || leadMs;
     const body = await reply.json().catch(() => ({ message: `HTTP status ${reply.status}` }));
     if (reply.ok) return body;
     if (reply.status !== 401) throw Object.assign(new Error(body.message), { status: reply.status, code: body.code });

@@ -109,7 +109,8 @@ function failure({ status, code, message }) {
     keyStamp = message.match(/after-[0-9a-f]{8}-/)?.[0] ?? "";
     return "This database was damaged lately, and cannot tell whether the SQL has run. Look, and then run it again.";
   }
-  const isRefusal = status < 500 && status !== 408 && status !== 429;
+  const isOfOneCopy = !code || ["BODY_INCOMPLETE", "REPLY_DELETED", "TENANT_SUSPENDED", "TOO_LATE"].includes(code);
+  const isRefusal = status < 500 && status !== 429 && !isOfOneCopy;
   return isRefusal ? message : `${message.replace(/\.$/, "")}. The SQL may or may not have run.`;
 }
 

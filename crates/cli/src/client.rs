@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::{Error, Exit, Result, root_cause};
 use crate::output::one_line;
+use crate::refusal::{binds_its_key, came_directly, holds_for_every_copy, node_time};
 
 const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// A node holds a request for 20 s at most.
@@ -65,6 +66,10 @@ pub enum Miss {
     NotExecuted(String),
     InDoubt(String),
     Final(Error),
+    /// The node found the request's date passed, and may have told its own time.
+    TooLate(Error, Option<SystemTime>),
+    /// A refusal that may have come through a proxy, which may have sent another copy before.
+    Relayed(Box<Miss>),
 }
 
 /// It reads two clocks, since the steady one stops while a machine is suspended and a key goes on ageing.
@@ -160,15 +165,17 @@ impl Client {
         let (mut deadline, mut pause) = (None, FIRST_PAUSE);
         // The start of the first attempt that may have applied.
         let mut in_doubt_since: Option<Stopwatch> = None;
-        let mut clocks_agree = true;
+        // How far a node's clock is ahead of ours. `None` if it is ahead and did not say how far.
+        let (mut lead, mut was_late) = (Some(Duration::ZERO), false);
+        let mut may_have_unseen_copy = false;
         loop {
             let url = format!("{}/{path}", self.url());
             let mut request =
                 self.http.request(method.clone(), url).header("Idempotency-Key", &key);
             let began = Stopwatch::start();
-            if clocks_agree {
+            if let Some(lead) = lead {
                 // A proxy may hold a copy back for any time.
-                let last = in_doubt_since.unwrap_or(began).1 + REPEAT_TIME;
+                let last = in_doubt_since.unwrap_or(began).1 + REPEAT_TIME + lead;
                 let last = last.duration_since(UNIX_EPOCH).unwrap_or_default();
                 request = request.header("Roost-Not-After", last.as_secs());
             }
@@ -182,14 +189,24 @@ impl Client {
                     outcome = attempt(request) => outcome,
                 },
             };
+            let outcome = outcome.map_err(|miss| match miss {
+                Miss::Relayed(refusal) => {
+                    may_have_unseen_copy |= method != Method::GET;
+                    *refusal
+                }
+                miss => miss,
+            });
             let why = match outcome {
                 Ok(answer) => return Ok(answer),
                 // We are still waiting for this copy, so it is a clock that is wrong.
-                Err(Miss::Final(error)) if error.code == "TOO_LATE" && clocks_agree => {
-                    clocks_agree = false;
+                Err(Miss::TooLate(_, now)) if !was_late => {
+                    (lead, was_late) = (now.and_then(|now| now.duration_since(began.1).ok()), true);
                     continue;
                 }
-                Err(Miss::Final(error)) if in_doubt_since.is_some() && !settles_doubt(&error) => {
+                Err(Miss::Relayed(_)) => unreachable!("a refusal is wrapped only once"),
+                Err(Miss::Final(error) | Miss::TooLate(error, _))
+                    if in_doubt_since.is_some() && !binds_its_key(&error) =>
+                {
                     return Err(in_doubt(&error.message));
                 }
                 Err(Miss::Final(error)) if error.code == Failure::KEYS_LOST => {
@@ -200,7 +217,10 @@ impl Client {
                     key = self.new_key();
                     error.message
                 }
-                Err(Miss::Final(error)) => return Err(error),
+                Err(Miss::Final(error) | Miss::TooLate(error, _)) => {
+                    let is_proved = !may_have_unseen_copy || holds_for_every_copy(&error);
+                    return Err(if is_proved { error } else { in_doubt(&error.message) });
+                }
                 // A wrong address is likelier than a failover, and should not take a minute to say so.
                 Err(Miss::NotSent(why))
                     if !self.has_connected.get() && self.turn.get() + 1 == self.urls.len() =>
@@ -219,7 +239,8 @@ impl Client {
             self.turn.update(|turn| turn + 1);
             let is_late = Instant::now() >= *deadline.get_or_insert(Instant::now() + self.patience);
             if is_late && self.has_connected.get() {
-                return Err(if in_doubt_since.is_some() { in_doubt(&why) } else { not_done(&why) });
+                let may_have_applied = in_doubt_since.is_some() || may_have_unseen_copy;
+                return Err(if may_have_applied { in_doubt(&why) } else { not_done(&why) });
             }
             if pause == NOTICED_PAUSE && stderr().is_terminal() {
                 writeln!(stderr(), "still trying: {}", one_line(&why)).ok();
@@ -243,6 +264,8 @@ impl Client {
         if status == StatusCode::OK {
             return Ok(response);
         }
+        let is_direct = came_directly(&response);
+        let refusal = |miss| if is_direct { miss } else { Miss::Relayed(Box::new(miss)) };
         let body = response.bytes().await.map_err(|error| self.broken(&error))?;
         // If it is from a load balancer, that may have passed the request on. Its errors may be JSON too.
         let may_pass = matches!(status.as_u16(), 408 | 429 | 500 | 502..=504 | 506..);
@@ -252,8 +275,9 @@ impl Client {
         };
         error.exit = match (status.as_u16(), error.code.as_str()) {
             (_, "RETRY" | "OVERLOADED" | "RATE_LIMITED" | "BODY_INCOMPLETE") => {
-                return Err(Miss::NotExecuted(error.message));
+                return Err(refusal(Miss::NotExecuted(error.message)));
             }
+            (_, "TOO_LATE") => return Err(refusal(Miss::TooLate(error, node_time(&body)))),
             (_, "DAMAGED") => Exit::Damaged,
             _ if may_pass => return Err(Miss::InDoubt(error.message)),
             (_, "NO_SUCH_DATABASE") => Exit::NoSuchDatabase,
@@ -267,7 +291,7 @@ impl Client {
         if status == StatusCode::UNAUTHORIZED && !self.has_token {
             error.message = "this fleet needs a token; pass --token, or set ROOST_TOKEN".into();
         }
-        Err(Miss::Final(error))
+        Err(refusal(Miss::Final(error)))
     }
 
     /// For a request that takes as long as a database is large. It is given up only if `progress` stands still,
@@ -330,7 +354,8 @@ impl Client {
     }
 
     pub fn stranger(&self, why: &str) -> Miss {
-        Miss::Final(Error::failed(format!("{why}. Is --url the address of a Roost node?")))
+        let error = Error::failed(format!("{why}. Is --url the address of a Roost node?"));
+        Miss::Relayed(Box::new(Miss::Final(error)))
     }
 
     fn unreachable(&self, why: &str) -> Error {
@@ -343,22 +368,6 @@ impl Client {
         };
         Error::new(Exit::Unavailable, format!("cannot connect to {}: {why}. {advice}.", self.url()))
     }
-}
-
-/// Whether a refusal is known to hold for earlier copies too. Not so a proxy's, one of our own, or one for a
-/// token that has expired, a file that has changed or a record that cannot be read since a copy was executed.
-fn settles_doubt(error: &Error) -> bool {
-    let bind_their_key = [
-        Failure::NO_SUCH_DATABASE,
-        Failure::DATABASE_EXISTS,
-        Failure::DATABASE_QUOTA,
-        Failure::STORAGE_QUOTA,
-        Failure::QUARANTINED,
-        Failure::REPLY_DELETED,
-        Failure::TOO_LARGE_FOR_NODE,
-        "BAD_FILE",
-    ];
-    bind_their_key.contains(&&*error.code)
 }
 
 fn in_doubt(why: &str) -> Error {

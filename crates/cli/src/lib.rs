@@ -10,6 +10,7 @@ mod inspect;
 mod list;
 mod output;
 mod quarantine;
+mod refusal;
 mod revocation;
 mod sql;
 mod status;

@@ -190,12 +190,14 @@ async fn operators_who_set_different_limits_at_once_undo_none_of_each_others() {
     assert_eq!(fleet.get(0, "/tenants").await.json()["tenants"][0]["quota"], quota);
 }
 
-/// Answers by itself the requests that have `part` in them.
+/// Answers by itself the requests that have `part` in them, and passes for a node in that.
 async fn answering_proxy(fleet: &Fleet, part: &'static str, status: u16, body: &str) -> String {
     let (listener, node) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), fleet.address(0));
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let answer = format!("HTTP/1.1 {status} \r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let rest = format!("content-length: {}\r\n\r\n{body}", body.len());
     let serve = async move |mut client: TcpStream| {
+        let (from, to) = (client.peer_addr()?, client.local_addr()?);
+        let answer = format!("HTTP/1.1 {status} \r\nroost-connection: {from} {to}\r\n{rest}");
         let mut node = TcpStream::connect(node).await?;
         let (mut request, mut reply) = ([0; 4096], [0; 4096]);
         loop {
@@ -266,11 +268,58 @@ async fn a_proxys_refusal_of_a_repeat_leaves_the_first_copy_in_doubt() {
 }
 
 #[tokio::test]
+async fn a_refusal_says_that_nothing_applied_only_if_no_proxy_can_have_sent_another_copy() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let token = format!("--token={}", issuer.token("--prefix a --tenant acme").await);
+    let proxy = format!("--url={}", cutting_proxy(&fleet, u64::MAX).await);
+    fleet.roost(&["sql", "a", "CREATE TABLE t (x)", &token, &proxy]).await.ok();
+    // The owner would have found an earlier copy of the first, and no node takes the second.
+    fleet.roost(&["fork", "absent", "a2", &token, &proxy]).await.fails(3, "absent");
+    fleet.roost(&["sql", "b", "SELECT 1", &token, &proxy]).await.fails(4, "does not cover");
+
+    fleet.operate("tenant suspend acme").await.ok();
+    let insert = ["sql", "a", "INSERT INTO t VALUES (1)", &token, &proxy];
+    fleet.roost(&insert).await.fails(6, "suspended");
+    fleet.roost(&insert[..4]).await.fails(4, "suspended");
+    fleet.roost(&["export", "a", "out", &token, &proxy]).await.fails(4, "suspended");
+}
+
+#[tokio::test]
+async fn a_command_whose_clock_is_behind_dates_its_next_copy_by_the_nodes() {
+    const NODE_TIME: u64 = 1 << 34;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("--url=http://{}", listener.local_addr().unwrap());
+    let answer = async |status: u16, body: String| {
+        let (mut client, mut head) = (listener.accept().await.unwrap().0, [0; 4096]);
+        assert_ne!(client.read(&mut head).await.unwrap(), 0);
+        client.write_all(format!("HTTP/1.0 {status} \r\n\r\n{body}").as_bytes()).await.unwrap();
+        let head = String::from_utf8_lossy(&head).into_owned();
+        head.lines().find_map(|line| line.strip_prefix("roost-not-after: ")?.parse::<u64>().ok())
+    };
+    let node = async {
+        answer(412, format!(r#"{{"code":"TOO_LATE","message":"late","now":{NODE_TIME}}}"#)).await;
+        answer(200, r#"{"name":"a"}"#.into()).await
+    };
+    let mut command = roost();
+    let (date, ran) = tokio::join!(node, run(command.args(["delete", "a", "--yes", &url]), ""));
+    ran.ok();
+    assert_eq!(date, Some(NODE_TIME + 480));
+}
+
+#[tokio::test]
 async fn no_answer_of_a_proxys_own_is_taken_for_a_nodes() {
     let fleet = Fleet::start(1).await;
     let problem = r#"{"code":"Gateway","message":"no"}"#;
-    let cases: [&[_]; 4] =
-        [&[(504, problem)], &[(524, "")], &[(200, r#"{"na"#)], &[(502, ""), (404, problem)]];
+    let busy = r#"{"code":"OVERLOADED","message":"this copy was not executed"}"#;
+    let cases: [&[_]; _] = [
+        &[(429, busy)],
+        &[(403, "")],
+        &[(504, problem)],
+        &[(524, "")],
+        &[(200, r#"{"na"#)],
+        &[(502, ""), (404, problem)],
+    ];
     for answers in cases {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("--url=http://{}", listener.local_addr().unwrap());
