@@ -11,11 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
-import httpx
 from conversation import agent, question, thread
 
 import roost
-from roost._plan import Plan, Send, T
+from roost._plan import Plan, Reply, Send, T
 from roost.langgraph import RoostSaver
 from roost.testing import local_fleet
 
@@ -52,10 +51,10 @@ def _counted(plan: Plan[T], cost: Cost) -> Plan[T]:
             result: T = stop.value
             return result
         outcome = yield wish
-        if isinstance(wish, Send) and isinstance(outcome, httpx.Response):
+        if isinstance(wish, Send) and isinstance(outcome, Reply):
             cost.requests += 1
-            cost.sent += int(outcome.request.headers.get("Content-Length", 0))
-            cost.received += len(outcome.content)
+            cost.sent += len(wish.body) if isinstance(wish.body, bytes) else 0
+            cost.received += len(outcome.body)
 
 
 def main(latency: str = "none", threads: str = "5") -> None:

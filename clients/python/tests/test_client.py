@@ -10,6 +10,7 @@ import pytest
 from proxy import Proxy
 
 import roost
+from roost._plan import Reply, Send
 from roost.testing import LocalFleet
 
 
@@ -69,8 +70,9 @@ def test_a_transaction_that_a_statement_rolled_back_runs_no_more(db: roost.Datab
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 def test_a_forked_process_has_connections_of_its_own(fleet: LocalFleet, name: str) -> None:
     def local_address() -> object:
-        response = client._http.get().get(f"{fleet.urls[0]}/health")
-        return response.extensions["network_stream"].get_extra_info("client_addr")
+        reply = client._http.send(Send("GET", fleet.urls[0], "/nowhere", {}, b"", 60, None))
+        assert isinstance(reply, Reply)
+        return reply.headers["Roost-Connection"]
 
     def in_the_child() -> None:
         assert local_address() != parents
@@ -155,6 +157,19 @@ async def test_the_async_client_does_all_the_same(
     assert await first.describe() is None
     await second.fork(first.name)
     assert (await first.batch(["SELECT count(*) FROM t"]))[0].rows == [(21,)]
+
+
+async def test_a_listing_goes_through_every_page(own_fleet: LocalFleet) -> None:
+    names = {f"listed.{number}" for number in range(1100)}
+    async with roost.AsyncClient(own_fleet.urls, deadline_s=300) as client:
+        everything = map(client.database, [*names, "listed.gone", "other"])
+        await asyncio.gather(*(db.execute("CREATE TABLE t (n)") for db in everything))
+        await client.database("listed.gone").delete()
+        assert sorted([name async for name in client.list_databases("listed.")]) == sorted(names)
+    with roost.Client(own_fleet.urls) as blocking:
+        assert set(blocking.list_databases()) == {*names, "other"}
+        with pytest.raises(roost.Rejected, match="BAD_NAME"):
+            list(blocking.list_databases("no/name"))
 
 
 def test_every_id_has_a_valid_name_of_its_own(client: roost.Client) -> None:

@@ -36,8 +36,8 @@ def test_a_write_is_repeated_exactly_and_applies_once(
 @pytest.mark.parametrize(
     ("spoilt", "expected"),
     [
-        ([faults.RETRY] * 99, roost.NotExecuted),
-        ([faults.RETRY, faults.EXPIRED], roost.Rejected),
+        ([faults.RETRY, Fault(status=403, code="STORAGE_QUOTA_EXCEEDED")], roost.QuotaExceeded),
+        ([faults.RETRY, Fault(status=403, code="FORBIDDEN")], roost.Rejected),
         ([faults.LOST_REPLY, *[faults.RETRY] * 99], roost.OutcomeUnknown),
         ([faults.LOST_REPLY, faults.EXPIRED], roost.OutcomeUnknown),
         ([faults.LOST_REPLY, faults.KEYS_LOST], roost.OutcomeUnknown),
@@ -186,6 +186,7 @@ def test_a_copy_that_has_outlived_its_key_is_refused_and_a_slow_clock_stops_no_c
     held.headers["Idempotency-Key"] = "as good as forgotten"
     url = f"{fleet.urls[0]}/db/{db.name}/v3/pipeline"
     assert httpx.post(url, headers=held.headers, content=held.body).status_code == 412
+    assert 400 < int(proxy.seen[-1].headers["Roost-Not-After"]) - time.time() <= 481
     assert db.execute(COUNT).rows == [(1,)]
 
 
@@ -260,17 +261,34 @@ def test_an_export_with_no_length_is_judged_by_the_size_that_the_node_gave(
     ("status", "code"),
     [
         (500, "DAMAGED"),
-        pytest.param(
-            401,
-            "TOKEN_REVOKED",
-            marks=pytest.mark.xfail(raises=roost.Blocked, strict=True, reason="a known issue"),
-        ),
+        (401, "TOKEN_REVOKED"),
+        (401, "TOKEN_EXPIRED"),
+        (403, "TENANT_SUSPENDED"),
+        (403, None),
+        (429, "RATE_LIMITED"),
+        (429, "OVERLOADED"),
+        (503, "RETRY"),
     ],
 )
 def test_the_refusal_of_a_proxys_own_repeat_is_not_taken_for_the_first_copys(
-    proxied: roost.Client, proxy: Proxy, db: roost.Database, status: int, code: str
+    proxy: Proxy, db: roost.Database, status: int, code: str | None
 ) -> None:
-    proxy.faults = [Fault(forwards=True, status=status, code=code)]
-    with pytest.raises(roost.OutcomeUnknown):
-        proxied.database(db.name).execute(INSERT)
+    proxy.faults = [Fault(forwards=True, status=status, code=code)] * 99
+    client = roost.Client(proxy.url, deadline_s=2)
+    with client, pytest.raises(roost.OutcomeUnknown):
+        client.database(db.name).execute(INSERT)
     assert db.execute(COUNT).rows == [(1,)]
+
+
+def test_an_unknown_outcome_names_its_cause_and_a_step_that_cannot_commit_has_none(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database
+) -> None:
+    def refuse_the_commit() -> None:
+        with proxied.database(db.name).transaction():
+            proxy.faults = [faults.EXPIRED]
+
+    with pytest.raises(roost.OutcomeUnknown, match="TOKEN_EXPIRED"):
+        refuse_the_commit()
+    proxy.faults = [faults.EXPIRED]
+    with pytest.raises(roost.Rejected), proxied.database(db.name).transaction():
+        pass

@@ -2,15 +2,15 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Self
-
-import httpx
 
 from ._fleet import DEFAULT_DEADLINE_S, Fleet
 from ._hrana import Args, Result, Statement
+from ._http.evented import EventedHttp
+from ._listing import Listing
 from ._operations import Description, Operations
-from ._plan import CHUNK_BYTES, POOL, FilePath, PerProcess, Plan, Send, Sleep, T, Token, trust
+from ._plan import FilePath, Plan, Sleep, T, Token
 from ._stream import Stream
 
 
@@ -40,7 +40,7 @@ class AsyncClient:
         direct: bool = False,
     ) -> None:
         self._fleet = Fleet(urls, token, deadline_s, direct)
-        self._http = PerProcess(lambda: httpx.AsyncClient(verify=trust(ca), limits=POOL))
+        self._http = EventedHttp(ca)
 
     # `strict` gains reads that trust no clock. Off because each then waits for a write to the
     # bucket; that wait was not measured by itself. Turn it on if the nodes' clocks may stop, or
@@ -50,8 +50,15 @@ class AsyncClient:
         """Costs nothing. With `strict`, reads trust no clock, and wait for the bucket instead."""
         return AsyncDatabase(self, Operations(self._fleet, name, strict))
 
+    async def list_databases(self, prefix: str = "") -> AsyncIterator[str]:
+        """The names that begin with `prefix`, in no useful order. It needs an admin's token."""
+        listing = Listing(self._fleet, prefix)
+        while listing.has_more:
+            for name in await self._run(listing.next_page()):
+                yield name
+
     async def aclose(self) -> None:
-        await self._http.get().aclose()
+        await self._http.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -71,22 +78,7 @@ class AsyncClient:
                 if isinstance(wish, Sleep):
                     await asyncio.sleep(wish.seconds)
                 else:
-                    outcome = await self._send(wish)
-
-    async def _send(self, send: Send) -> httpx.Response | httpx.RequestError:
-        body = send.body if isinstance(send.body, bytes) else _read_aside(send.body)
-        try:
-            async with self._http.get().stream(
-                send.method, send.url, headers=send.headers, content=body, timeout=send.timeout
-            ) as response:
-                if send.sink is not None and response.status_code == 200:
-                    async for chunk in response.aiter_bytes(CHUNK_BYTES):
-                        await asyncio.to_thread(send.sink.write, chunk)
-                else:
-                    await response.aread()
-                return response
-        except httpx.RequestError as error:
-            return error
+                    outcome = await self._http.send(wish)
 
 
 class AsyncDatabase:
@@ -150,8 +142,3 @@ class AsyncTransaction:
 
     async def execute(self, sql: str, args: Args = ()) -> Result:
         return await self._client._run(self._stream.execute((sql, args)))
-
-
-async def _read_aside(chunks: Iterator[bytes]) -> AsyncIterator[bytes]:
-    while chunk := await asyncio.to_thread(next, chunks, b""):
-        yield chunk

@@ -46,7 +46,10 @@ class Conflict(NotExecuted):
 
 
 class OutcomeUnknown(Error):
-    """It may have been applied, or may yet be. Doing it again could apply it twice."""
+    """It may have been applied, or may yet be. Doing it again could apply it twice.
+
+    Its `code` is the cause, such as `NO_REPLY`, or `TOKEN_EXPIRED` from behind a proxy.
+    """
 
 
 REFUSALS: dict[str, type[NotExecuted]] = {

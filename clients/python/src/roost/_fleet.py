@@ -1,22 +1,19 @@
 """The one way to retry: the same key and the same bytes, node after node, until a deadline."""
 
-import enum
 import logging
 import os
 import random
 import re
-import ssl
 import time
-import uuid
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 import httpx
 
 from . import _routes as routes
-from ._errors import REFUSALS, NotExecuted, OutcomeUnknown, Rejected
-from ._plan import CHUNK_BYTES, Plan, Send, Sleep, Token
+from ._errors import REFUSALS, Error, NotExecuted, OutcomeUnknown, Rejected
+from ._plan import CHUNK_BYTES, Breakdown, NoReply, Plan, Reply, Send, Sleep, Token
+from ._verdicts import HOLD_FOR_EVERY_COPY, Failure, Verdict, judge
 
 log = logging.getLogger("roost")
 
@@ -25,15 +22,13 @@ DEFAULT_DEADLINE_S = 60.0
 MAX_DEADLINE_S = 300.0
 # No node is to take a copy later than this after the call began, however long a proxy has held it.
 LAST_ARRIVAL_S = 480
-CONNECT_S = 2.0
 # A frozen node never answers. A repeat is safe, so we soon try another, and wait longer each time.
 FIRST_PATIENCE_S = 5.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 2.0
 KEY_STAMP = re.compile(r"after-[0-9a-f]{8}-")
 
 
-@dataclass(frozen=True)
-class Call:
+class Call(NamedTuple):
     """A request, apart from the node that it goes to."""
 
     method: str
@@ -52,24 +47,8 @@ class Call:
     """An attempt that is under way may outlast the deadline."""
     key: str | None = None
     """The idempotency key, if several clients may send this call and it must apply only once."""
-
-
-class Verdict(enum.Enum):
-    """What a failed attempt says about that attempt, and no earlier one."""
-
-    UNREACHED = enum.auto()
-    UNTRUSTED = enum.auto()
-    BUSY = enum.auto()
-    REJECTED = enum.auto()
-    IN_DOUBT = enum.auto()
-
-
-@dataclass(frozen=True)
-class Failure:
-    verdict: Verdict
-    code: str
-    message: str
-    retry_after_s: float = 0.0
+    may_commit: bool = True
+    """False for a step inside a transaction, which commits only if we go on to ask for that."""
 
 
 class Deadline:
@@ -102,34 +81,38 @@ class Fleet:
         self._direct = direct
         self._routes = routes.Routes(len(self._urls))
 
-    def call(self, call: Call) -> Plan[httpx.Response]:
+    def call(self, call: Call) -> Plan[Reply]:
         deadline = Deadline(min(self._deadline_s, call.deadline_s))
-        key = call.key or uuid.uuid4().hex
+        key = call.key or _new_key()
         node, patience_s, pause_s = self._first_node(call), call.patience_s, FIRST_PAUSE_S
-        attempts, in_doubt = 0, False
-        dating = {"Roost-Not-After": str(int(time.time()) + LAST_ARRIVAL_S)}
+        attempts, in_doubt, was_relayed, was_late = 0, False, False, False
+        began = time.time()
+        dating = _dating(began)
         while True:
             wait_s = patience_s if call.is_bulk else max(0.001, min(patience_s, deadline.left_s()))
             headers = {"Idempotency-Key": key, **dating}
+            sent = time.time()
             outcome = yield self._send(call, node, headers, wait_s, deadline if in_doubt else None)
-            failure = _judge(outcome)
+            failure = judge(outcome)
             if failure is None or failure.code in call.answers:
-                assert isinstance(outcome, httpx.Response)
+                assert isinstance(outcome, Reply)
                 if call.database and (route := outcome.headers.get(routes.HEADER)):
                     self._routes.handle_reply(call.database, node, route)
                 return outcome
             if failure.code == "REPLY_DELETED":
                 raise OutcomeUnknown(failure.code, failure.message)
+            was_relayed |= failure.is_relayed and call.method != "GET" and call.may_commit
             # A proxy that passes a file on only when it has all of it can make the first copy late.
             may_go_on = deadline.left_s() > 0 or (call.is_bulk and not in_doubt)
-            if failure.code == "TOO_LATE" and dating and may_go_on:
+            if failure.code == "TOO_LATE" and not was_late and may_go_on:
                 log.info("the request was late by the clock of %s", self._urls[node])
-                dating = {}
+                was_late, now = True, failure.node_time
+                dating = {} if now is None else _dating(now - (sent - began))
                 continue
             stamp = KEY_STAMP.search(failure.message) if failure.code == "KEYS_LOST" else None
             # The node cannot tell a repeat from a new request, but we know that no copy has run.
             if stamp and not in_doubt and not key.startswith(stamp[0]):
-                key = stamp[0] + uuid.uuid4().hex
+                key = stamp[0] + _new_key()
                 continue
 
             attempts += 1
@@ -141,14 +124,12 @@ class Fleet:
             if failure.verdict is Verdict.REJECTED or (
                 failure.verdict is Verdict.UNTRUSTED and ends_round
             ):
-                # A refusal of this copy, say for a token that has just expired, undoes no other.
-                refusal = REFUSALS.get(failure.code, Rejected)
-                raise (OutcomeUnknown if in_doubt else refusal)(failure.code, message)
+                raise _error(failure, message, Rejected, in_doubt, was_relayed)
 
             log.info("%s %s failed: %s: %s", call.method, call.path, failure.code, message)
             self._routes.handle_failure(node)
             node = self._preferred = (node + 1) % len(self._urls)
-            if isinstance(outcome, httpx.ReadTimeout):
+            if isinstance(outcome, NoReply) and outcome.breakdown is Breakdown.SILENT:
                 patience_s *= 2
             sleep_s = failure.retry_after_s
             if ends_round:
@@ -158,8 +139,7 @@ class Fleet:
                 yield Sleep(sleep_s)
                 sleep_s = 0
             if sleep_s >= deadline.left_s():
-                refusal = REFUSALS.get(failure.code, NotExecuted)
-                raise (OutcomeUnknown if in_doubt else refusal)(failure.code, message)
+                raise _error(failure, message, NotExecuted, in_doubt, was_relayed)
 
     def _first_node(self, call: Call) -> int:
         home = self._routes.node_for(call.database) if call.database else None
@@ -189,9 +169,26 @@ class Fleet:
         else:
             headers["Content-Length"] = str(os.fstat(call.body.fileno()).st_size)
             body = _chunks(call.body, repeat_by)
-        # Only the wait for a reply may be very long; a node that takes no bytes is not working.
-        timeout = httpx.Timeout(min(wait_s, 60), connect=min(wait_s, CONNECT_S), read=wait_s)
-        return Send(call.method, self._urls[node] + call.path, headers, body, timeout, call.sink)
+        return Send(call.method, self._urls[node], call.path, headers, body, wait_s, call.sink)
+
+
+def _new_key() -> str:
+    return os.urandom(16).hex()
+
+
+def _dating(began: float) -> dict[str, str]:
+    return {"Roost-Not-After": str(round(began) + LAST_ARRIVAL_S)}
+
+
+def _error(
+    last: Failure, message: str, refusal: type[NotExecuted], in_doubt: bool, was_relayed: bool
+) -> Error:
+    # The refusal of one copy, say for a token that has just expired, undoes no other.
+    if in_doubt:
+        return OutcomeUnknown(last.code, message)
+    if was_relayed and last.code not in HOLD_FOR_EVERY_COPY:
+        return OutcomeUnknown(last.code, f"{message}; a proxy may have sent another copy before")
+    return REFUSALS.get(last.code, refusal)(last.code, message)
 
 
 def _node_url(text: str) -> str:
@@ -213,37 +210,5 @@ def _chunks(file: BinaryIO, repeat_by: Deadline | None) -> Iterator[bytes]:
     file.seek(0)
     while chunk := file.read(CHUNK_BYTES):
         if repeat_by is not None and repeat_by.left_s() <= 0:
-            raise httpx.WriteTimeout("the file could not be sent again before the deadline")
+            raise TimeoutError("the file could not be sent again before the deadline")
         yield chunk
-
-
-def _judge(outcome: httpx.Response | httpx.RequestError) -> Failure | None:
-    if isinstance(outcome, httpx.RequestError):
-        message = str(outcome) or type(outcome).__name__
-        if _is_untrusted(outcome):
-            advice = "for a private authority, pass ca="
-            return Failure(Verdict.UNTRUSTED, "UNTRUSTED", f"{message}; {advice}")
-        if isinstance(outcome, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout):
-            return Failure(Verdict.UNREACHED, "UNREACHABLE", message)
-        return Failure(Verdict.IN_DOUBT, "NO_REPLY", message)
-
-    status = outcome.status_code
-    if status == 200:
-        return None
-    try:
-        problem = outcome.json()
-        code, message = str(problem["code"]), str(problem["message"])
-    except (ValueError, KeyError, TypeError):
-        code, message = f"HTTP_{status}", "this reply is not Roost's"
-    if code in ("RETRY", "BODY_INCOMPLETE") or status == 429:
-        after = outcome.headers.get("Retry-After", "")
-        return Failure(Verdict.BUSY, code, message, int(after) if after.isdecimal() else 0)
-    # A proxy's 408, 502 or 503 says nothing of what the node behind it did.
-    is_refusal = (300 <= status < 500 and status != 408) or code == "DAMAGED"
-    return Failure(Verdict.REJECTED if is_refusal else Verdict.IN_DOUBT, code, message)
-
-
-def _is_untrusted(error: BaseException | None) -> bool:
-    while error is not None and not isinstance(error, ssl.SSLCertVerificationError):
-        error = error.__cause__ or error.__context__
-    return error is not None

@@ -9,14 +9,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
-import httpx
-
 from . import _hrana as hrana
 from ._errors import NotExecuted, OutcomeUnknown, Rejected
 from ._fleet import FIRST_PATIENCE_S, MAX_DEADLINE_S, Call, Fleet
 from ._hrana import Json, Result, Statement
 from ._names import checked
-from ._plan import FilePath, Plan
+from ._plan import FilePath, Plan, Reply
 
 # A node holds a request for 20 s across a failover, so one that is silent for longer is stuck.
 HOLD_PATIENCE_S = 25.0
@@ -43,7 +41,11 @@ class Operations:
         self._strict = strict
 
     def pipeline(
-        self, body: bytes, patience_s: float = FIRST_PATIENCE_S, deadline_s: float = MAX_DEADLINE_S
+        self,
+        body: bytes,
+        patience_s: float = FIRST_PATIENCE_S,
+        deadline_s: float = MAX_DEADLINE_S,
+        may_commit: bool = True,
     ) -> Plan[Json]:
         path = f"{self._path}/v3/pipeline"
         call = Call(
@@ -54,6 +56,7 @@ class Operations:
             strict=self._strict,
             patience_s=patience_s,
             deadline_s=deadline_s,
+            may_commit=may_commit,
         )
         return _reply((yield from self._fleet.call(call)), "results")
 
@@ -72,7 +75,7 @@ class Operations:
 
     def describe(self) -> Plan[Description | None]:
         response = yield from self._fleet.call(Call("GET", self._path, answers=_MISSING))
-        if response.status_code != 200:
+        if response.status != 200:
             return None
         found = response.json()
         return Description(found["owner"], found["epoch"], found["txid"], found["size_bytes"])
@@ -80,7 +83,7 @@ class Operations:
     def delete(self, key: str | None = None) -> Plan[bool]:
         call = Call("DELETE", self._path, answers=_MISSING, key=key)
         response = yield from self._fleet.call(call)
-        return response.status_code == 200 and bool(_reply(response, "name"))
+        return response.status == 200 and bool(_reply(response, "name"))
 
     def fork(self, to: str) -> Plan[None]:
         body = json.dumps({"to": checked(to)}).encode()
@@ -119,7 +122,7 @@ class Operations:
             _reply((yield from self._fleet.call(call)), "name")
 
 
-def _reply(response: httpx.Response, field: str) -> Json:
+def _reply(response: Reply, field: str) -> Json:
     """A node's has this field. A proxy's own page can come with a 200 too."""
     with contextlib.suppress(ValueError):
         reply = response.json()
@@ -128,7 +131,7 @@ def _reply(response: httpx.Response, field: str) -> Json:
     raise OutcomeUnknown("HTTP_200", f"the reply from {response.url} is not Roost's")
 
 
-def _is_whole_export(file: BinaryIO, response: httpx.Response) -> bool:
+def _is_whole_export(file: BinaryIO, response: Reply) -> bool:
     """A proxy may drop the length. If `Roost-Size` is gone too, the file's header must do."""
     size = file.seek(0, os.SEEK_END)
     if "Roost-Size" in response.headers:

@@ -4,13 +4,12 @@ A plan is a generator. It yields the I/O that it wants and is sent what came of 
 knows whether a thread or an event loop did the waiting.
 """
 
+import enum
+import json
 import os
-import ssl
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any, BinaryIO, Generic, TypeAlias, TypeVar
-
-import httpx
+from typing import Any, BinaryIO, NamedTuple, TypeAlias, TypeVar
 
 T = TypeVar("T")
 
@@ -22,46 +21,46 @@ class Sleep:
     seconds: float
 
 
-@dataclass(frozen=True)
-class Send:
-    """One HTTP request. The plan is sent its `httpx.Response`, or its `httpx.RequestError`."""
+class Send(NamedTuple):
+    """One HTTP request, which is never repeated. The plan is sent a `Reply` or a `NoReply`."""
 
     method: str
-    url: str
+    node: str
+    path: str
     headers: dict[str, str]
     body: bytes | Iterator[bytes]
-    timeout: httpx.Timeout
+    wait_s: float
+    """How long the node may be silent."""
     sink: BinaryIO | None
     """Takes the body of a 200."""
+
+
+class Reply(NamedTuple):
+    url: str
+    status: int
+    headers: Mapping[str, str]
+    body: bytes
+    ends: str | None
+    """For a refusal, both ends of its connection as we see them, spelt as in `Roost-Connection`."""
+
+    def json(self) -> Any:
+        return json.loads(self.body)
+
+
+class Breakdown(enum.Enum):
+    """How far a request without a reply got. After the first two, none of it was sent."""
+
+    UNREACHED = enum.auto()
+    UNTRUSTED = enum.auto()
+    SILENT = enum.auto()
+    BROKEN = enum.auto()
+
+
+class NoReply(NamedTuple):
+    breakdown: Breakdown
+    error: Exception
 
 
 Plan: TypeAlias = Generator[Send | Sleep, Any, T]
 FilePath: TypeAlias = str | os.PathLike[str]
 Token: TypeAlias = str | Callable[[], str]
-
-# A node closes a connection after 90 idle seconds at the least.
-POOL = httpx.Limits(max_connections=256, max_keepalive_connections=256, keepalive_expiry=60)
-
-
-def trust(ca: FilePath | None) -> ssl.SSLContext | bool:
-    """What httpx should verify certificates with."""
-    return True if ca is None else ssl.create_default_context(cafile=ca)
-
-
-class PerProcess(Generic[T]):
-    """A pool of connections that is made anew after a fork.
-
-    Processes that shared a connection would each take whichever reply came next.
-    """
-
-    def __init__(self, make: Callable[[], T]) -> None:
-        self._make = make
-        # Those of ancestors are kept, since closing one could disturb the process that uses it.
-        self._made = [(os.getpid(), make())]
-
-    def get(self) -> T:
-        pid, pool = self._made[-1]
-        if pid != os.getpid():
-            pool = self._make()
-            self._made.append((os.getpid(), pool))
-        return pool

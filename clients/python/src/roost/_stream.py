@@ -50,7 +50,9 @@ class Stream:
         body = hrana.pipeline([request, hrana.GET_AUTOCOMMIT], baton)
         try:
             # A hasty repeat would race the first copy for the stream.
-            reply = yield from self._operations.pipeline(body, HOLD_PATIENCE_S)
+            reply = yield from self._operations.pipeline(
+                body, HOLD_PATIENCE_S, may_commit=self._was_ended
+            )
         except (NotExecuted, OutcomeUnknown) as error:
             is_lost = isinstance(error, OutcomeUnknown) or error.code.startswith("BATON_")
             if is_lost and not self._was_ended:

@@ -5,12 +5,12 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Self
 
-import httpx
-
 from ._fleet import DEFAULT_DEADLINE_S, Fleet
 from ._hrana import Args, Result, Statement
+from ._http.blocking import BlockingHttp
+from ._listing import Listing
 from ._operations import Description, Operations
-from ._plan import CHUNK_BYTES, POOL, FilePath, PerProcess, Plan, Send, Sleep, T, Token, trust
+from ._plan import FilePath, Plan, Sleep, T, Token
 from ._stream import Stream
 
 
@@ -38,7 +38,7 @@ class Client:
         direct: bool = False,
     ) -> None:
         self._fleet = Fleet(urls, token, deadline_s, direct)
-        self._http = PerProcess(lambda: httpx.Client(verify=trust(ca), limits=POOL))
+        self._http = BlockingHttp(ca)
 
     # `strict` gains reads that trust no clock. Off because each then waits for a write to the
     # bucket; that wait was not measured by itself. Turn it on if the nodes' clocks may stop, or
@@ -48,8 +48,14 @@ class Client:
         """Costs nothing. With `strict`, reads trust no clock, and wait for the bucket instead."""
         return Database(self, Operations(self._fleet, name, strict))
 
+    def list_databases(self, prefix: str = "") -> Iterator[str]:
+        """The names that begin with `prefix`, in no useful order. It needs an admin's token."""
+        listing = Listing(self._fleet, prefix)
+        while listing.has_more:
+            yield from self._run(listing.next_page())
+
     def close(self) -> None:
-        self._http.get().close()
+        self._http.close()
 
     def __enter__(self) -> Self:
         return self
@@ -69,20 +75,7 @@ class Client:
                 if isinstance(wish, Sleep):
                     time.sleep(wish.seconds)
                 else:
-                    outcome = self._send(wish)
-
-    def _send(self, send: Send) -> httpx.Response | httpx.RequestError:
-        try:
-            with self._http.get().stream(
-                send.method, send.url, headers=send.headers, content=send.body, timeout=send.timeout
-            ) as response:
-                if send.sink is not None and response.status_code == 200:
-                    send.sink.writelines(response.iter_bytes(CHUNK_BYTES))
-                else:
-                    response.read()
-                return response
-        except httpx.RequestError as error:
-            return error
+                    outcome = self._http.send(wish)
 
 
 class Database:
