@@ -1,0 +1,141 @@
+/** What can be asked of one database. */
+
+import { hasCode, Rejected } from "./errors.js";
+import { type Call, type Fleet, HOLD_PATIENCE_MS } from "./fleet.js";
+import type { Args, PipelineReply, Result, Statement } from "./hrana.js";
+import * as hrana from "./hrana.js";
+import { checkedName } from "./names.js";
+import { type Pipeline, Stream, type Transaction } from "./transaction.js";
+
+/** A database as the fleet sees it. */
+export interface Description {
+  /** A node's name, or null while the database sleeps. */
+  owner: string | null;
+  epoch: number;
+  txid: number;
+  sizeBytes: number;
+}
+
+// A node checks a file at this rate or better, unless its indexes are very slow.
+const CHECKED_BYTES_PER_MS = 1600;
+
+/** One database, which its first use creates. Whatever a call returns is durable. */
+export class Database {
+  readonly name: string;
+  readonly #fleet: Fleet;
+  readonly #path: string;
+  readonly #pipeline: Pipeline;
+
+  constructor(fleet: Fleet, name: string, strict: boolean) {
+    this.name = checkedName(name);
+    this.#fleet = fleet;
+    this.#path = `/db/${name}`;
+    const path = `${this.#path}/v3/pipeline`;
+    this.#pipeline = (requests, baton, options) => {
+      const body = JSON.stringify({ baton, requests });
+      return fleet.json<PipelineReply>(
+        { method: "POST", path, body, strict, ...options },
+        "results",
+      );
+    };
+  }
+
+  /** Runs one statement as a transaction of its own. */
+  async execute(sql: string, args: Args = []): Promise<Result> {
+    const requests = [hrana.execute([sql, args]), hrana.CLOSE];
+    return hrana.executeResult(await this.#pipeline(requests, null));
+  }
+
+  /** Runs all or none, in one request. It adds the BEGIN and the COMMIT. */
+  async batch(statements: readonly Statement[]): Promise<Result[]> {
+    // A failure skips the COMMIT, and then closing the stream rolls back.
+    const steps = hrana.chain(["BEGIN", ...statements, "COMMIT"]);
+    if (statements.some(hrana.endsTransaction)) {
+      // Some of it would commit, and the failure of our own COMMIT would deny that.
+      throw new Rejected("BAD_BATCH", "a batch is one transaction; leave out COMMIT and ROLLBACK");
+    }
+    return hrana.chainResults(await this.#pipeline([steps, hrana.CLOSE], null)).slice(1, -1);
+  }
+
+  // `readOnly` gains a transaction that cannot write, and takes no write lock. Off because most
+  // transactions write. Turn it on for several reads of one state. See journal/security.md.
+  /** Commits when `work` returns, or rolls back if it throws. A failover loses the transaction. */
+  async transaction<T>(
+    work: (transaction: Transaction) => Promise<T>,
+    { readOnly = false }: { readOnly?: boolean } = {},
+  ): Promise<T> {
+    const stream = new Stream(this.#pipeline);
+    let result: T;
+    try {
+      await stream.begin(readOnly);
+      result = await work({ execute: (sql, args = []) => stream.execute([sql, args]) });
+    } catch (error) {
+      await stream.rollBack();
+      throw error;
+    }
+    await stream.commit();
+    return result;
+  }
+
+  /** Its owner and size, or null if it does not exist. A sleeping database stays asleep. */
+  async describe(): Promise<Description | null> {
+    type Wire = Omit<Description, "sizeBytes"> & { size_bytes: number };
+    const found = await orNull(
+      this.#fleet.json<Wire>({ method: "GET", path: this.#path }, "epoch"),
+    );
+    if (found === null) return null;
+    return {
+      owner: found.owner,
+      epoch: found.epoch,
+      txid: found.txid,
+      sizeBytes: found.size_bytes,
+    };
+  }
+
+  /** Deletes it, and says whether it was there. */
+  async delete(): Promise<boolean> {
+    return (await orNull(this.#change({ method: "DELETE", path: this.#path }))) !== null;
+  }
+
+  /** Copies it to a name that does not exist. */
+  async fork(to: string): Promise<void> {
+    const body = JSON.stringify({ to: checkedName(to) });
+    await this.#change({ ...bulk("POST", `${this.#path}/fork`), body });
+  }
+
+  /** The whole database, as an ordinary SQLite file in memory. */
+  exportFile(): Promise<Blob> {
+    return this.#fleet.call(bulk("GET", `${this.#path}/file`), ({ headers, body }) => {
+      const file = new Blob(body, { type: "application/vnd.sqlite3" });
+      // Through a proxy that states no length, a file that breaks off seems to have ended.
+      return headers.get("Roost-Size") === String(file.size) ? file : undefined;
+    });
+  }
+
+  /** Replaces it with an ordinary SQLite file. What is still in that file's `-wal` is left out. */
+  async importFile(file: Blob | Uint8Array): Promise<void> {
+    if (!(file instanceof Blob || file instanceof Uint8Array)) {
+      throw new TypeError("give the file's contents, as from fs.openAsBlob(path)");
+    }
+    const body = file instanceof Blob ? file : new Blob([file as Uint8Array<ArrayBuffer>]);
+    const patienceMs = HOLD_PATIENCE_MS + body.size / CHECKED_BYTES_PER_MS;
+    await this.#change({ ...bulk("PUT", `${this.#path}/file`), body, patienceMs });
+  }
+
+  #change(call: Call): Promise<{ name: string }> {
+    return this.#fleet.json(call, "name");
+  }
+}
+
+function bulk(method: Call["method"], path: string): Call {
+  return { method, path, patienceMs: HOLD_PATIENCE_MS, isBulk: true };
+}
+
+async function orNull<T>(call: Promise<T>): Promise<T | null> {
+  try {
+    return await call;
+  } catch (error) {
+    if (hasCode(error, "NO_SUCH_DATABASE")) return null;
+    throw error;
+  }
+}

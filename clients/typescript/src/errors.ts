@@ -1,0 +1,53 @@
+/** One kind of error for each way in which a request can end. */
+
+/** Always a `SqlError`, a `NotExecuted` or an `OutcomeUnknown`. */
+export class RoostError extends Error {
+  /** The cause, such as `SQLITE_CONSTRAINT` or `TOKEN_EXPIRED`. */
+  readonly code: string;
+
+  constructor(code: string, message: string, options?: ErrorOptions) {
+    super(`${code}: ${message}`, options);
+    this.name = new.target.name;
+    this.code = code;
+  }
+}
+
+/** Answered: a statement failed. In a batch, all the others were rolled back with it. */
+export class SqlError extends RoostError {}
+
+/** Nothing was applied, and nothing will be. It is safe to do it again. */
+export class NotExecuted extends RoostError {}
+
+/** The request itself is at fault, as with a bad file, so a repeat will not help. */
+export class Rejected extends NotExecuted {}
+
+/** The tenant has all the databases or bytes that it may. Reads and deletions still work. */
+export class QuotaExceeded extends Rejected {}
+
+/** An operator has revoked the token, or suspended its tenant. */
+export class Blocked extends Rejected {}
+
+/** The tenant was over its rate of requests until the deadline passed. */
+export class RateLimited extends NotExecuted {}
+
+/** The transaction did not commit and never will. Start it again from its first statement. */
+export class TransactionLost extends NotExecuted {}
+
+/** A thread has changed since it was read. Read it again, and then try again. */
+export class Conflict extends NotExecuted {}
+
+/** It may have been applied, or may yet be. Doing it again could apply it twice. */
+export class OutcomeUnknown extends RoostError {}
+
+/** The codes that have a class of their own, once it is known that no copy has applied. */
+export const REFUSALS: ReadonlyMap<string, typeof NotExecuted> = new Map([
+  ["DATABASE_QUOTA_EXCEEDED", QuotaExceeded],
+  ["STORAGE_QUOTA_EXCEEDED", QuotaExceeded],
+  ["TOKEN_REVOKED", Blocked],
+  ["TENANT_SUSPENDED", Blocked],
+  ["RATE_LIMITED", RateLimited],
+]);
+
+export function hasCode(error: unknown, code: string): boolean {
+  return error instanceof RoostError && error.code === code;
+}

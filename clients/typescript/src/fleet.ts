@@ -1,0 +1,193 @@
+/** The one way to retry: the same key and the same bytes, node after node, until a deadline. */
+
+import { NotExecuted, OutcomeUnknown, REFUSALS, Rejected, type RoostError } from "./errors.js";
+import { jsonOf, type Reply, send } from "./http.js";
+import { randomId } from "./names.js";
+import { type Failure, FROM_THE_OWNER, judge, MALFORMED } from "./verdicts.js";
+
+export interface ClientOptions {
+  /** A token, or a function that is asked for one before each request. */
+  token?: string | (() => string | Promise<string>) | undefined;
+  /** How long a call goes on retrying: 60,000, and at most 300,000. */
+  deadlineMs?: number;
+}
+
+/** A request, apart from the node that it goes to. */
+export interface Call {
+  method: "GET" | "POST" | "PUT" | "DELETE";
+  path: string;
+  body?: string | Blob;
+  strict?: boolean;
+  /** How long the first attempt may go unanswered. */
+  patienceMs?: number;
+  /** Counts only if it is sooner than the client's. */
+  deadlineMs?: number;
+  /** An attempt that is under way may outlast the deadline. */
+  isBulk?: boolean;
+  /** False for a step inside a transaction, which commits only if we go on to ask for that. */
+  mayCommit?: boolean;
+}
+
+/** A node holds a request for 20 s across a failover, so one that is silent for longer is stuck. */
+export const HOLD_PATIENCE_MS = 25_000;
+const DEFAULT_DEADLINE_MS = 60_000;
+// A key is remembered for ten minutes. The other half is slack, for a repeat that is slow to arrive.
+const MAX_DEADLINE_MS = 300_000;
+// No node is to take a copy later than this after the call began, however long a proxy has held it.
+const LAST_ARRIVAL_MS = 480_000;
+// A frozen node never answers. A repeat is safe, so we soon try another, and wait longer each time.
+const FIRST_PATIENCE_MS = 5000;
+const FIRST_PAUSE_MS = 100;
+const LONGEST_PAUSE_MS = 2000;
+const KEY_STAMP = /after-[0-9a-f]{8}-/;
+
+/** The nodes that a client knows. It keeps to one of them until that one fails. */
+export class Fleet {
+  readonly #urls: string[];
+  readonly #token: ClientOptions["token"];
+  readonly #deadlineMs: number;
+  #preferred: number;
+
+  constructor(urls: string | readonly string[], options: ClientOptions) {
+    this.#urls = [urls].flat().map(nodeUrl);
+    this.#token = options.token;
+    this.#deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
+    this.#preferred = Math.floor(Math.random() * this.#urls.length);
+    if (this.#urls.length === 0) throw new RangeError("give the URL of at least one node");
+    if (!(this.#deadlineMs > 0 && this.#deadlineMs <= MAX_DEADLINE_MS)) {
+      throw new RangeError(`deadlineMs must be over 0 and at most ${MAX_DEADLINE_MS}`);
+    }
+  }
+
+  /** A node's reply has `field`. A proxy's own page can come with a 200 too. */
+  json<T>(call: Call, field: keyof T): Promise<T> {
+    return this.call(call, (reply) => {
+      const body = jsonOf(reply);
+      return body && field in body ? (body as T) : undefined;
+    });
+  }
+
+  /** @param accept Reads a 200, or gives undefined if that is not a node's whole answer. */
+  async call<T>(call: Call, accept: (reply: Reply) => T | undefined): Promise<T> {
+    const copies = new Copies(call);
+    const deadlineMs = Math.min(this.#deadlineMs, call.deadlineMs ?? Infinity);
+    const leftMs = (): number => deadlineMs - copies.ageMs();
+    let node = this.#preferred;
+    let patienceMs = call.patienceMs ?? FIRST_PATIENCE_MS;
+    let pauseMs = FIRST_PAUSE_MS;
+    for (let attempt = 1; ;) {
+      const headers = { ...(await this.#headers(call)), ...copies.headers() };
+      const waitMs = Math.min(patienceMs, call.isBulk ? copies.keyLeftMs() : leftMs());
+      const [url, sentMs] = [this.#urls[node] + call.path, Date.now()];
+      const outcome = await send({ method: call.method, url, headers, body: call.body, waitMs });
+      const answer = "status" in outcome && outcome.status === 200 ? accept(outcome) : undefined;
+      if (answer !== undefined) return answer;
+
+      const failure = judge(outcome);
+      copies.note(failure);
+      if ((leftMs() > 0 || call.isBulk) && copies.amend(failure, sentMs)) continue;
+      const source = `from ${this.#urls[node]}, attempt ${attempt}`;
+      const endsRound = attempt++ % this.#urls.length === 0;
+      if (failure.verdict === "rejected" || (failure.verdict === "untrusted" && endsRound)) {
+        throw copies.error(failure, source);
+      }
+      node = (node + 1) % this.#urls.length;
+      this.#preferred = node;
+      if ("breakdown" in outcome && outcome.breakdown === "silent") patienceMs *= 2;
+      const leastMs = Math.max(failure.retryAfterMs ?? 0, endsRound ? pauseMs : 0);
+      if (endsRound) pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+      const sleepMs = leastMs * (1 + Math.random() / 2);
+      if (sleepMs >= leftMs()) throw copies.error(failure, source);
+      await new Promise((resolve) => setTimeout(resolve, sleepMs));
+      // The machine may have been suspended meanwhile, for longer than a key lasts.
+      if (leftMs() <= 0) throw copies.error(failure, source);
+    }
+  }
+
+  async #headers({ strict }: Call): Promise<Record<string, string>> {
+    const headers: Record<string, string> = strict ? { "Roost-Read": "strict" } : {};
+    if (this.#token === undefined) return headers;
+    const token = (typeof this.#token === "function" ? await this.#token() : this.#token).trim();
+    // Otherwise `fetch` would fail as if the network had, and quote the token in its message.
+    if (!/^[ -~]+$/.test(token)) {
+      throw new RangeError("the token is empty or malformed; `roost token create` makes one");
+    }
+    return { ...headers, Authorization: `Bearer ${token}` };
+  }
+}
+
+/** The copies of one call: the key and the date that they share, and whether one may have applied. */
+class Copies {
+  readonly #call: Call;
+  readonly #beganMs = Date.now();
+  readonly #beganSteadyMs = performance.now();
+  #key = randomId();
+  /** How far a node's clock is ahead of ours, once it has told us. */
+  #leadMs: number | undefined;
+  /** One of our own copies had no clear answer. */
+  #isInDoubt = false;
+  /** One of our own copies was refused, and a proxy may have sent another before it. */
+  #wasRefused = false;
+
+  constructor(call: Call) {
+    this.#call = call;
+  }
+
+  /** The steady clock stops while a machine is suspended, but a key goes on ageing. */
+  ageMs(): number {
+    return Math.max(Date.now() - this.#beganMs, performance.now() - this.#beganSteadyMs);
+  }
+
+  /** A repeat must not still be under way when the key of an earlier copy expires. */
+  keyLeftMs(): number {
+    return this.#isInDoubt ? LAST_ARRIVAL_MS - this.ageMs() : Infinity;
+  }
+
+  headers(): Record<string, string> {
+    const lastMs = this.#beganMs + LAST_ARRIVAL_MS + (this.#leadMs ?? 0);
+    return { "Idempotency-Key": this.#key, "Roost-Not-After": String(Math.round(lastMs / 1000)) };
+  }
+
+  note({ verdict, code }: Failure): void {
+    if (this.#call.method === "GET") return;
+    this.#isInDoubt ||= verdict === "in doubt" || code === "DAMAGED" || code === "REPLY_DELETED";
+    this.#wasRefused ||= verdict === "busy" || verdict === "rejected";
+  }
+
+  /** Changes the date or the key if a refusal asks for that, and says whether it did. */
+  amend({ code, message, nodeTimeMs }: Failure, sentMs: number): boolean {
+    // We were still waiting for the copy that came too late, so it is a clock that is wrong.
+    if (code === "TOO_LATE" && nodeTimeMs !== undefined && this.#leadMs === undefined) {
+      this.#leadMs = nodeTimeMs - sentMs;
+      return true;
+    }
+    // The node cannot tell a repeat from a new request, but we know that no copy of ours has run.
+    const stamp = code === "KEYS_LOST" && !this.#isInDoubt && KEY_STAMP.exec(message)?.[0];
+    if (!stamp || this.#key.startsWith(stamp)) return false;
+    this.#key = stamp + randomId();
+    return true;
+  }
+
+  error({ code, message, verdict }: Failure, source: string): RoostError {
+    const text = `${message} (${source})`;
+    if (!FROM_THE_OWNER.has(code)) {
+      if (this.#isInDoubt) return new OutcomeUnknown(code, text);
+      if (this.#wasRefused && this.#call.mayCommit !== false && !MALFORMED.has(code)) {
+        return new OutcomeUnknown(code, `${text}; a proxy may have sent another copy before`);
+      }
+    }
+    const mayPass = verdict !== "rejected" && verdict !== "untrusted";
+    return new (REFUSALS.get(code) ?? (mayPass ? NotExecuted : Rejected))(code, text);
+  }
+}
+
+function nodeUrl(text: string): string {
+  const url = URL.canParse(text) ? new URL(text) : undefined;
+  const isPlain = url && /^https?:$/.test(url.protocol) && url.href === url.origin + url.pathname;
+  if (!isPlain || url.pathname.includes("/db/")) {
+    throw new RangeError(
+      `${JSON.stringify(text)} is not a node's URL, such as http://127.0.0.1:8080`,
+    );
+  }
+  return url.href.replace(/\/+$/, "");
+}

@@ -1,0 +1,70 @@
+/** Sends a request once, and says how far it got. It needs only the standard `fetch`. */
+
+export interface Send {
+  method: string;
+  url: string;
+  headers: Record<string, string>;
+  body: string | Blob | undefined;
+  /** How long the node may be silent. */
+  waitMs: number;
+}
+
+export interface Reply {
+  url: string;
+  status: number;
+  headers: Headers;
+  body: Uint8Array<ArrayBuffer>[];
+}
+
+export interface NoReply {
+  /** After `unreached` and `untrusted`, none of the request was sent. */
+  breakdown: "unreached" | "untrusted" | "silent" | "broken";
+  message: string;
+}
+
+const UNREACHED = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
+const UNTRUSTED = /CERT|UNABLE_TO_VERIFY/;
+
+export async function send({ url, waitMs, ...request }: Send): Promise<Reply | NoReply> {
+  const silence = new AbortController();
+  let timer = setTimeout(() => silence.abort(), waitMs);
+  try {
+    const response = await fetch(url, { ...request, redirect: "manual", signal: silence.signal });
+    const body: Uint8Array<ArrayBuffer>[] = [];
+    const reader = response.body?.getReader();
+    for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+      body.push(chunk.value);
+      clearTimeout(timer);
+      timer = setTimeout(() => silence.abort(), waitMs);
+    }
+    return { url, status: response.status, headers: response.headers, body };
+  } catch (error) {
+    if (silence.signal.aborted) return { breakdown: "silent", message: "the node did not answer" };
+    return breakdownOf(error as Error);
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** The body, if it is a JSON object. A proxy's own page is not. */
+export function jsonOf({ body }: Reply): Record<string, unknown> | undefined {
+  const decoder = new TextDecoder();
+  const parts = body.map((chunk, index) =>
+    decoder.decode(chunk, { stream: index < body.length - 1 }),
+  );
+  try {
+    return Object(JSON.parse(parts.join("")));
+  } catch {
+    return undefined;
+  }
+}
+
+/** A browser never says why a request failed, so there every failure counts as `broken`. */
+function breakdownOf(error: Error): NoReply {
+  const cause = (error.cause ?? error) as { code?: string; syscall?: string; message?: string };
+  const code = String(cause.code);
+  const message = cause.message || code;
+  if (UNREACHED.test(code) || cause.syscall === "connect")
+    return { breakdown: "unreached", message };
+  return { breakdown: UNTRUSTED.test(code) ? "untrusted" : "broken", message };
+}

@@ -1,0 +1,20 @@
+/** A client for Roost: a small, durable SQLite database for every entity. */
+
+export { Client } from "./client.js";
+export type { Database, Description } from "./database.js";
+export {
+  Blocked,
+  Conflict,
+  NotExecuted,
+  OutcomeUnknown,
+  QuotaExceeded,
+  RateLimited,
+  Rejected,
+  RoostError,
+  SqlError,
+  TransactionLost,
+} from "./errors.js";
+export type { ClientOptions } from "./fleet.js";
+export type { Args, Argument, Result, Statement, Value } from "./hrana.js";
+export { databaseName } from "./names.js";
+export type { Transaction } from "./transaction.js";

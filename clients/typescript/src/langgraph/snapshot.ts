@@ -1,0 +1,103 @@
+/** Some of a thread's checkpoints, read at one moment and deserialized when they are asked for. */
+
+import type {
+  Checkpoint,
+  CheckpointMetadata,
+  CheckpointPendingWrite,
+  SerializerProtocol,
+} from "@langchain/langgraph-checkpoint";
+import type { Database } from "../database.js";
+import type { Value } from "../hrana.js";
+import { join, type Piece, type Tip } from "./pieces.js";
+import { type Query, readRows } from "./reading.js";
+import * as sql from "./sql.js";
+
+type Typed = [type: string, data: Uint8Array];
+type CheckpointRow = [ns: string, id: string, parent: string | null, ...Typed, ...Typed];
+type PieceRow = [string, string, string, string, string | null, number, Uint8Array];
+type WriteRow = [ns: string, checkpoint: string, task: string, channel: string, ...Typed];
+
+export interface Stored {
+  ns: string;
+  id: string;
+  parent: string | null;
+  metadata: Typed;
+  body: Typed;
+}
+
+export function keyOf(...parts: string[]): string {
+  return JSON.stringify(parts);
+}
+
+export class Snapshot {
+  readonly threadId: string | undefined;
+  readonly stamp: string | null;
+  /** The latest first. */
+  readonly checkpoints: Stored[];
+  readonly #serde: SerializerProtocol;
+  readonly #pieces = new Map<string, Piece & { type: string }>();
+  readonly #writes = new Map<string, WriteRow[]>();
+
+  /** @param choice From `sql.latest` or `sql.LINEAGE`, with its arguments. */
+  static async read(
+    database: Database,
+    serde: SerializerProtocol,
+    choice: Query,
+  ): Promise<Snapshot> {
+    const contents = sql.contentsOf(choice[0]).map((query): Query => [query, choice[1]]);
+    return new Snapshot(serde, await readRows(database, [[sql.GET_THREAD, []], ...contents]));
+  }
+
+  private constructor(
+    serde: SerializerProtocol,
+    [thread, checkpoints, pieces, writes]: Value[][][],
+  ) {
+    this.#serde = serde;
+    [this.threadId, this.stamp = null] = (thread?.[0] ?? []) as string[];
+    this.checkpoints = (checkpoints as CheckpointRow[]).map(([ns, id, parent, ...rest]) => {
+      return { ns, id, parent, metadata: [rest[0], rest[1]], body: [rest[2], rest[3]] };
+    });
+    for (const [ns, channel, version, type, base, shared, data] of pieces as PieceRow[]) {
+      this.#pieces.set(keyOf(ns, channel) + version, { type, base, shared, data });
+    }
+    for (const row of writes as WriteRow[]) {
+      const key = keyOf(row[0], row[1]);
+      if (!this.#writes.has(key)) this.#writes.set(key, []);
+      this.#writes.get(key)?.push(row);
+    }
+  }
+
+  metadata(stored: Stored): Promise<CheckpointMetadata> {
+    return this.#serde.loadsTyped(...stored.metadata);
+  }
+
+  /** @param tips Is told the bytes of each value, by namespace and channel. */
+  async checkpoint({ ns, body }: Stored, tips?: Map<string, Tip>): Promise<Checkpoint> {
+    const checkpoint: Checkpoint = await this.#serde.loadsTyped(...body);
+    for (const [channel, version] of Object.entries(checkpoint.channel_versions)) {
+      const key = keyOf(ns, channel);
+      const last = this.#pieces.get(key + version);
+      // An empty channel has a version and no value.
+      if (!last) continue;
+      const tip = join(String(version), (link) => this.#pieces.get(key + link));
+      tips?.set(key, tip);
+      checkpoint.channel_values[channel] = await this.#serde.loadsTyped(last.type, tip.bytes);
+    }
+    return checkpoint;
+  }
+
+  writes({ ns, id }: Stored): Promise<CheckpointPendingWrite[]> {
+    const load = async ([
+      ,
+      ,
+      task,
+      channel,
+      ...value
+    ]: WriteRow): Promise<CheckpointPendingWrite> => [
+      task,
+      channel,
+      await this.#serde.loadsTyped(...value),
+    ];
+    return Promise.all((this.#writes.get(keyOf(ns, id)) ?? []).map(load));
+  }
+}
