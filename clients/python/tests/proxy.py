@@ -32,6 +32,7 @@ PROXY_TIMEOUT = Fault(forwards=True, status=408)
 RETRY = Fault(status=503, code="RETRY")
 OVERLOADED = Fault(status=429, code="OVERLOADED")
 EXPIRED = Fault(status=401, code="TOKEN_EXPIRED")
+FORBIDDEN = Fault(status=403, code="FORBIDDEN")
 KEYS_LOST = Fault(status=409, code="KEYS_LOST", message="begins with after-0123abcd- and so on")
 
 

@@ -24,7 +24,7 @@ from langgraph.errors import GraphInterrupt
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.pregel._loop import SyncPregelLoop
 from langgraph.types import Command, Durability, RetryPolicy, StateUpdate, interrupt
-from proxy import EXPIRED, Proxy
+from proxy import FORBIDDEN, Proxy
 
 import roost
 from roost.langgraph import RoostSaver
@@ -681,7 +681,7 @@ def test_a_run_whose_subgraph_could_not_save_does_not_stop_quietly_at_its_breakp
 
     def refuse_the_subgraphs_saves() -> None:
         if len(proxy.seen) == 2:
-            proxy.faults = [EXPIRED] * (1 if durability == "exit" else 99)
+            proxy.faults = [FORBIDDEN] * (1 if durability == "exit" else 99)
 
     proxy.after_each = refuse_the_subgraphs_saves
     with pytest.raises(roost.Rejected):
@@ -798,7 +798,7 @@ def test_a_subgraph_that_could_not_be_read_is_not_begun_again_by_a_retry(
 ) -> None:
     def refuse_the_subgraphs_read() -> None:
         if len(proxy.seen) == 1:
-            proxy.faults = [EXPIRED]
+            proxy.faults = [FORBIDDEN]
 
     graph = with_a_subgraph(proxied, RetryPolicy(initial_interval=0, jitter=False))
     graph.invoke({"log": []}, thread(name))
@@ -826,7 +826,7 @@ def test_a_node_may_handle_the_failure_of_a_graph_that_has_a_thread_of_its_own(
     client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
 ) -> None:
     def call(state: Turns) -> Any:
-        proxy.faults = [EXPIRED]
+        proxy.faults = [FORBIDDEN]
         with pytest.raises(roost.Rejected):
             child.invoke({"log": []}, thread(f"{name}-child"))
         return child.invoke({"log": []}, thread(f"{name}-child"))

@@ -20,6 +20,9 @@ Json: TypeAlias = dict[str, Any]
 CLOSE: Json = {"type": "close"}
 GET_AUTOCOMMIT: Json = {"type": "get_autocommit"}
 
+_JSON = json.JSONEncoder(
+    separators=(",", ":"), ensure_ascii=False, allow_nan=False, check_circular=False
+)
 _COMMENT = re.compile(r"--[^\n]*|/\*.*?(?:\*/|\Z)", re.DOTALL)
 _TO_SAVEPOINT = r"""(\s+TRANSACTION(\s+\w+)?)?\s+TO[\s"'`\[]"""
 _ENDING = re.compile(
@@ -42,8 +45,7 @@ class Result:
 
 
 def pipeline(requests: Sequence[Json], baton: str | None) -> bytes:
-    body = {"baton": baton, "requests": requests}
-    return json.dumps(body, separators=(",", ":"), ensure_ascii=False, allow_nan=False).encode()
+    return _JSON.encode({"baton": baton, "requests": requests}).encode()
 
 
 def execute(statement: Statement) -> Json:

@@ -44,7 +44,7 @@ class Reply(NamedTuple):
     """For a refusal, both ends of its connection as we see them, spelt as in `Roost-Connection`."""
 
     def json(self) -> Any:
-        return json.loads(self.body)
+        return json.loads(self.body.decode())
 
 
 class Breakdown(enum.Enum):
