@@ -44,6 +44,7 @@ When you add a file, add its line here.
 - [quarantine](quarantine.md): SQL that crashes a node is refused on evidence from the thread that crashed.
 - [laps](laps.md): The preprocessor makes SQLite's loops count themselves, and one that does not stop is jumped out of.
 - [websocket](websocket.md): A WebSocket is a client of the HTTP path, not a tunnel to the owner.
+- [clients](clients.md): The Python client's transports, and making LangGraph.js wait.
 - [checkpointer](checkpointer.md): What a LangGraph save sends.
 - [session-compaction](session-compaction.md): An agent's history is replaced by its summary in one transaction.
 

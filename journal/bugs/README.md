@@ -29,7 +29,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) |
 | [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused) |
 | [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet got little done, and did not recover (the collapse is fixed, and the marks on goodput and on the time to recover are still missed) |
-| [proxy_repeat_refused](proxy_repeat_refused.md) | wrong answer | Behind a proxy that retries, the Python client said "nothing was applied" of a write that was (fixed for a damaged database; open for a repeat that is refused for its token or for load) |
 | [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) |
 | [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) |
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) |
@@ -179,6 +178,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [prune_after_restore](prune_after_restore.md) | lost data | A prune emptied a LangGraph thread that had just been restored |
 | [prune_wipes_a_subgraph](prune_wipes_a_subgraph.md) | lost data | After a prune, going on from the latest checkpoint by its id wiped a subgraph's memory |
 | [pruned_ancestors_cut_a_channel](pruned_ancestors_cut_a_channel.md) | wrong answer | After or beside a prune, a LangGraph `DeltaChannel` read back short |
+| [proxy_repeat_refused](proxy_repeat_refused.md) | wrong answer | Behind a proxy that retries, our clients said "nothing was applied" of a write that was |
 | [python_import_wal](python_import_wal.md) | lost data | `import_file` left out the rows in a `-wal` file |
 | [quarantine_loses_tenant](quarantine_loses_tenant.md) | false refusal | Tokens that named only a scope were quarantined with the operators |
 | [quota_not_measured](quota_not_measured.md) | wrong answer | `roost tenant quota` succeeded without measuring, and the tenant passed its quota |

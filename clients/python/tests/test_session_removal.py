@@ -106,7 +106,9 @@ async def test_a_clear_whose_worker_died_half_way_is_finished_by_the_next(
 ) -> None:
     session, other = RoostSession(name, proxied), RoostSession(name, client)
     await session.add_items(said("old"))
-    proxy.after_each = lambda: proxy.faults.extend([FORBIDDEN] * (b"TRIGGER" in proxy.seen[-1].body))
+    proxy.after_each = lambda: proxy.faults.extend(
+        [FORBIDDEN] * (b"TRIGGER" in proxy.seen[-1].body)
+    )
     with pytest.raises(roost.OutcomeUnknown):
         await session.clear_session()
     assert await other.get_items() == []
