@@ -928,7 +928,7 @@ def test_a_delta_channel_can_be_added_after_a_prune(client: roost.Client, name: 
 
 
 @pytest.mark.parametrize("strategy", ["keep_latest", "delete"])
-@pytest.mark.parametrize("reads", [1, 3])
+@pytest.mark.parametrize("reads", [1, 2])
 def test_a_delta_channel_that_is_pruned_while_it_is_read_is_not_cut_short(
     client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, strategy: str, reads: int
 ) -> None:
@@ -944,9 +944,12 @@ def test_a_delta_channel_that_is_pruned_while_it_is_read_is_not_cut_short(
             saver.prune([name], strategy=strategy)
 
     take_turns()
+    whole = counting(saver).get_state(thread(name)).values
     proxy.after_each = prune
-    with pytest.raises(roost.Conflict):
-        counting(RoostSaver(proxied)).get_state(thread(name))
+    # The first request reads the checkpoint, and the second all its ancestors.
+    with pytest.raises(roost.Conflict) if reads == 1 else contextlib.nullcontext():
+        assert counting(RoostSaver(proxied)).get_state(thread(name)).values == whole
+    assert len(proxy.seen) == 2
 
 
 @pytest.mark.parametrize("durability", ["sync", "async", "exit"])

@@ -74,7 +74,7 @@ def read(database: Operations, queries: Sequence[Query]) -> Plan[list[list[Row]]
     try:
         return [result.rows for result in (yield from database.batch(queries))]
     except Error as error:
-        if not _is_too_large(error):
+        if not is_too_large(error):
             raise
     for _ in range(_PAGED_READ_TRIES - 1):
         with contextlib.suppress(TransactionLost):
@@ -104,7 +104,7 @@ def _pages(stream: Stream, query: Query) -> Plan[list[Row]]:
             page = f"SELECT * FROM ({sql}) LIMIT {limit} OFFSET {len(rows)}"
             more = (yield from stream.execute((page, args))).rows
         except SqlError as error:
-            if limit == 1 or not _is_too_large(error):
+            if limit == 1 or not is_too_large(error):
                 raise
             limit = max(limit // 4, 1)
             continue
@@ -114,7 +114,7 @@ def _pages(stream: Stream, query: Query) -> Plan[list[Row]]:
         limit *= 2
 
 
-def _is_too_large(error: Error) -> bool:
+def is_too_large(error: Error) -> bool:
     return error.code == "RESPONSE_TOO_LARGE"
 
 

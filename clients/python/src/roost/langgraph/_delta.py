@@ -1,59 +1,33 @@
-"""Gathers what a `DeltaChannel` is rebuilt from, and notices if some of it has gone."""
+"""Gathers what a `DeltaChannel` is rebuilt from, and notices if some of it has gone. No I/O."""
 
 from collections.abc import Sequence
 
-from langchain_core.runnables import RunnableConfig
-from langgraph.checkpoint.base import CheckpointTuple, DeltaChannelHistory, get_checkpoint_id
+from langgraph.checkpoint.base import DeltaChannelHistory
+from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .._errors import Conflict
-from ._sql import THREAD_CHANGED
-
-EVEN_IF_PRUNED = "__roost_even_if_pruned"
+from ._stored import Checkpoints, Stored
 
 
-def even_if_pruned(config: RunnableConfig) -> RunnableConfig:
-    """For a read that may see what a prune has kept only as an ancestor."""
-    return {"configurable": {**config["configurable"], EVEN_IF_PRUNED: True}}
+def gather(
+    start: Stored, among: Checkpoints, channels: Sequence[str], serde: SerializerProtocol
+) -> dict[str, DeltaChannelHistory] | None:
+    """Walks through the parents of `start` until each channel has a snapshot.
 
-
-class Ancestry:
-    """A walk from a checkpoint through its parents, until each channel has a snapshot.
-
-    LangGraph's own walk takes a parent that is missing for the start of the thread, and so gives
-    a value that never was if the thread has been pruned or deleted.
+    Returns None if a parent that is needed is missing. LangGraph's own walk takes that for the
+    start of the thread, and so gives a value that never was if the thread has been pruned.
     """
-
-    def __init__(self, config: RunnableConfig, channels: Sequence[str]) -> None:
-        self.next: RunnableConfig | None = config if channels else None
-        self.histories: dict[str, DeltaChannelHistory] = {it: {"writes": []} for it in channels}
-        self._unseeded = set(channels)
-        self._oldest: CheckpointTuple | None = None
-
-    def add(self, found: CheckpointTuple | None) -> None:
-        """Takes what was read for `next`."""
-        if found is None:
-            self._check_nothing_is_missing()
-            self.next = None
-            return
-        # The first checkpoint's own writes come after it.
-        if self._oldest is not None:
-            values, writes = found.checkpoint["channel_values"], found.pending_writes or []
-            for channel in self._unseeded:
-                self.histories[channel]["writes"][:0] = [it for it in writes if it[1] == channel]
-                if channel in values:
-                    self.histories[channel]["seed"] = values[channel]
-            self._unseeded -= values.keys()
-        self._oldest = found
-        self.next = None
-        if self._unseeded and found.parent_config:
-            self.next = even_if_pruned(found.parent_config)
-
-    def _check_nothing_is_missing(self) -> None:
-        if self._oldest is None:
-            is_missing = bool(self.next and get_checkpoint_id(self.next))
-        else:
+    histories: dict[str, DeltaChannelHistory] = {name: {"writes": []} for name in channels}
+    unseeded, oldest = set(channels), start
+    # The writes of `start` itself come after it.
+    while unseeded and oldest.parent:
+        if (parent := among.get((oldest.ns, oldest.parent))) is None:
             # A channel that had no version yet had never been written.
-            is_missing = not self._unseeded.isdisjoint(self._oldest.checkpoint["channel_versions"])
-        if is_missing:
-            message = "what this checkpoint is rebuilt from has been pruned or deleted"
-            raise Conflict(THREAD_CHANGED, message)
+            versions = oldest.without_values(serde)["channel_versions"]
+            return histories if unseeded.isdisjoint(versions) else None
+        for name in unseeded:
+            histories[name]["writes"][:0] = parent.pending_writes(serde, name)
+            if name in parent.channels:
+                histories[name]["seed"] = parent.values(serde)[0][name]
+        unseeded -= parent.channels.keys()
+        oldest = parent
+    return histories

@@ -19,7 +19,6 @@ from .._async import AsyncClient
 from .._databases import Databases
 from .._plan import Plan
 from .._sync import Client
-from ._delta import Ancestry
 from ._loop import install_loops
 from ._pieces import Hints
 from ._run import in_run
@@ -75,20 +74,16 @@ class RoostSaver(BaseCheckpointSaver[str]):
     def get_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
     ) -> Mapping[str, DeltaChannelHistory]:
-        ancestry = Ancestry(config, channels)
         with in_run(config):
-            while ancestry.next:
-                ancestry.add(self.get_tuple(ancestry.next))
-        return ancestry.histories
+            plan = self._thread_of(config).delta_histories(config, channels)
+            return self._databases.run(plan)
 
     async def aget_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
     ) -> Mapping[str, DeltaChannelHistory]:
-        ancestry = Ancestry(config, channels)
         with in_run(config):
-            while ancestry.next:
-                ancestry.add(await self.aget_tuple(ancestry.next))
-        return ancestry.histories
+            plan = self._thread_of(config).delta_histories(config, channels)
+            return await self._databases.arun(plan)
 
     def list(
         self,
@@ -100,9 +95,9 @@ class RoostSaver(BaseCheckpointSaver[str]):
     ) -> Iterator[CheckpointTuple]:
         plan = self._thread_of(config).find(config or {}, filter or {}, before, limit)
         with in_run(config):
-            for place in self._databases.run(plan):
-                if found := self.get_tuple(place):
-                    yield found
+            listing = self._databases.run(plan)
+            while listing.unread:
+                yield from self._databases.run(listing.next_page())
 
     async def alist(
         self,
@@ -114,8 +109,9 @@ class RoostSaver(BaseCheckpointSaver[str]):
     ) -> AsyncIterator[CheckpointTuple]:
         plan = self._thread_of(config).find(config or {}, filter or {}, before, limit)
         with in_run(config):
-            for place in await self._databases.arun(plan):
-                if found := await self.aget_tuple(place):
+            listing = await self._databases.arun(plan)
+            while listing.unread:
+                for found in await self._databases.arun(listing.next_page()):
                     yield found
 
     def put(

@@ -113,20 +113,46 @@ EXPECT_ANSWERS = expect(
 
 # See UNLIST_BEFORE.
 IS_LISTED = "json_type(versions, '$.__pruned__') IS NULL"
-# These four take a namespace, and a checkpoint's id or NULL for the latest.
+
+
+def _get(wanted: str, only: str = "") -> list[str]:
+    """Four queries for the rows of the checkpoints in a table `wanted(ns, id)`.
+
+    Checkpoints share the pieces of a value that has grown, and each piece is sent once.
+    """
+    checkpoints = "FROM wanted CROSS JOIN checkpoints c USING (ns, id)"
+    channels = f"""{checkpoints}, json_each(c.versions) j
+  CROSS JOIN channels v ON v.ns = c.ns AND v.channel = j.key AND v.version = j.value {only}"""
+    return [
+        f"""WITH RECURSIVE {wanted} SELECT c.ns, c.id, parent, metadata_type, metadata, type, data,
+  (SELECT max(id) FROM checkpoints WHERE ns = c.ns), {_LAST_WRITE}, {IS_LISTED} {checkpoints}""",
+        f"WITH RECURSIVE {wanted} SELECT c.ns, c.id, v.channel, v.type, v.head, v.body {channels}",
+        f"""WITH RECURSIVE {wanted}, needed(digest) AS (
+  SELECT v.body {channels} UNION SELECT base FROM needed JOIN pieces USING (digest))
+  SELECT digest, base, data FROM needed JOIN pieces USING (digest)""",
+        f"""WITH RECURSIVE {wanted} SELECT w.ns, id, task, channel, type, data
+  FROM wanted CROSS JOIN writes w ON w.ns = wanted.ns AND checkpoint = id {only}
+  ORDER BY w.ns, id, path, task, idx""",
+    ]
+
+
 _ID = "coalesce(?2, (SELECT max(id) FROM checkpoints WHERE ns = ?1))"
-_CHANNELS = f"""FROM checkpoints c, json_each(c.versions) j
-  CROSS JOIN channels v ON v.ns = c.ns AND v.channel = j.key AND v.version = j.value
-  WHERE c.ns = ?1 AND c.id = {_ID}"""
-GET_CHECKPOINT = f"""SELECT id, parent, metadata_type, metadata, type, data,
-  (SELECT max(id) FROM checkpoints WHERE ns = ?1), {_LAST_WRITE}, {IS_LISTED}
-  FROM checkpoints WHERE ns = ?1 AND id = {_ID}"""
-GET_CHANNELS = f"SELECT v.channel, v.type, v.head, v.body {_CHANNELS}"
-GET_PIECES = f"""WITH RECURSIVE needed(digest) AS (
-  SELECT v.body {_CHANNELS} UNION SELECT base FROM needed JOIN pieces USING (digest))
-  SELECT digest, base, data FROM needed JOIN pieces USING (digest)"""
-GET_WRITES = f"""SELECT task, channel, type, data FROM writes
-  WHERE ns = ?1 AND checkpoint = {_ID} ORDER BY path, task, idx"""
+# It takes a namespace, and a checkpoint's id or NULL for the latest.
+GET_ONE = _get(f"wanted(ns, id) AS (SELECT ?1, {_ID})")
+# It takes a JSON list of pairs of a namespace and an id.
+GET_MANY = _get("wanted(ns, id) AS (SELECT value ->> 0, value ->> 1 FROM json_each(?1))")
+# As GET_ONE, but only for the DeltaChannels in a JSON list, and with the checkpoint's ancestors
+# back to a snapshot of each.
+GET_ANCESTRY = _get(
+    f"""line(id, name, is_start) AS (
+  SELECT {_ID}, value, 1 FROM json_each(?3)
+  UNION SELECT c.parent, name, 0 FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id
+  WHERE is_start OR NOT EXISTS (SELECT 1 FROM json_each(c.versions) j
+    CROSS JOIN channels v ON v.ns = ?1 AND v.channel = j.key AND v.version = j.value
+    WHERE j.key = name)),
+  wanted(ns, id) AS (SELECT DISTINCT ?1, id FROM line)""",
+    only="AND +channel IN (SELECT value FROM json_each(?3))",
+)
 
 LIST = """SELECT id, ns, metadata_type, metadata FROM checkpoints
   WHERE {} ORDER BY id DESC, ns DESC LIMIT ?"""

@@ -1,10 +1,8 @@
-"""What can be asked of one LangGraph thread, as plans."""
+"""The changes to one LangGraph thread, as plans."""
 
 import json
-import secrets
 import zlib
-from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeAlias
 
 from langchain_core.runnables import RunnableConfig
@@ -13,60 +11,29 @@ from langgraph.checkpoint.base import (
     ChannelVersions,
     Checkpoint,
     CheckpointMetadata,
-    CheckpointTuple,
     get_checkpoint_id,
     get_serializable_checkpoint_metadata,
 )
-from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
 from .._databases import inserts, lacks_table, or_empty, read
 from .._errors import Conflict, Error, Rejected, SqlError
 from .._hrana import Row, Statement, Value
-from .._operations import Operations
 from .._plan import Plan
 from .._stream import Stream
 from . import _sql as sql
-from ._delta import EVEN_IF_PRUNED, even_if_pruned
-from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, join
+from ._pieces import HEAD_BYTES, INLINE_BYTES, Piece, Tips, cut
+from ._reader import Reader, namespace
 from ._run import require_watched, run_of
+from ._stored import ReadId
 from ._update import Update, update_of
 
-_PAGE_ROWS = 256
 _REQUEST_BYTES = 4 << 20
 
 _Statements: TypeAlias = Callable[[Tips, bool], tuple[list[Statement], Tips]]
 
 
-class _ReadId(str):
-    """A checkpoint's id as a read gave it, which knows what else that read saw.
-
-    LangGraph hands it back with a run's first writes, and as the parent of its first save. Nothing
-    else tells which run those are of, nor a run that set out from an older checkpoint on purpose
-    from one that another worker has overtaken.
-    """
-
-    run: str
-    latest: str | None
-    last_write: str | None
-    """The mark that the latest run to add to it had left."""
-    written: list[str]
-    """The channel of each pending write."""
-    results: Counter[str]
-    """How many of those are each task's results."""
-    answers: dict[str, bytes]
-    """What each task's interrupts had been answered with."""
-
-
-class Thread:
-    def __init__(
-        self, thread_id: object, database: Operations, serde: SerializerProtocol, hints: Hints
-    ) -> None:
-        self._id = thread_id
-        self._database = database
-        self._serde = serde
-        self._hints = hints
-
+class Thread(Reader):
     def put(
         self,
         config: RunnableConfig,
@@ -76,7 +43,7 @@ class Thread:
     ) -> Plan[RunnableConfig]:
         if metadata.get("source") == "loop" and _is_of_a_run(config):
             require_watched(config)
-        ns, values = _namespace(config), checkpoint["channel_values"]
+        ns, values = namespace(config), checkpoint["channel_values"]
         versions = {name: str(version) for name, version in checkpoint["channel_versions"].items()}
         rebuilt = [*(metadata.get("counters_since_delta_snapshot") or ())]
         row: list[Value] = [
@@ -88,7 +55,7 @@ class Thread:
         expectations = _expect_no_rival(config, checkpoint["id"], metadata)
         if expectations and (parent := get_checkpoint_id(config)):
             expectations.append(_expect_known_results(ns, parent, None))
-            if isinstance(parent, _ReadId):
+            if isinstance(parent, ReadId):
                 expectations.append((sql.PUT_CHILDS_RUN, [ns, parent, parent.run]))
                 expectations += _expect_no_rival_since_read(config, ns, parent)
         if expectations and rebuilt:
@@ -138,28 +105,28 @@ class Thread:
             [WRITES_IDX_MAP.get(channel, index), channel, *self._pack(value)]
             for index, (channel, value) in enumerate(writes)
         ]
-        ns, checkpoint_id = _namespace(config), config["configurable"]["checkpoint_id"]
+        ns, checkpoint_id = namespace(config), config["configurable"]["checkpoint_id"]
         batch: list[Statement] = []
         if results := {index: name for index, name, *_ in rows if name not in WRITES_IDX_MAP}:
             added = [ns, checkpoint_id, task, _json(results)]
             batch.append((sql.EXPECT_NO_CHILD, added))
-            if isinstance(checkpoint_id, _ReadId):
+            if isinstance(checkpoint_id, ReadId):
                 batch.append((sql.PUT_WRITERS, [*added, checkpoint_id.run]))
         if _is_of_a_run(config):
-            if isinstance(checkpoint_id, _ReadId) or self._hints.was_saved(checkpoint_id):
+            if isinstance(checkpoint_id, ReadId) or self._hints.was_saved(checkpoint_id):
                 batch.append((sql.EXPECT_NOT_GONE, [ns, checkpoint_id]))
             if results:
                 batch.append(_expect_known_results(ns, checkpoint_id, task))
-            if isinstance(checkpoint_id, _ReadId):
+            if isinstance(checkpoint_id, ReadId):
                 batch += _expect_no_rival_since_read(config, ns, checkpoint_id)
             elif run := run_of(config):
                 batch.append((sql.MARK_LAST_WRITE, [ns, checkpoint_id, run.id]))
-            if isinstance(root := _root_checkpoint(config), _ReadId):
+            if isinstance(root := _root_checkpoint(config), ReadId):
                 batch += _expect_no_rival_since_read(config, "", root)
             if any(name == INTERRUPT for name, _ in writes):
                 batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
         batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
-        if isinstance(checkpoint_id, _ReadId) and (update := update_of(config)):
+        if isinstance(checkpoint_id, ReadId) and (update := update_of(config)):
             update.writes.setdefault((self._database.name, ns), []).extend(batch)
         elif batch:
             # With no writes, this only claims the checkpoint for a run that resumes from it.
@@ -184,85 +151,6 @@ class Thread:
             else:
                 self._hints.learn(name, tips)
                 return
-
-    def get(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
-        ns, update = _namespace(config), update_of(config) or Update()
-        queries = [sql.GET_CHECKPOINT, sql.GET_CHANNELS, sql.GET_PIECES, sql.GET_WRITES]
-        args = [ns, get_checkpoint_id(config) or None]
-        results = yield from or_empty(read(self._database, [(it, args) for it in queries]), [])
-        if not results:
-            self._hints.forget(self._database.name)
-        if not results or not results[0]:
-            if not get_checkpoint_id(config):
-                update.latest.setdefault((self._database.name, ns), None)
-            elif _is_to_build_on(config) and (yield from self._rows(sql.LATEST)):
-                # It would start from nothing, and hide the thread behind a branch.
-                raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
-            return None
-        [found], channels, pieces, writes = results
-        *row, latest, mark, is_listed = found
-        found_id, parent, metadata_type, metadata, checkpoint_type, packed = row
-        if not is_listed and EVEN_IF_PRUNED not in config["configurable"]:
-            # Its subgraphs may have lost the state that they had then.
-            raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
-        checkpoint_id = _ReadId(found_id)
-        checkpoint_id.run = secrets.token_hex(8)
-        checkpoint_id.latest = update.latest.setdefault((self._database.name, ns), latest)
-        checkpoint_id.last_write = mark
-        checkpoint_id.written = [name for _, name, *_ in writes]
-        checkpoint_id.results = Counter(t for t, name, *_ in writes if name not in WRITES_IDX_MAP)
-        checkpoint_id.answers = {task: data for task, name, _, data in writes if name == RESUME}
-        checkpoint = self._unpack(checkpoint_type, packed)
-        checkpoint["id"] = checkpoint_id
-        checkpoint["channel_values"] = self._values(ns, channels, pieces)
-        return CheckpointTuple(
-            config=self._config(ns, checkpoint_id),
-            checkpoint=checkpoint,
-            metadata=self._unpack(metadata_type, metadata),
-            parent_config=self._config(ns, parent) if parent else None,
-            pending_writes=[(task, name, self._unpack(*value)) for task, name, *value in writes],
-        )
-
-    def _values(self, ns: str, channels: list[Row], pieces: list[Row]) -> dict[str, Any]:
-        by_digest = {digest: (base, packed) for digest, base, packed in pieces}
-        values, tips = {}, {}
-        for name, kind, head, digest in channels:
-            body = b""
-            if digest is not None:
-                body = join(digest, by_digest)
-                tips[ns, name] = Tip(digest, len(body))
-            values[name] = self._serde.loads_typed((kind, head + body))
-        # A run starts by reading, so even a new process sends only what it adds.
-        self._hints.learn(self._database.name, tips)
-        return values
-
-    def find(
-        self,
-        config: RunnableConfig,
-        wanted: Mapping[str, Any],
-        before: RunnableConfig | None,
-        limit: int | None,
-    ) -> Plan[list[RunnableConfig]]:
-        """The checkpoints whose metadata has what is `wanted`, newest first."""
-        conditions: dict[str, list[Value]] = {sql.IS_LISTED: []}
-        if (ns := config["configurable"].get("checkpoint_ns")) is not None:
-            conditions["ns = ?"] = [ns]
-        if only := get_checkpoint_id(config):
-            conditions["id = ?"] = [only]
-        if before is not None and (bound := get_checkpoint_id(before)):
-            conditions["id < ?"] = [bound]
-        found: list[RunnableConfig] = []
-        while limit is None or len(found) < limit:
-            args = [*(value for values in conditions.values() for value in values), _PAGE_ROWS]
-            rows = yield from self._rows((sql.LIST.format(" AND ".join(conditions)), args))
-            for checkpoint_id, ns, *packed in rows:
-                metadata = self._unpack(*packed)
-                if all(metadata.get(key) == value for key, value in wanted.items()):
-                    found.append(even_if_pruned(self._config(ns, checkpoint_id)))
-            if len(rows) < _PAGE_ROWS:
-                break
-            conditions["(id, ns) < (?, ?)"] = list(rows[-1][:2])
-        return found[:limit]
 
     def delete(self) -> Plan[None]:
         self._hints.forget(self._database.name)
@@ -331,40 +219,19 @@ class Thread:
                 raise _conflict() from None
             raise
 
-    def _rows(self, query: Statement) -> Plan[list[Row]]:
-        result = yield from or_empty(self._database.execute(query), None)
-        return [] if result is None else result.rows
-
     def _pack(self, value: object) -> tuple[str, bytes]:
         kind, data = self._serde.dumps_typed(value)
         return kind, zlib.compress(data)
-
-    def _unpack(self, kind: str, packed: bytes) -> Any:
-        return self._serde.loads_typed((kind, zlib.decompress(packed)))
-
-    def _config(self, ns: str, checkpoint_id: str) -> RunnableConfig:
-        place = {"thread_id": self._id, "checkpoint_ns": ns, "checkpoint_id": checkpoint_id}
-        return {"configurable": place}
-
-
-def _namespace(config: RunnableConfig) -> str:
-    return config["configurable"].get("checkpoint_ns") or ""
 
 
 def _is_of_a_run(config: RunnableConfig) -> bool:
     return any(key.startswith("__pregel_") for key in config["configurable"])
 
 
-def _is_to_build_on(config: RunnableConfig) -> bool:
-    """Whether a read is of the checkpoint that a run or an update starts from."""
-    is_for_a_change = bool(run_of(config) or update_of(config))
-    return is_for_a_change and EVEN_IF_PRUNED not in config["configurable"]
-
-
 def _root_checkpoint(config: RunnableConfig) -> str | None:
     """For a running subgraph, the checkpoint that the root graph is at."""
     root: str | None = config["configurable"].get("checkpoint_map", {}).get("")
-    return root if _namespace(config) and _is_of_a_run(config) else None
+    return root if namespace(config) and _is_of_a_run(config) else None
 
 
 def _expect_no_rival(
@@ -374,9 +241,9 @@ def _expect_no_rival(
 
     A checkpoint that was made by hand rests on no read, and is stored as it is.
     """
-    ns, parent, source = _namespace(config), get_checkpoint_id(config), metadata.get("source")
+    ns, parent, source = namespace(config), get_checkpoint_id(config), metadata.get("source")
     latest: str | None
-    if isinstance(parent, _ReadId):
+    if isinstance(parent, ReadId):
         latest = parent.latest
     elif parent and source == "loop":
         latest = parent
@@ -402,7 +269,7 @@ def _found_nothing(config: RunnableConfig, source: str | None) -> bool:
     """Whether a checkpoint that has no parent rests on a read that found its namespace empty."""
     if source == "fork":
         return False
-    if not _namespace(config):
+    if not namespace(config):
         return _is_of_a_run(config) or source == "update"
     # In a replay, a subgraph passes over the checkpoints that came later.
     return _is_of_a_run(config) and not config["configurable"].get("__pregel_replay_state")
@@ -412,7 +279,7 @@ def _expect_no_rival_at_root(config: RunnableConfig) -> list[Statement]:
     """A subgraph may keep its state from run to run, so one that is overtaken must save no more."""
     if not (root := _root_checkpoint(config)):
         return []
-    if not isinstance(root, _ReadId):
+    if not isinstance(root, ReadId):
         return [(sql.EXPECT_NONE_LATER, ["", root])]
     return [
         (sql.EXPECT_NONE_LATER, ["", root.latest]),
@@ -422,7 +289,7 @@ def _expect_no_rival_at_root(config: RunnableConfig) -> list[Statement]:
 
 def _expect_known_results(ns: str, checkpoint_id: str, task: str | None) -> Statement:
     run, count = None, 0
-    if isinstance(checkpoint_id, _ReadId):
+    if isinstance(checkpoint_id, ReadId):
         run, results = checkpoint_id.run, checkpoint_id.results
         count = results.total() if task is None else results[task]
     return sql.EXPECT_KNOWN_RESULTS, [ns, checkpoint_id, task, run, count]
@@ -431,12 +298,12 @@ def _expect_known_results(ns: str, checkpoint_id: str, task: str | None) -> Stat
 def _expect_known_writes(config: RunnableConfig, rebuilt: list[str]) -> Statement:
     """The parent's writes to these channels are the run's own, or were there when it read."""
     parent = get_checkpoint_id(config)
-    run, seen = (parent.run, parent.written) if isinstance(parent, _ReadId) else (None, [])
+    run, seen = (parent.run, parent.written) if isinstance(parent, ReadId) else (None, [])
     count = sum(name in rebuilt for name in seen)
-    return sql.EXPECT_KNOWN_WRITES, [_namespace(config), parent, _json(rebuilt), run, count]
+    return sql.EXPECT_KNOWN_WRITES, [namespace(config), parent, _json(rebuilt), run, count]
 
 
-def _expect_no_rival_since_read(config: RunnableConfig, ns: str, read: _ReadId) -> list[Statement]:
+def _expect_no_rival_since_read(config: RunnableConfig, ns: str, read: ReadId) -> list[Statement]:
     """Refuses an overtaken run at its first write, which may hold its input."""
     # A subgraph that is tried again has read anew, but is no rival to its earlier attempt.
     writer = run.id if (run := run_of(config)) else read.run
@@ -449,7 +316,7 @@ def _expect_no_rival_since_read(config: RunnableConfig, ns: str, read: _ReadId) 
 
 def _expect_no_rival_at_interrupt(ns: str, checkpoint_id: str, task: str) -> list[Statement]:
     """Nobody else has moved the thread on, nor answered the task, since the run read or saved."""
-    if not isinstance(checkpoint_id, _ReadId):
+    if not isinstance(checkpoint_id, ReadId):
         return [(sql.EXPECT_NONE_LATER, [ns, checkpoint_id])]
     answers = [WRITES_IDX_MAP[RESUME], checkpoint_id.answers.get(task)]
     return [

@@ -1,0 +1,182 @@
+"""The reads of one LangGraph thread, as plans."""
+
+import json
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import CheckpointTuple, DeltaChannelHistory, get_checkpoint_id
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .._databases import is_too_large, or_empty, read
+from .._errors import Conflict, Error
+from .._hrana import Row, Statement, Value
+from .._operations import Operations
+from .._plan import Plan
+from . import _sql as sql
+from ._delta import gather
+from ._pieces import Hints
+from ._run import run_of
+from ._stored import Checkpoints, ReadId, Stored, unpack
+from ._update import Update, update_of
+
+# How many checkpoints a search reads the metadata of, and a listing reads whole, in one request.
+_PAGE_ROWS = 256
+
+
+class Reader:
+    def __init__(
+        self, thread_id: object, database: Operations, serde: SerializerProtocol, hints: Hints
+    ) -> None:
+        self._id = thread_id
+        self._database = database
+        self._serde = serde
+        self._hints = hints
+
+    def get(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
+        ns, wanted = namespace(config), get_checkpoint_id(config) or None
+        update, place = update_of(config), (self._database.name, ns)
+        first_read = (update or Update()).latest
+        found = yield from self._read(sql.GET_ONE, [ns, wanted])
+        if not found:
+            if not wanted:
+                first_read.setdefault(place, None)
+            elif (update or run_of(config)) and (yield from self._rows(sql.LATEST)):
+                # It would start from nothing, and hide the thread behind a branch.
+                raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
+            return None
+        [stored] = found.values()
+        if not stored.is_listed:
+            # Its subgraphs may have lost the state that they had then.
+            raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
+        read_id = stored.read_id()
+        read_id.latest = first_read.setdefault(place, stored.latest)
+        return self.decode(stored, read_id)
+
+    def decode(self, stored: Stored, read_id: ReadId) -> CheckpointTuple:
+        checkpoint = stored.without_values(self._serde)
+        checkpoint["id"] = read_id
+        checkpoint["channel_values"], tips = stored.values(self._serde)
+        # A run starts by reading, so even a new process sends only what it adds.
+        self._hints.learn(self._database.name, tips)
+        return CheckpointTuple(
+            config=self._config(stored.ns, read_id),
+            checkpoint=checkpoint,
+            metadata=self._unpack(stored.metadata_type, stored.metadata),
+            parent_config=self._config(stored.ns, stored.parent) if stored.parent else None,
+            pending_writes=stored.pending_writes(self._serde),
+        )
+
+    def delta_histories(
+        self, config: RunnableConfig, channels: Sequence[str]
+    ) -> Plan[dict[str, DeltaChannelHistory]]:
+        if not channels:
+            return {}
+        ns, wanted = namespace(config), get_checkpoint_id(config) or None
+
+        def among(found: Checkpoints) -> dict[str, DeltaChannelHistory] | None:
+            start = found.get((ns, wanted or max(found)[1]))
+            return None if start is None else gather(start, found, channels, self._serde)
+
+        # An earlier read will do: these writes never change once their checkpoint has a child.
+        listed = wanted.listed_with if isinstance(wanted, ReadId) else None
+        if listed and listed.database == self._database.name and (histories := among(listed)):
+            return histories
+        found = yield from self._read(sql.GET_ANCESTRY, [ns, wanted, json.dumps([*channels])])
+        if not found and not wanted:
+            return {name: {"writes": []} for name in channels}
+        if histories := among(found):
+            return histories
+        message = "what this checkpoint is rebuilt from has been pruned or deleted"
+        raise Conflict(sql.THREAD_CHANGED, message)
+
+    def find(
+        self,
+        config: RunnableConfig,
+        wanted: Mapping[str, Any],
+        before: RunnableConfig | None,
+        limit: int | None,
+    ) -> Plan["Listing"]:
+        """The checkpoints whose metadata has what is `wanted`, newest first."""
+        conditions: dict[str, list[Value]] = {sql.IS_LISTED: []}
+        if (ns := config["configurable"].get("checkpoint_ns")) is not None:
+            conditions["ns = ?"] = [ns]
+        if only := get_checkpoint_id(config):
+            conditions["id = ?"] = [only]
+        if before is not None and (bound := get_checkpoint_id(before)):
+            conditions["id < ?"] = [bound]
+        found: list[tuple[str, str]] = []
+        while limit is None or len(found) < limit:
+            args = [*(value for values in conditions.values() for value in values), _PAGE_ROWS]
+            rows = yield from self._rows((sql.LIST.format(" AND ".join(conditions)), args))
+            for checkpoint_id, ns, *packed in rows:
+                metadata = self._unpack(*packed)
+                if all(metadata.get(key) == value for key, value in wanted.items()):
+                    found.append((ns, checkpoint_id))
+            if len(rows) < _PAGE_ROWS:
+                break
+            conditions["(id, ns) < (?, ?)"] = list(rows[-1][:2])
+        return Listing(self, found[:limit])
+
+    def _read(self, queries: list[str], args: list[Value]) -> Plan[Checkpoints]:
+        results = yield from or_empty(read(self._database, [(it, args) for it in queries]), [])
+        if not results:
+            self._hints.forget(self._database.name)
+        return Checkpoints.from_rows(results)
+
+    def _rows(self, query: Statement) -> Plan[list[Row]]:
+        result = yield from or_empty(self._database.execute(query), None)
+        return [] if result is None else result.rows
+
+    def _unpack(self, kind: str, packed: bytes) -> Any:
+        return unpack(self._serde, kind, packed)
+
+    def _config(self, ns: str, checkpoint_id: str) -> RunnableConfig:
+        place = {"thread_id": self._id, "checkpoint_ns": ns, "checkpoint_id": checkpoint_id}
+        return {"configurable": place}
+
+
+class Listing:
+    """Reads the checkpoints that a search has found, a page at a time."""
+
+    def __init__(self, reader: Reader, places: list[tuple[str, str]]) -> None:
+        self.unread = places
+        self._reader = reader
+        self._page_rows = _PAGE_ROWS
+        # It holds pages only if the thread has a `DeltaChannel`.
+        self._kept = Checkpoints()
+        self._kept.database = reader._database.name
+
+    def next_page(self) -> Plan[Iterator[CheckpointTuple]]:
+        """It leaves out what has been pruned since the search."""
+        while (page := (yield from self._read(places := self.unread[: self._page_rows]))) is None:
+            self._page_rows = max(len(places) // 4, 1)
+        del self.unread[: len(places)]
+        if self._kept:
+            self._kept.update(page)
+        return (self._decode(page[place], page) for place in places if place in page)
+
+    def _read(self, places: list[tuple[str, str]]) -> Plan[Checkpoints | None]:
+        """None if they are several and do not fit in a reply, which also bounds memory."""
+        if len(places) == 1:
+            return (yield from self._reader._read(sql.GET_ONE, [*places[0]]))
+        queries = [(query, [json.dumps(places)]) for query in sql.GET_MANY]
+        try:
+            results = yield from or_empty(self._reader._database.batch(queries), [])
+        except Error as error:
+            if is_too_large(error):
+                return None
+            raise
+        return Checkpoints.from_rows([result.rows for result in results])
+
+    def _decode(self, stored: Stored, page: Checkpoints) -> CheckpointTuple:
+        found = self._reader.decode(stored, read_id := stored.read_id())
+        if found.metadata.get("counters_since_delta_snapshot"):
+            if not self._kept:
+                self._kept.update(page)
+            read_id.listed_with = self._kept
+        return found
+
+
+def namespace(config: RunnableConfig) -> str:
+    return config["configurable"].get("checkpoint_ns") or ""

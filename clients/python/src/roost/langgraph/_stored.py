@@ -1,0 +1,116 @@
+"""Checkpoints as they are stored: reads the rows of any number at once, and decodes each later."""
+
+import secrets
+import zlib
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from langgraph.checkpoint.base import WRITES_IDX_MAP, Checkpoint, PendingWrite
+from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import RESUME
+
+from .._hrana import Row
+from ._pieces import Tip, Tips, join
+
+
+class ReadId(str):
+    """A checkpoint's id as a read gave it, which knows what else that read saw.
+
+    LangGraph hands it back with a run's first writes, and as the parent of its first save. Nothing
+    else tells which run those are of, nor a run that set out from an older checkpoint on purpose
+    from one that another worker has overtaken.
+    """
+
+    run: str
+    latest: str | None
+    last_write: str | None
+    """The mark that the latest run to add to it had left."""
+    written: list[str]
+    """The channel of each pending write."""
+    results: Counter[str]
+    """How many of those are each task's results."""
+    answers: dict[str, bytes]
+    """What each task's interrupts had been answered with."""
+    listed_with: "Checkpoints | None" = None
+    """What its listing has read, from which a `DeltaChannel` can be rebuilt with no request."""
+
+
+@dataclass
+class Stored:
+    """One checkpoint's rows. The fields from `ns` to `is_listed` are the first query's columns."""
+
+    pieces: Mapping[bytes, tuple[bytes | None, bytes]]
+    """Shared by the checkpoints of one read."""
+    ns: str
+    id: str
+    parent: str | None
+    metadata_type: str
+    metadata: bytes
+    type: str
+    data: bytes
+    latest: str
+    last_write: str | None
+    is_listed: bool
+    channels: dict[str, Row] = field(default_factory=dict)
+    writes: list[Row] = field(default_factory=list)
+
+    def read_id(self) -> ReadId:
+        found, writes = ReadId(self.id), self.writes
+        found.run = secrets.token_hex(8)
+        found.latest = self.latest
+        found.last_write = self.last_write
+        found.written = [name for _, name, *_ in writes]
+        found.results = Counter(task for task, name, *_ in writes if name not in WRITES_IDX_MAP)
+        found.answers = {task: data for task, name, _, data in writes if name == RESUME}
+        return found
+
+    def without_values(self, serde: SerializerProtocol) -> Checkpoint:
+        checkpoint: Checkpoint = unpack(serde, self.type, self.data)
+        return checkpoint
+
+    def values(self, serde: SerializerProtocol) -> tuple[dict[str, Any], Tips]:
+        values, tips = {}, {}
+        for name, (kind, head, digest) in self.channels.items():
+            body = b""
+            if digest is not None:
+                body = join(digest, self.pieces)
+                tips[self.ns, name] = Tip(digest, len(body))
+            values[name] = serde.loads_typed((kind, head + body))
+        return values, tips
+
+    def pending_writes(
+        self, serde: SerializerProtocol, only: str | None = None
+    ) -> list[PendingWrite]:
+        return [
+            (task, name, unpack(serde, kind, packed))
+            for task, name, kind, packed in self.writes
+            if only in (None, name)
+        ]
+
+
+class Checkpoints(dict[tuple[str, str], Stored]):
+    """By namespace and id."""
+
+    database: str | None = None
+
+    @classmethod
+    def from_rows(cls, results: list[list[Row]]) -> "Checkpoints":
+        """Takes the results of the four queries of a read, or none if the thread has no tables."""
+        rows, channels, pieces, writes = results or ([], [], [], [])
+        by_digest = {digest: (base, packed) for digest, base, packed in pieces}
+        found = cls({row[:2]: Stored(by_digest, *row) for row in rows})
+        for row in channels:
+            found[row[:2]].channels[row[2]] = row[3:]
+        for row in writes:
+            found[row[:2]].writes.append(row[2:])
+        return found
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy or a pickle of a `ReadId` does not take a whole history along."""
+        return Checkpoints, ()
+
+
+def unpack(serde: SerializerProtocol, kind: str, packed: bytes) -> Any:
+    return serde.loads_typed((kind, zlib.decompress(packed)))
