@@ -10,7 +10,7 @@ Version 3 of those streams closes the run instead, and drops whatever that raise
 
 **Fix.** However an async run ends, it waits until no save is under way and none has begun for fifty turns of the event loop, and then raises their failure if there is one. So does `abort` on a stream of version 3.
 
-**Test.** `test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_failure`, in `clients/python/tests/test_checkpointer.py`.
+**Test.** `test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_failure`, in `clients/python/tests/test_langgraph_failures.py`.
 
 **Cost.** Every async run ends with those fifty turns. Beside a task that blocks the loop for 5 ms in each, a run of one node took 0.41 s in place of 0.13.
 A cancellation waits for saves, as LangGraph's own does at any other moment; a second one ends that wait. Two more of LangGraph's methods are wrapped.

@@ -8,7 +8,7 @@
 
 **Fix.** A run or an update that asks for a checkpoint which is gone, in a thread that has others, raises `Conflict`.
 
-**Test.** `test_a_late_answer_to_a_subgraph_does_not_empty_a_pruned_thread` and `test_nor_does_an_update_of_a_checkpoint_that_is_gone`, in `clients/python/tests/test_checkpointer.py`.
+**Test.** `test_a_late_answer_to_a_subgraph_does_not_empty_a_pruned_thread` and `test_nor_does_an_update_of_a_checkpoint_that_is_gone`, in `clients/python/tests/test_langgraph_pruning.py`.
 
 **Cost.** One more read in that case. A run from an id that never existed raises too, where other savers start afresh.
 

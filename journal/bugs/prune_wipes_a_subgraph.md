@@ -8,7 +8,7 @@
 
 **Fix.** In each other namespace a prune keeps everything from the last checkpoint before the parent of the root's latest. The parent serves for an update or a copy.
 
-**Test.** `test_a_subgraph_keeps_its_state_when_a_pruned_thread_goes_on_from_its_latest_id`, in `clients/python/tests/test_checkpointer.py`.
+**Test.** `test_a_subgraph_keeps_its_state_when_a_pruned_thread_goes_on_from_its_latest_id`, in `clients/python/tests/test_langgraph_pruning.py`.
 
 **Cost.** A prune leaves such a subgraph the checkpoints of its last call, and makes one more read for each namespace.
 

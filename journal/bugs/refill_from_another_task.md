@@ -17,7 +17,7 @@ So did a subclass whose `clear_session` left its caller's context. Where the cle
 
 The import also checks each private function that the session relies on, and the names in it, and raises `ImportError` if one has gone. Before, a missing one turned its check off in silence. The extra now allows only the SDK's 0.30, which is its newest.
 
-**Test.** In `test_compaction.py`: `test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_either` and those that follow it, down to `test_an_sdk_whose_compaction_has_changed_is_refused_at_import`.
+**Test.** In `test_refills.py`: `test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_either` and those that follow it, down to `test_an_sdk_whose_compaction_has_changed_is_refused_at_import`.
 Each fails without its fix, but for `test_a_clear_waits_for_the_refill_of_another_store_and_both_succeed`, which guards bystanders, and the cases with a cache.
 
 **Cost.** One private method of the SDK is wrapped. The refill of a session whose class is neither the SDK's nor ours costs two reads of one item, and a cancellation waits for the second. Meanwhile a clear or a pop of any `RoostSession` in the process waits,

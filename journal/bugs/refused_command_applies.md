@@ -9,7 +9,7 @@ Of 200 pairs of operations in which one overtook the other before its first save
 
 **Fix.** Each save that rests on a checkpoint that was read is a compare-and-swap on a mark in that checkpoint's row, and a subgraph's on the root's too. So of two runs from one read, the first to save wins, and the other saves nothing.
 
-**Test.** `test_a_command_that_is_overtaken_before_it_has_saved_leaves_nothing`, in `clients/python/tests/test_checkpointer.py`; five of its six cases fail without the fix.
+**Test.** `test_a_command_that_is_overtaken_before_it_has_saved_leaves_nothing`, in `clients/python/tests/test_langgraph_rivals.py`; five of its six cases fail without the fix.
 All 200 pairs now end in a `Conflict` that leaves nothing, under each of the three durabilities.
 
 **Cost.** Three more statements in such a save, and no request more. Twenty of those pairs used to succeed both, and now the second is refused. A client from before this leaves no marks.

@@ -8,7 +8,7 @@
 
 **Fix.** Within an update, the saver holds those writes back and sends them in the checkpoint's transaction. A run that one of the graph's routers begins is no part of the update.
 
-**Test.** `test_an_update_that_is_refused_leaves_nothing`, and `test_a_run_that_an_updates_router_begins_is_saved_by_itself` for what must not be held, in `clients/python/tests/test_checkpointer.py`.
+**Test.** `test_an_update_that_is_refused_leaves_nothing`, and `test_a_run_that_an_updates_router_begins_is_saved_by_itself` for what must not be held, in `clients/python/tests/test_langgraph_rivals.py`.
 
 **Cost.** An update's writes and its checkpoint must fit in one request. It saves a round trip.
 

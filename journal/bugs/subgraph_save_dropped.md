@@ -12,7 +12,7 @@ If it had a `retry_policy`, a subgraph that had failed to save or to read was be
 To know the run, importing `roost.langgraph` wraps a graph's `stream` and `astream`, which put a note in the config that subgraphs inherit. A subgraph passes the failure up as LangGraph passes an interrupt, so nothing retries or handles it.
 If a version of LangGraph ran a graph by another way, the saver would miss the note and refuse to save.
 
-**Test.** In `test_checkpointer.py`: `test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_question` and those that follow it, down to `test_a_run_that_nothing_watches_is_refused`.
+**Test.** In `test_langgraph_failures.py`: `test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_question` and those that follow it, down to `test_a_run_that_nothing_watches_is_refused`.
 Each fails without the fix, but for `test_a_node_may_handle_the_failure_of_a_graph_that_has_a_thread_of_its_own`, which guards that use. They pass on LangGraph 1.3.1 to 1.3.6, which is all that the extra allows so far.
 
 **Cost.** Two public methods of every graph are wrapped. After a failed save, the results of the run's other tasks are not stored either, so those run again on resuming.

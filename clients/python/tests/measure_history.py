@@ -8,8 +8,8 @@ import time
 from typing import Any
 
 from conversation import agent, question, thread
+from graphs import counting
 from proxy import proxy_to
-from test_checkpointer import counting
 
 import roost
 from roost.langgraph import RoostSaver

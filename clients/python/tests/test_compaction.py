@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import contextvars
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -10,54 +9,24 @@ from types import SimpleNamespace
 from typing import Any, cast
 
 import pytest
-from agents import Agent, RunConfig, Runner, SQLiteSession, TResponseInputItem, function_tool
-from agents.extensions.memory.encrypt_session import EncryptedSession
-from agents.memory import OpenAIResponsesCompactionSession, Session, SessionSettings
+from agents import Agent, RunConfig, Runner, TResponseInputItem, function_tool
+from agents.memory import Session, SessionSettings
 from agents.testing import ModelStep, ScriptedModel, assistant_message, function_call
+from compactions import (
+    HISTORY,
+    LATEST,
+    SUMMARY,
+    compacting,
+    encrypted,
+    other_worker,
+    sizes_between_requests,
+    take_a_turn,
+)
 from proxy import Proxy
 from test_session import OFFLINE, said
 
 import roost
 from roost.agents import RoostSession
-
-HISTORY = said(*map(str, range(22)))
-SUMMARY = said("summary")
-# The id of each scripted response.
-LATEST = str(ModelStep().response_id)
-
-
-def compacting(
-    session: Session, meanwhile: Callable[[], Awaitable[object]] = lambda: asyncio.sleep(0)
-) -> OpenAIResponsesCompactionSession:
-    """Compacts anything to `SUMMARY`, after each turn."""
-
-    async def compact(**_: object) -> object:
-        await meanwhile()
-        return SimpleNamespace(output=SUMMARY)
-
-    return OpenAIResponsesCompactionSession(
-        session.session_id,
-        session,
-        client=cast(Any, SimpleNamespace(responses=SimpleNamespace(compact=compact))),
-        compaction_mode="input",
-        should_trigger_compaction=lambda _: True,
-    )
-
-
-def encrypted(session: Session) -> EncryptedSession:
-    return EncryptedSession(session.session_id, cast(Any, session), "key")
-
-
-async def take_a_turn(session: Session) -> None:
-    agent = Agent(name="scripted", model=ScriptedModel([[assistant_message("Hello.")]]))
-    await Runner.run(agent, "Hi.", session=session, run_config=OFFLINE)
-
-
-def sizes_between_requests(proxy: Proxy, client: roost.Client, name: str) -> list[int]:
-    sizes: list[int] = []
-    witness = RoostSession(name, client)
-    proxy.after_each = lambda: sizes.append(len(asyncio.run(witness.get_items())))
-    return sizes
 
 
 async def test_a_death_during_a_requested_compaction_leaves_the_old_history_or_the_new(
@@ -204,18 +173,6 @@ async def test_a_requested_compaction_keeps_a_turn_that_is_added_at_any_moment(
     while await compact_with_news_after(requests):
         requests += 1
     assert requests > 3
-
-
-async def test_a_compaction_that_would_clear_and_refill_through_a_wrapper_is_refused(
-    client: roost.Client, name: str
-) -> None:
-    session = compacting(encrypted(RoostSession(name, client)))
-    await session.add_items(HISTORY)
-    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
-        await session.run_compaction({"force": True})
-    assert await session.get_items() == HISTORY
-    await session.clear_session()
-    assert await session.get_items() == []
 
 
 async def test_a_history_that_is_larger_than_a_reply_is_read_and_compacted(
@@ -369,50 +326,6 @@ async def test_a_turn_that_comes_between_two_reads_before_the_summary_is_kept(
     assert await other.get_items() == [*history, *said("news", "yes")]
 
 
-class InTasks:
-    """A wrapper that leaves no trace of its caller on the stack, as `asyncio.shield` does."""
-
-    def __init__(self, session: RoostSession) -> None:
-        self.session_id = session.session_id
-        for method in ("get_items", "add_items", "pop_item", "clear_session"):
-            setattr(self, method, self._in_a_task(getattr(session, method)))
-
-    @staticmethod
-    def _in_a_task(method: Any) -> Any:
-        return lambda *args, **kwargs: asyncio.create_task(method(*args, **kwargs))
-
-
-async def test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_either(
-    client: roost.Client, name: str
-) -> None:
-    other = RoostSession(name, client)
-    await other.add_items(HISTORY)
-    unrelated = RoostSession(f"{name}-unrelated", client)
-    await unrelated.add_items(HISTORY)
-    wrapper = cast(Any, InTasks(RoostSession(name, client)))
-    read = wrapper.get_items
-
-    async def bystanders() -> None:
-        await other_worker(client, name, "news")
-        await unrelated.clear_session()
-
-    async def news_as_the_refill_begins(limit: int | None = None) -> Any:
-        items = await read(limit)
-        if limit == 1:
-            await asyncio.create_task(bystanders(), context=contextvars.Context())
-        return items
-
-    wrapper.get_items = news_as_the_refill_begins
-    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
-        await compacting(wrapper).run_compaction({"force": True})
-    assert await other.get_items() == [*HISTORY, *said("news")]
-    assert await unrelated.get_items() == []
-
-
-async def other_worker(client: roost.Client, name: str, text: str) -> None:
-    await asyncio.to_thread(asyncio.run, RoostSession(name, client).add_items(said(text)))
-
-
 @pytest.mark.parametrize("turn", ["limited", "resumed"])
 @pytest.mark.parametrize("has_news", [False, True])
 async def test_the_summary_of_a_response_needs_the_model_and_not_just_the_sdk_to_have_seen_all(
@@ -476,241 +389,6 @@ async def test_the_summary_of_a_resumed_run_replaces_no_turn_that_was_taken_whil
     with pytest.raises(roost.Conflict) if is_overtaken else contextlib.nullcontext():
         await session.run_compaction({"force": True, "response_id": LATEST})
     assert (await session.get_items() == SUMMARY) != is_overtaken
-
-
-class InAnotherLoop(InTasks):
-    """Nor does its context go along."""
-
-    @staticmethod
-    def _in_a_task(method: Any) -> Any:
-        return lambda *args, **kwargs: asyncio.get_running_loop().run_in_executor(
-            None, asyncio.run, method(*args, **kwargs)
-        )
-
-
-@pytest.mark.parametrize(("kind", "prefix"), [(InTasks, "outer-"), (InAnotherLoop, "")])
-async def test_nor_can_a_wrapper_that_has_another_id_or_another_event_loop(
-    client: roost.Client, name: str, kind: type[InTasks], prefix: str
-) -> None:
-    other, wrapper = RoostSession(name, client), cast(Any, kind(RoostSession(name, client)))
-    wrapper.session_id = prefix + name
-    await other.add_items(HISTORY)
-    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
-        await compacting(wrapper).run_compaction({"force": True})
-    assert await other.get_items() == HISTORY
-    await wrapper.clear_session()
-
-
-async def test_nor_can_a_wrapper_that_has_both(client: roost.Client, name: str) -> None:
-    other = RoostSession(name, client)
-    wrapper = cast(Any, InAnotherLoop(RoostSession(name, client)))
-    clear = wrapper.clear_session
-
-    async def clear_after_news() -> None:
-        await asyncio.create_task(other_worker(client, name, "news"), context=contextvars.Context())
-        await clear()
-
-    wrapper.session_id, wrapper.clear_session = f"outer-{name}", clear_after_news
-    await other.add_items(HISTORY)
-    with contextlib.suppress(roost.Rejected):
-        await compacting(wrapper).run_compaction({"force": True})
-    assert await other.get_items() == [*HISTORY, *said("news")], "an acknowledged turn is gone"
-
-
-async def test_nor_can_a_wrapper_that_only_queues_its_changes(
-    client: roost.Client, name: str
-) -> None:
-    stored, queued = RoostSession(name, client), list[Any]()
-
-    async def flush() -> None:
-        while queued:
-            with contextlib.suppress(roost.Rejected):
-                await asyncio.create_task(queued.pop(0)(), context=contextvars.Context())
-
-    class Queueing:
-        session_id = f"outer-{name}"
-
-        async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
-            await flush()
-            return await asyncio.create_task(stored.get_items(limit), context=contextvars.Context())
-
-        async def add_items(self, items: list[TResponseInputItem]) -> None:
-            queued.append(lambda: stored.add_items(items))
-
-        async def clear_session(self) -> None:
-            queued.extend([lambda: other_worker(client, name, "news"), stored.clear_session])
-
-    await stored.add_items(HISTORY)
-    await compacting(cast(Any, Queueing())).run_compaction({"force": True})
-    await flush()
-    assert await stored.get_items() == [*HISTORY, *said("news")]
-
-
-@pytest.mark.parametrize("has_a_cache", [False, True])
-async def test_nor_can_a_wrapper_that_also_clears_a_mirror(
-    client: roost.Client, name: str, has_a_cache: bool
-) -> None:
-    stored, mirror = RoostSession(name, client), RoostSession(f"{name}-mirror", client)
-    wrapper = cast(Any, InTasks(stored))
-
-    async def clear_both() -> None:
-        await asyncio.create_task(
-            mirror.clear_session(), context=None if has_a_cache else contextvars.Context()
-        )
-        await stored.clear_session()
-
-    wrapper.clear_session = clear_both
-    if has_a_cache:
-        wrapper.get_items = lambda limit=None: asyncio.sleep(0, HISTORY)
-    await stored.add_items(HISTORY)
-    await mirror.add_items(HISTORY)
-    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
-        await compacting(wrapper).run_compaction({"force": True})
-    assert await stored.get_items() == await mirror.get_items() == HISTORY
-
-
-@pytest.mark.parametrize("has_a_cache", [False, True])
-async def test_nor_can_a_wrapper_that_writes_behind(
-    client: roost.Client, name: str, has_a_cache: bool
-) -> None:
-    stored, queued = RoostSession(name, client), list[Any]()
-
-    class WritingBehind:
-        session_id = name
-
-        async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
-            return HISTORY if has_a_cache else await stored.get_items(limit)
-
-        async def add_items(self, items: list[TResponseInputItem]) -> None:
-            queued.append(lambda: stored.add_items(items))
-
-        async def clear_session(self) -> None:
-            queued.append(stored.clear_session)
-
-    await stored.add_items(HISTORY)
-    with contextlib.suppress(roost.Rejected):
-        await compacting(cast(Any, WritingBehind())).run_compaction({"force": True})
-    await other_worker(client, name, "news")
-    with pytest.raises(roost.Conflict) if has_a_cache else contextlib.nullcontext():
-        for change in queued:
-            await change()
-    assert await stored.get_items() == [*HISTORY, *said("news")], "an acknowledged turn is gone"
-
-
-@pytest.mark.parametrize("moment", ["add_items", "get_items"])
-async def test_a_refill_that_is_cancelled_is_watched_until_its_queue_is_empty(
-    client: roost.Client, name: str, moment: str
-) -> None:
-    stored, queued, moments = RoostSession(name, client), list[Any](), [moment]
-
-    async def cancel_at(method: str) -> None:
-        if queued and method in moments:
-            moments.clear()
-            compaction.cancel()
-            await asyncio.sleep(0)
-
-    class Queueing:
-        session_id = name
-
-        async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
-            await cancel_at("get_items")
-            queued.append(stored.get_items)
-            while queued:
-                with contextlib.suppress(roost.Rejected):
-                    items = await asyncio.create_task(
-                        queued.pop(0)(), context=contextvars.Context()
-                    )
-            return list(items)
-
-        async def add_items(self, items: list[TResponseInputItem]) -> None:
-            await cancel_at("add_items")
-            queued.append(lambda: stored.add_items(items))
-
-        async def clear_session(self) -> None:
-            queued.append(stored.clear_session)
-
-    await stored.add_items(HISTORY)
-    session = compacting(cast(Any, Queueing()))
-    compaction = asyncio.create_task(session.run_compaction({"force": True}))
-    with pytest.raises(asyncio.CancelledError):
-        await compaction
-    await other_worker(client, name, "news")
-    assert await session.get_items() == [*HISTORY, *said("news")]
-
-
-async def test_another_store_is_compacted_again_after_a_refill_was_cancelled_at_its_end() -> None:
-    class Foreign(SQLiteSession):
-        async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
-            items = await super().get_items(limit)
-            if items == SUMMARY and first.cancel():
-                await asyncio.sleep(0)
-            return items
-
-    session = compacting(Foreign("s"))
-    await session.add_items(HISTORY)
-    first = asyncio.create_task(session.run_compaction({"force": True}))
-    with pytest.raises(asyncio.CancelledError):
-        await first
-    await session.add_items(HISTORY)
-    await session.run_compaction({"force": True})
-    assert await session.get_items() == SUMMARY
-
-
-async def test_a_refused_refill_does_not_put_back_what_another_worker_has_cleared(
-    client: roost.Client, name: str
-) -> None:
-    other = RoostSession(name, client)
-    wrapper = cast(Any, InAnotherLoop(RoostSession(name, client)))
-    clear = wrapper.clear_session
-
-    async def clear_after_another_process() -> None:
-        client.database(other.database_name).delete()
-        await clear()
-
-    wrapper.clear_session = clear_after_another_process
-    await other.add_items(HISTORY)
-    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
-        await compacting(wrapper).run_compaction({"force": True})
-    assert await other.get_items() == []
-
-
-@pytest.mark.parametrize("method", ["clear_session", "add_items"])
-async def test_a_subclass_that_leaves_its_callers_context_loses_nothing_either(
-    client: roost.Client, name: str, method: str
-) -> None:
-    later: list[Any] = []
-
-    class Detached(RoostSession):
-        async def clear_session(self) -> None:
-            context = contextvars.Context() if method == "clear_session" else None
-            await asyncio.create_task(super().clear_session(), context=context)
-
-        async def add_items(self, items: list[TResponseInputItem]) -> None:
-            later.extend(items)
-
-    other = RoostSession(name, client)
-    await other.add_items(HISTORY)
-    with pytest.raises(roost.Error) as raised:
-        await compacting(Detached(name, client)).run_compaction({"force": True})
-    assert (await other.get_items(), raised.value.code) == (HISTORY, "UNSAFE_COMPACTION")
-
-
-async def test_a_clear_waits_for_the_refill_of_another_store_and_both_succeed(
-    client: roost.Client, name: str
-) -> None:
-    foreign, session = cast(Any, InTasks(cast(Any, SQLiteSession("s")))), RoostSession(name, client)
-    clear, clearing = foreign.clear_session, []
-
-    async def clear_beside_a_bystander() -> None:
-        clearing.append(asyncio.create_task(session.clear_session(), context=contextvars.Context()))
-        await clear()
-
-    foreign.clear_session = clear_beside_a_bystander
-    await session.add_items(HISTORY)
-    await foreign.add_items(HISTORY)
-    await compacting(foreign).run_compaction({"force": True})
-    await clearing[0]
-    assert (await foreign.get_items(), await session.get_items()) == (SUMMARY, [])
 
 
 class WithOneWriter(RoostSession):

@@ -6,9 +6,9 @@ from typing import Any
 
 import pytest
 from conversation import agent, question, thread
+from graphs import counting
 from langgraph.checkpoint.base import empty_checkpoint
 from proxy import Proxy
-from test_checkpointer import counting
 
 import roost
 from roost.langgraph import RoostSaver
