@@ -244,7 +244,8 @@ def test_a_stream_that_is_left_open_ends_quietly_with_its_event_loop(
 
 
 @pytest.mark.filterwarnings("ignore:.*(v3|astream_log)")
-@pytest.mark.parametrize("kind", ["v2", "v3", "v3, sync", "log"])
+@pytest.mark.parametrize("kind", ["v2", "v3", "v3, sync", "v3, while read", "log"])
+@pytest.mark.parametrize("durability", [None, "async", "exit"])
 @pytest.mark.parametrize("is_overtaken", [False, True])
 async def test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_failure(
     client: roost.Client,
@@ -252,6 +253,7 @@ async def test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_f
     proxy: Proxy,
     name: str,
     kind: str,
+    durability: Durability | None,
     is_overtaken: bool,
 ) -> None:
     def asking(client: roost.Client) -> Any:
@@ -260,24 +262,33 @@ async def test_closing_a_stream_of_events_waits_for_its_saves_and_raises_their_f
         return builder.compile(RoostSaver(client))
 
     async def answer_and_close(graph: Any, *args: Any) -> None:
+        options = {"durability": durability}
         if kind == "v2":
-            async with contextlib.aclosing(graph.astream_events(*args, version="v2")) as events:
+            async with contextlib.aclosing(
+                graph.astream_events(*args, version="v2", **options)
+            ) as events:
                 async for event in events:
                     if "__interrupt__" in event["data"].get("chunk", ()):
                         await asyncio.sleep(0.05)
                         return
         elif kind == "log":
-            async with contextlib.aclosing(graph.astream_log(*args)) as patches:
+            async with contextlib.aclosing(graph.astream_log(*args, **options)) as patches:
                 async for patch in patches:
                     if "__interrupt__" in str(patch):
                         return
         elif kind == "v3":
-            async with await graph.astream_events(*args, version="v3") as events:
+            async with await graph.astream_events(*args, version="v3", **options) as events:
                 async for event in events:
                     if event["params"].get("interrupts"):
                         return
+        elif kind == "v3, while read":
+            async with await graph.astream_events(*args, version="v3", **options) as events:
+                reading = asyncio.gather(events.output(), return_exceptions=True)
+                while len(proxy.seen) < 2:
+                    await asyncio.sleep(0.001)
+            await reading
         else:
-            with graph.stream_events(*args, version="v3") as events:
+            with graph.stream_events(*args, version="v3", **options) as events:
                 next(event for event in events if event["params"].get("interrupts"))
 
     def delay() -> None:
