@@ -46,6 +46,8 @@ When you add a file, add its line here.
 - [websocket](websocket.md): A WebSocket is a client of the HTTP path, not a tunnel to the owner.
 - [clients](clients.md): The Python client's transports, and making LangGraph.js wait.
 - [checkpointer](checkpointer.md): What a LangGraph save sends.
+- [langgraph-waits](langgraph-waits.md): No node runs before the state that it follows is saved.
+- [unseen-items](unseen-items.md): A session removes nothing that it has not seen.
 - [session-compaction](session-compaction.md): An agent's history is replaced by its summary in one transaction.
 
 ## Load and cost

@@ -46,7 +46,24 @@ Whole values were hardly slower over loopback (24 ms at turn 50, and 36 ms with 
 - **Versions have a random part**, because two branches of a thread count alike.
 - **`prune` keeps a `DeltaChannel`'s ancestors** back to its snapshot. The conformance suite does not test that, and without them the channel reads as empty.
 
+## Reading a history
+
+`list` read each checkpoint by itself, with its whole value, and the walk that rebuilds a `DeltaChannel` read each ancestor. Now a search is followed by one request for
+256 checkpoints, which share their pieces. A page that does not fit in a reply is tried again at a quarter of the size, so the client never holds more than a reply of it.
+A `DeltaChannel` is rebuilt from the rows that its listing has read, or else from one recursive query.
+
+`clients/python/tests/measure_history.py`: `get_state_history` over loopback, median of three, on a machine whose load was from 40 to 300.
+
+| turns | messages, before | now | two `DeltaChannel`s, before | now |
+|---|---|---|---|---|
+| 1 | 6 requests, 19 ms | 2, 9 ms | 9, 23 ms | 2, 12 ms |
+| 10 | 51, 220 ms | 2, 77 ms | 192, 490 ms | 2, 18 ms |
+| 40 | 201, 1.9 s | 2, 1.1 s | 813, 2.2 s | 2, 79 ms |
+| 200 | 1,004, 39 s | 8, 36 s | 4,063, 8.9 s | 6, 460 ms |
+
+A long list of messages gains little over loopback. Each checkpoint has its own copy of every message, so 200 turns build 400,000 objects under any saver.
+At 40 turns the client uses 0.89 s of CPU, and LangGraph's `InMemorySaver` 0.58 s.
+
 ## Left open
 
 - A read creates a database, so `copy_thread` refuses a target that was only looked at. Deleting an empty target first could race a real first save.
-- `list` reads each checkpoint by itself, with its whole value, and so does LangGraph's walk to rebuild a `DeltaChannel`.

@@ -1,6 +1,6 @@
 # closed_events_drop_saves: closing a stream of LangGraph events neither waited for its last saves nor raised their failure
 
-**Status:** fixed; open for a subclass of the saver that waits before it passes a save on. **Kind:** lost data. **Found by** a tester of the clients and connectors, in an attack on [an earlier fix](subgraph_save_dropped.md).
+**Status:** fixed. **Kind:** lost data. **Found by** a tester of the clients and connectors, in an attack on [an earlier fix](subgraph_save_dropped.md).
 
 **How it showed.** A worker answered the first of two questions through `astream_events`, was shown the second, and closed the stream. With a save of 300 ms, its next answer went to the first question.
 If another worker had overtaken it, the close raised nothing.
@@ -14,8 +14,10 @@ Version 3 of those streams closes the run instead, and drops whatever that raise
 
 **Cost.** Every async run ends with those fifty turns. Beside a task that blocks the loop for 5 ms in each, a run of one node took 0.41 s in place of 0.13.
 A cancellation waits for saves, as LangGraph's own does at any other moment; a second one ends that wait. Two more of LangGraph's methods are wrapped.
-A subclass of the saver that waits for something of its own before it passes a save on is not waited for meanwhile, so the close can return before that save.
-`test_closing_a_stream_of_events_waits_for_a_save_that_a_subclass_holds_back` is expected to fail. No fix was tried.
+A subclass of the saver that waited for something of its own before it passed a save on was not waited for.
+
+**Second fix.** [The run's loop](../langgraph-waits.md) now notes each save as LangGraph submits it, and waits for exactly those. That covers a subclass, and the fifty turns are gone.
+`test_closing_a_stream_of_events_waits_for_a_save_that_a_subclass_holds_back` was an expected failure, and passes.
 
 **What failed.** Waiting only if the root was cancelled. The attack on that closed a stream at a subgraph's question, which cancels only the subgraph: `test_closing_a_stream_waits_for_the_saves_of_its_subgraphs`.
 So does a parallel node that raises. With [the new marks](refused_command_applies.md), the subgraph's late save and the same worker's retry then refused each other.

@@ -1,6 +1,6 @@
 # refill_from_another_task: a wrapper that works in tasks of its own let the SDK clear a session and refill it
 
-**Status:** fixed; open for a cache that writes behind, and for a compaction in another process. **Kind:** lost data. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
+**Status:** fixed; the last section has what a store of the application's must still do itself. **Kind:** lost data. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
 
 **How it showed.** A wrapper between the compaction and the session called it through `asyncio.create_task`, another thread or a queue. The compaction deleted the database, with a turn that another worker had just added.
 So did a subclass whose `clear_session` left its caller's context. Where the clear was refused, the SDK's attempt to undo it could put back a conversation that another worker had cleared.
@@ -27,10 +27,10 @@ of a session while a subclass or a wrapper is replacing it. A store that only re
 **What failed.** The first fix searched the event loop's tasks for a wrapper of the same id, and the second went by the context or the id. A wrapper that changed both got past them.
 Making every clear a compare-and-swap would not do: a death before the refill would still lose all, and an application's own clear must not depend on what it last read.
 
-**What is left.** A store of the application's that answers reads by itself, and copies its changes to a `RoostSession` after the refill has ended, can still erase a turn. So can a compaction in another process.
-`test_nor_can_a_wrapper_that_writes_behind` is expected to fail with a cache.
+**What that left.** A store of the application's that answers reads by itself, and copies its changes to a `RoostSession` after the refill has ended, can still erase a turn. So can a compaction in another process.
+`test_nor_can_a_wrapper_that_writes_behind` was expected to fail with a cache.
 
-**Why no fix is possible.** While such a store is refilled, no call reaches a `RoostSession`, just as with a store that has nothing to do with Roost. Later the session gets the same calls as from an application that clears on purpose.
+**Why we thought that no fix was possible.** While such a store is refilled, no call reaches a `RoostSession`, just as with a store that has nothing to do with Roost. Later the session gets the same calls as from an application that clears on purpose.
 To refuse either would take away what must work.
 
 A second reader found that sound for another process, and for a store that gives no sign of its session. It does not cover every cache: the one in the expected failure bears the id of a `RoostSession` that is alive,
@@ -44,3 +44,8 @@ and holds a reference to it. A refill could be refused on either sign. That woul
 - A cancellation during the last read left the SDK remembering the old history, so a session that had nothing to do with Roost was never compacted again.
 
 The cap on the SDK's version excludes no version that exists, and no document promised a later one. A wrapper that passes `_atomic_replace_items` on, and the wait's freedom from deadlock, were only read.
+
+**Second fix.** The argument above assumed that an application's clear must not depend on what it last read. Without that, the clear need not be recognised:
+[a session object removes no item that it has not seen](../unseen-items.md). The cache's clear now raises `Conflict`, and `test_session_removal.py` has the other forms.
+The import accepts only a tested release of the SDK, in place of the check of its functions and that check's test.
+A store that makes a new object for each call, or that dies between its clear and its addition, has still cleared the session as any application may.
