@@ -132,7 +132,13 @@ impl Run<'_> {
         };
         steps::seed_bucket(self.workload, &self.fleet.names(), load::Part::WHOLE, &destination)?;
         let step = Step::uncounted("Start");
-        self.runtime.block_on(self.fleet.start())?;
+        if let Err(error) = self.runtime.block_on(self.fleet.start()) {
+            // A bucket that has run out of descriptors may be the cause, and not the nodes.
+            let bucket =
+                self.runtime.block_on(sample::ensure_bucket_never_failed(&self.fleet.bucket));
+            bucket.with_context(|| format!("{error:#}"))?;
+            return Err(error);
+        }
         step.done(format_args!("{} nodes", self.workload.fleet.nodes));
         Ok(())
     }

@@ -29,9 +29,13 @@ pub struct Summary<'a>(pub &'a Report<'a>);
 impl Display for Summary<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self(report) = self;
-        let Evidence { workload, verdict, troubles, ignore_marks, .. } = report.evidence;
+        let Evidence { workload, verdict, troubles, conditions, ignore_marks, .. } =
+            report.evidence;
         let figure = |name| report.figures.get(name);
 
+        for condition in conditions {
+            writeln!(f, "{condition}")?;
+        }
         let violations = verdict.examples.iter().take(EXAMPLES_SHOWN).map(|v| v.to_string());
         for example in troubles.iter().take(EXAMPLES_SHOWN).cloned().chain(violations) {
             writeln!(f, "! {example:.EXAMPLE_CHARS$}")?;
