@@ -92,6 +92,7 @@ When you add a file, add its line here.
 - [lab-faults](lab-faults.md): Cutting links and moving clocks without root.
 - [gray-failures-in-the-lab](gray-failures-in-the-lab.md): Nodes that live and do not serve, and how the check knows who owned what.
 - [overload-in-the-lab](overload-in-the-lab.md): Runs at three times capacity, runaway tenants, and a check that follows databases that move.
+- [stores-in-the-lab](stores-in-the-lab.md): Correlated latency, ranges of keys, routed clients, old builds, and why 300 nodes do not start.
 - [real-machines](real-machines.md): The lab on 80 machines.
 - [audit](audit.md): An independent check of the promises.
 - [gray-audit](gray-audit.md): The same under faults that are partial or that last, and what it found.

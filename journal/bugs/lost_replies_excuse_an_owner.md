@@ -8,6 +8,6 @@ With a cut of 40 s they waited 40 to 42 s, on `b4674ab` and on `001e154`. With n
 **Cause.** Not confirmed. Lost replies probably fail the peers' [trials](../../docs/design.md#gray-failures) too, so that the owner's silence passes for a fault of the whole bucket, which must cause no takeover.
 
 **Test.** `an_owner_that_is_cut_off_is_replaced_though_the_bucket_loses_replies`, in the simulator's `failover.rs`, is expected to fail. It passes with either fault alone.
-**The check of the promises misses this,** since it starts P5's clock again at any fault of the whole bucket.
+The lab's `tests/faults/lost-replies-cut.toml` plays it on real nodes. The check of the promises once missed it, and [now counts such a wait](../stores-in-the-lab.md#p5-when-replies-are-lost).
 
 **What was tried.** Nothing. It was found too late for a change to the failure detector to be tested.
