@@ -55,3 +55,9 @@ and the client takes an object that begins with `<` or `{` for a proxy's error p
 
 We expected the first setting to be enough. But it leaves the object's name unsynced, and an empty object, which is nothing but a name, caused no sync at all.
 The volume's index file was not synced in any of them. We did not cut the power, so we have not seen it recover that index.
+
+## Sizes
+
+Every conditional write of the doctor's had under 20 bytes, so it passed a store that ignored conditions above 1 KB, where nearly all of a fleet's writes are.
+It now tries each condition at five sizes up to 6 MiB, which moves about 60 MB. The races stay small: 8,000 writes of a segment's size would move 32 GB.
+So a store that checks large writes, but not atomically, still passes.

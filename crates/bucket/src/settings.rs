@@ -32,11 +32,17 @@ pub struct Settings {
     /// Races to swap a version that every writer wins
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     pub broken_swap_fraction: f64,
+    /// Ignore the condition of any write that is larger than this
+    #[arg(long, value_name = "BYTES")]
+    pub unconditional_above_bytes: Option<u64>,
 }
 
 impl Settings {
     /// The condition that is really checked. A hash decides, so that all of a race's writers fare alike.
-    pub(crate) fn enforced(&self, key: &str, condition: Condition) -> Condition {
+    pub(crate) fn enforced(&self, key: &str, size: u64, condition: Condition) -> Condition {
+        if self.unconditional_above_bytes.is_some_and(|most| size > most) {
+            return Condition::Always;
+        }
         let (fraction, version) = match &condition {
             Condition::Absent => (self.broken_create_fraction, ""),
             Condition::Matches(version) => (self.broken_swap_fraction, version.as_str()),

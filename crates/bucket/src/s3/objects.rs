@@ -22,7 +22,7 @@ pub(super) async fn put(mut request: S3Request<PutObjectInput>) -> S3Result<PutO
     let (passage, input) = Passage::of(request);
     let body = Body::receive(&passage.bucket, &headers, input.body).await?;
     let (condition, access) = conditions::of_write(input.if_match, input.if_none_match)?;
-    let condition = passage.bucket.settings.read().enforced(&input.key, condition);
+    let condition = passage.bucket.settings.read().enforced(&input.key, body.size(), condition);
     passage.admit(Charge::Put, &input.key).await?;
     passage.upload(&input.key, body.size()).await;
     let path = path(&input.bucket, &input.key);

@@ -3,12 +3,19 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use bytesize::ByteSize;
 use futures::future::try_join_all;
 use roost_host::probe::{ProbeError, persist, try_write};
 use roost_host::settings::Grade;
 use roost_node::world::{Bucket, Condition, Object, Runtime, Version};
 
 use super::{Check, Scratch};
+
+/// A store may take another path for a large object, as one does that keeps small ones in its metadata.
+/// These span what Roost writes: a seal, a quiet segment, a database's record, a busy segment, and more
+/// than a full segment or a layer's part, which have 4 MiB.
+const SIZES: [ByteSize; 5] =
+    [ByteSize::b(16), ByteSize::kib(8), ByteSize::kib(200), ByteSize::mib(1), ByteSize::mib(6)];
 
 /// What was seen, if all is well.
 pub(super) type Outcome<T = String> = Result<T, Fault>;
@@ -41,27 +48,55 @@ pub(super) fn expect(holds: bool, otherwise: &str) -> Outcome<()> {
     if holds { Ok(()) } else { Err(Fault(otherwise.into())) }
 }
 
+/// Bytes that a store can neither compress nor find elsewhere.
+fn noise(len_bytes: usize) -> Bytes {
+    let mut bytes = vec![0; len_bytes];
+    rand::fill(&mut bytes[..]);
+    bytes.into()
+}
+
 impl Scratch {
     async fn conditions(&self) -> Outcome {
+        for size in SIZES {
+            let outcome = self.conditions_at(size.as_u64() as usize).await;
+            outcome.map_err(|Fault(why)| Fault(format!("{why}, with objects of {size}")))?;
+        }
+        let [smallest, .., largest] = SIZES;
+        Ok(format!(
+            "each holds or fails as it should, and is read back at once, from {smallest} to {largest}"
+        ))
+    }
+
+    async fn conditions_at(&self, len_bytes: usize) -> Outcome<()> {
+        let [first, second, intruder] = [(); 3].map(|()| noise(len_bytes));
         let (key, missing) = (self.new_key(), self.new_key());
         expect(self.read(&key, None).await?.is_none(), "a key that was never written can be read")?;
-        let first = self.write(&key, "first", Condition::Absent).await?;
-        expect(self.is_refused(&key, Condition::Absent).await?, "a key was created twice")?;
-        let second = self.write(&key, "second", Condition::Matches(first.clone())).await?;
+        let created = self.write(&key, first, Condition::Absent).await?;
         expect(
-            self.is_refused(&key, Condition::Matches(first)).await?,
+            self.is_refused(&key, &intruder, Condition::Absent).await?,
+            "a key was created twice",
+        )?;
+        let swapped = self.write(&key, second.clone(), Condition::Matches(created.clone())).await?;
+        expect(
+            self.is_refused(&key, &intruder, Condition::Matches(created.clone())).await?,
             "an old version was swapped",
         )?;
+        // As when a small seal meets a large segment.
+        for stale in [Condition::Absent, Condition::Matches(created)] {
+            expect(
+                self.is_refused(&key, &noise(8), stale).await?,
+                "a small write ignored its condition",
+            )?;
+        }
         expect(
-            self.is_refused(&missing, Condition::Matches(second)).await?,
+            self.is_refused(&missing, &intruder, Condition::Matches(swapped)).await?,
             "a missing key was swapped",
         )?;
         let held = self.read(&key, None).await?;
         expect(
-            held.is_some_and(|held| held.bytes == "second"),
+            held.is_some_and(|held| held.bytes == second),
             "a write that was refused took effect",
-        )?;
-        Ok("each holds or fails as it should, and is read back at once".into())
+        )
     }
 
     async fn ranges(&self) -> Outcome {
@@ -98,18 +133,19 @@ impl Scratch {
         expect(self.read(&key, None).await?.is_none(), "a deleted key can still be read")?;
         expect(!self.list(None).await?.contains(&key), "a deleted key is still listed")?;
         expect(
-            self.is_refused(&key, Condition::Matches(version)).await?,
+            self.is_refused(&key, &noise(8), Condition::Matches(version)).await?,
             "a deleted key was swapped",
         )?;
         Ok("take effect at once".into())
     }
 
     /// It goes by what is read back, since a copy whose reply was lost makes the next one lose.
-    async fn write(&self, key: &str, text: &'static str, when: Condition) -> Outcome<Version> {
-        let won = try_write(&*self.bucket, key, &text.into(), &when).await?;
+    async fn write(&self, key: &str, bytes: impl Into<Bytes>, when: Condition) -> Outcome<Version> {
+        let bytes = bytes.into();
+        let won = try_write(&*self.bucket, key, &bytes, &when).await?;
         match self.read(key, None).await? {
             Some(held)
-                if held.bytes == text && won.as_ref().is_none_or(|won| *won == held.version) =>
+                if held.bytes == bytes && won.as_ref().is_none_or(|won| *won == held.version) =>
             {
                 Ok(held.version)
             }
@@ -118,8 +154,8 @@ impl Scratch {
         }
     }
 
-    async fn is_refused(&self, key: &str, when: Condition) -> Outcome<bool> {
-        Ok(try_write(&*self.bucket, key, &Bytes::from("intruder"), &when).await?.is_none())
+    async fn is_refused(&self, key: &str, bytes: &Bytes, when: Condition) -> Outcome<bool> {
+        Ok(try_write(&*self.bucket, key, bytes, &when).await?.is_none())
     }
 
     pub(super) async fn read(

@@ -73,6 +73,19 @@ async fn a_store_that_fails_one_race_in_a_hundred_is_caught() {
 }
 
 #[tokio::test]
+async fn a_store_that_ignores_conditions_on_larger_objects_is_caught() {
+    let fleet = Fleet::start(0).await;
+    for bytes in [1 << 10, 4 << 20] {
+        fleet.bucket.set_settings(Settings {
+            unconditional_above_bytes: Some(bytes),
+            ..Settings::default()
+        });
+        assert_eq!(graded(&fleet, "failed", &["--races=10"]).await, ["conditional writes"]);
+        assert_eq!(fleet.objects().keys("").await, [""; 0]);
+    }
+}
+
+#[tokio::test]
 async fn objects_that_doctor_could_not_delete_do_not_disturb_a_fleet() {
     let mut fleet = Fleet::start(1).await;
     fleet.kill_and_wipe(0).await;
