@@ -15,7 +15,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode, Ver
 use http_body_util::{Either, Full, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
 use roost_format::DatabaseName;
-use roost_hrana::Endpoint;
+use roost_hrana::{Endpoint, with_finite_floats};
 use roost_node::{Account, Caller, Failure, Node, Request, continues_a_stream};
 use roost_protocol::scheduler::memory::{Holder, Use};
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
@@ -57,6 +57,9 @@ static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
 // place of 276 (one run, on a patched node). Off because it is of no use behind a load balancer.
 // Send it from a client that can reach each node. See journal/cpu-per-request.md.
 static ROOST_ROUTE: HeaderName = HeaderName::from_static("roost-route");
+
+/// libSQL's Rust client sends it, and so do the Python and npm packages that wrap that client.
+static LIBSQL_CLIENT: HeaderName = HeaderName::from_static("x-libsql-client-version");
 
 /// Exactly this, with no charset, or the JavaScript client drops an error's code.
 const JSON: &str = "application/json";
@@ -114,6 +117,7 @@ struct SqlHead {
     idempotency_key: Option<String>,
     strict: bool,
     wants_route: bool,
+    finite_floats: bool,
     is_http2: bool,
     attempt: Attempt,
 }
@@ -262,6 +266,7 @@ impl Handler {
                     idempotency_key: idempotency_key(headers, pass.access.caller())?,
                     strict: is_strict(headers)?,
                     wants_route: headers.contains_key(&ROOST_ROUTE),
+                    finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
                     is_http2: head.version == Version::HTTP_2,
                     attempt: self.shedder.begin(account, || self.node.is_throttled(account)),
                 };
@@ -343,7 +348,9 @@ impl Handler {
         connection: &Connection,
     ) -> Result<Reply, Problem> {
         let Pass { access, holder } = pass;
-        let SqlHead { endpoint, idempotency_key, strict, wants_route, attempt, .. } = head;
+        let SqlHead {
+            endpoint, idempotency_key, strict, wants_route, finite_floats, attempt, ..
+        } = head;
         let account @ Account { tenant, database: name } = holder.account();
         let arrived = Instant::now();
         let read = self.count_while(account, body::read(&holder, connection, body)).await;
@@ -362,6 +369,7 @@ impl Handler {
                 .into());
         }
         let (body, _charge) = read?;
+        let body = if finite_floats { with_finite_floats(body) } else { body };
         self.confirm(&access, Some(name)).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
         let (tenant, caller) = (tenant.clone(), access.caller());
@@ -438,6 +446,11 @@ fn check_in_time(headers: &HeaderMap) -> Result<(), Problem> {
         value.to_str().ok().and_then(|text| text.parse().ok()).ok_or(Problem::BadNotAfter)?;
     let UnixTime(now) = UnixTime::now();
     if now > last { Err(Problem::TooLate { now }) } else { Ok(()) }
+}
+
+/// That client fails to parse a whole reply if there is an infinity in it.
+fn is_rust_client(headers: &HeaderMap) -> bool {
+    headers.get(&LIBSQL_CLIENT).is_some_and(|name| name.as_bytes().starts_with(b"libsql-remote-"))
 }
 
 /// A misspelt value is refused, since ignoring it would silently give a weaker read.

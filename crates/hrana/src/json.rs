@@ -8,9 +8,22 @@ use serde::de::DeserializeOwned;
 /// No error quotes a longer string.
 const MAX_QUOTED_BYTES: usize = 64 << 10;
 
+pub(crate) fn parse<T: DeserializeOwned>(json: &str) -> Result<T, serde_json::Error> {
+    parse_without_quoting(json).map_err(|error| {
+        // Serde has two messages for it, and no code.
+        if !(error.is_syntax() && error.to_string().contains("hex escape")) {
+            return error;
+        }
+        let (line, column) = (error.line(), error.column());
+        serde::de::Error::custom(format!(
+            "a string has a lone surrogate, which UTF-8 cannot hold, at line {line} column {column}"
+        ))
+    })
+}
+
 /// Serde's error for a string in the wrong place quotes all of it, at up to seven bytes for each.
 /// So the shape of a text with long strings is checked first, with a short one in place of each.
-pub(crate) fn parse<T: DeserializeOwned>(json: &str) -> Result<T, serde_json::Error> {
+fn parse_without_quoting<T: DeserializeOwned>(json: &str) -> Result<T, serde_json::Error> {
     /// It will do as SQL, as a name, as an integer and as base64.
     const STAND_IN: &str = "0000";
     if json.len() > MAX_QUOTED_BYTES {

@@ -1,6 +1,7 @@
 //! Hrana, libSQL's protocol, in JSON: requests to read, and replies to write.
 //! It knows no SQL, and does no I/O.
 
+mod argument;
 mod json;
 mod reply;
 mod request;
@@ -10,12 +11,14 @@ mod value;
 
 use serde::{Deserialize, Serialize};
 
+pub use argument::InvalidArgument;
 pub use reply::{
     BatchReply, Column, Description, Effect, Error, Notice, Reply, RowError, Rows, TooLarge,
-    abridged,
+    UNSENDABLE, abridged,
 };
 pub use request::{
     Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest, skim_baton,
+    with_finite_floats,
 };
 pub use value::{Value, ValueRef};
 

@@ -2,12 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::text::write_text;
-use crate::value::{write_integer, write_json};
+use crate::value::{Unsendable, write_integer, write_json, write_utf8};
 use crate::{Endpoint, ValueRef};
 
 /// A message can quote its statement, and a short request can run a long stored statement often.
 const MAX_MESSAGE_BYTES: usize = 1024;
+
+/// The code of a statement whose result has a value that the reply cannot carry.
+pub const UNSENDABLE: &str = "VALUE_NOT_REPRESENTABLE";
 
 /// As much of a message as a client is sent.
 pub fn abridged(mut message: String) -> String {
@@ -70,11 +72,25 @@ pub struct TooLarge {
     pub max_bytes: usize,
 }
 
-/// Why a row was not added to a reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Why a row, or the list of columns, was not added to a reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RowError {
     TooLarge(TooLarge),
     NoMemory,
+    Unsendable(Error),
+}
+
+impl From<TooLarge> for RowError {
+    fn from(too_large: TooLarge) -> Self {
+        Self::TooLarge(too_large)
+    }
+}
+
+/// What a reply may hold.
+#[derive(Clone, Copy)]
+struct Bounds {
+    max_bytes: usize,
+    finite_floats: bool,
 }
 
 impl From<TooLarge> for Error {
@@ -110,7 +126,7 @@ pub struct Reply {
     out: Vec<u8>,
     notice: Option<Notice>,
     is_cursor: bool,
-    max_bytes: usize,
+    bounds: Bounds,
 }
 
 impl Reply {
@@ -120,7 +136,12 @@ impl Reply {
         if !is_cursor {
             out.extend(br#"{"results":["#);
         }
-        Self { out, notice: None, is_cursor, max_bytes }
+        Self { out, notice: None, is_cursor, bounds: Bounds { max_bytes, finite_floats: false } }
+    }
+
+    /// See [`Pipeline::finite_floats`](crate::Pipeline::finite_floats).
+    pub fn set_finite_floats(&mut self, finite_floats: bool) {
+        self.bounds.finite_floats = finite_floats;
     }
 
     /// So far. Errors are added even to a reply that is over its limit.
@@ -143,17 +164,23 @@ impl Reply {
 
     /// `hold` is as for [`Rows::columns`].
     pub fn describe(&mut self, description: &Description<'_>, hold: impl Fn(usize) -> bool) {
-        let max_bytes = self.max_bytes;
+        let max_bytes = self.bounds.max_bytes;
         self.respond("describe", |out| {
             out.extend(br#","result":{"params":["#);
             for &name in &description.parameters {
                 separate(out);
                 out.extend(br#"{"name":"#);
-                write_optional_text(out, name);
+                write_optional_text(out, name).map_err(|it| {
+                    Error::new(UNSENDABLE, format!("the name of a parameter is {it}"))
+                })?;
                 out.push(b'}');
             }
             out.extend(b"],");
-            write_columns(out, description.columns.iter().copied(), max_bytes, hold)?;
+            match write_columns(out, description.columns.iter().copied(), max_bytes, hold) {
+                Ok(()) => {}
+                Err(RowError::Unsendable(error)) => return Err(error),
+                Err(_) => return Err(TooLarge { max_bytes }.into()),
+            }
             out.extend(br#","is_explain":"#);
             write_json(out, &description.is_explain);
             out.extend(br#","is_readonly":"#);
@@ -164,19 +191,18 @@ impl Reply {
     }
 
     pub fn execute(&mut self, run: impl FnOnce(&mut Rows<'_>) -> Result<Effect, Error>) {
-        let max_bytes = self.max_bytes;
+        let bounds = self.bounds;
         self.respond("execute", |out| {
             out.extend(br#","result":"#);
-            Rows { out, cursor_step: None, max_bytes }.fill(run)
+            Rows { out, cursor_step: None, bounds }.fill(run)
         });
     }
 
     pub fn batch(&mut self, run: impl FnOnce(&mut BatchReply<'_>)) {
-        let (is_cursor, max_bytes) = (self.is_cursor, self.max_bytes);
+        let (is_cursor, bounds) = (self.is_cursor, self.bounds);
         let write_steps = |out: &mut Vec<u8>| {
             let errors = Vec::new();
-            let mut batch =
-                BatchReply { out, errors, error_bytes: 0, step: 0, is_cursor, max_bytes };
+            let mut batch = BatchReply { out, errors, error_bytes: 0, step: 0, is_cursor, bounds };
             run(&mut batch);
             batch.errors
         };
@@ -256,7 +282,7 @@ pub struct BatchReply<'a> {
     error_bytes: usize,
     step: usize,
     is_cursor: bool,
-    max_bytes: usize,
+    bounds: Bounds,
 }
 
 impl BatchReply<'_> {
@@ -268,7 +294,7 @@ impl BatchReply<'_> {
             separate(self.out);
         }
         let cursor_step = self.is_cursor.then_some(self.step);
-        let outcome = Rows { out: self.out, cursor_step, max_bytes: self.max_bytes }.fill(run);
+        let outcome = Rows { out: self.out, cursor_step, bounds: self.bounds }.fill(run);
         let succeeded = outcome.is_ok();
         if !succeeded {
             take_back(self.out, start);
@@ -313,7 +339,7 @@ impl BatchReply<'_> {
 pub struct Rows<'a> {
     out: &'a mut Vec<u8>,
     cursor_step: Option<usize>,
-    max_bytes: usize,
+    bounds: Bounds,
 }
 
 impl Rows<'_> {
@@ -323,29 +349,31 @@ impl Rows<'_> {
         &mut self,
         columns: impl Iterator<Item = Column<'c>>,
         hold: impl Fn(usize) -> bool,
-    ) -> Result<(), TooLarge> {
+    ) -> Result<(), RowError> {
         if let Some(step) = self.cursor_step {
             self.out.extend(br#"{"type":"step_begin","step":"#);
             write_integer(self.out, step);
             self.out.push(b',');
-            write_columns(self.out, columns, self.max_bytes, hold)?;
+            write_columns(self.out, columns, self.bounds.max_bytes, hold)?;
             self.out.extend(b"}\n");
         } else {
             self.out.push(b'{');
-            write_columns(self.out, columns, self.max_bytes, hold)?;
+            write_columns(self.out, columns, self.bounds.max_bytes, hold)?;
             self.out.extend(br#","rows":["#);
         }
         Ok(())
     }
 
     /// `hold` is told how long the reply is to be, and says whether there is memory for that. A text
-    /// may take six times its length, so it is asked before a long value is written.
+    /// may take six times its length, so it is asked before a long value is written. `name_of` gives
+    /// a column's name for an error.
     pub fn row<'v>(
         &mut self,
         values: impl Iterator<Item = ValueRef<'v>>,
         hold: impl Fn(usize) -> bool,
+        name_of: impl Fn(usize) -> Option<&'v [u8]>,
     ) -> Result<(), RowError> {
-        let max_bytes = self.max_bytes;
+        let Bounds { max_bytes, finite_floats } = self.bounds;
         let make_room = |bytes| match bytes {
             _ if bytes > max_bytes => Err(RowError::TooLarge(TooLarge { max_bytes })),
             _ if !hold(bytes) => Err(RowError::NoMemory),
@@ -357,12 +385,18 @@ impl Rows<'_> {
             separate(self.out);
         }
         self.out.push(b'[');
-        for value in values {
+        for (index, value) in values.enumerate() {
             separate(self.out);
             if let more @ 1.. = value.written_at_least() {
                 make_room(self.out.len() + more)?;
             }
-            value.write(self.out);
+            let written = match value {
+                ValueRef::Float(it) if it.is_infinite() && finite_floats => {
+                    Err(Unsendable::Infinity)
+                }
+                _ => value.write(self.out),
+            };
+            written.map_err(|what| unsendable_value(what, index, name_of(index)))?;
             make_room(self.out.len())?;
         }
         self.out.push(b']');
@@ -378,7 +412,7 @@ impl Rows<'_> {
     }
 
     pub fn check_size(&self) -> Result<(), TooLarge> {
-        check_size(self.out, self.max_bytes)
+        check_size(self.out, self.bounds.max_bytes)
     }
 
     fn fill(mut self, run: impl FnOnce(&mut Self) -> Result<Effect, Error>) -> Result<(), Error> {
@@ -428,30 +462,51 @@ fn write_columns<'c>(
     columns: impl Iterator<Item = Column<'c>>,
     max_bytes: usize,
     hold: impl Fn(usize) -> bool,
-) -> Result<(), TooLarge> {
+) -> Result<(), RowError> {
     let start = out.len();
     out.extend(br#""cols":["#);
-    for column in columns {
+    for (index, column) in columns.enumerate() {
         separate(out);
         out.extend(br#"{"name":"#);
-        write_optional_text(out, column.name);
+        write_optional_text(out, column.name).map_err(|it| unsendable_column(it, index, "name"))?;
         out.extend(br#","decltype":"#);
-        write_optional_text(out, column.declared_type);
+        write_optional_text(out, column.declared_type)
+            .map_err(|it| unsendable_column(it, index, "declared type"))?;
         out.push(b'}');
         check_size(&out[start..], max_bytes)?;
         if !hold(out.len()) {
-            return Err(TooLarge { max_bytes });
+            return Err(TooLarge { max_bytes }.into());
         }
     }
     out.push(b']');
     Ok(())
 }
 
-fn write_optional_text(out: &mut Vec<u8>, text: Option<&[u8]>) {
+fn write_optional_text(out: &mut Vec<u8>, text: Option<&[u8]>) -> Result<(), Unsendable> {
     match text {
-        Some(text) => write_text(out, text),
+        Some(text) => write_utf8(out, text)?,
         None => out.extend(b"null"),
     }
+    Ok(())
+}
+
+fn unsendable_value(what: Unsendable, index: usize, name: Option<&[u8]>) -> RowError {
+    let name = String::from_utf8_lossy(name.unwrap_or_default());
+    let cast = if what == Unsendable::Infinity { "TEXT" } else { "BLOB" };
+    let message = format!(
+        "column {} ({name:.80}) of the result has {what}; select it with CAST(... AS {cast})",
+        index + 1
+    );
+    RowError::Unsendable(Error::new(UNSENDABLE, message))
+}
+
+fn unsendable_column(what: Unsendable, index: usize, part: &str) -> RowError {
+    let message = format!(
+        "the {part} of column {} of the result is {what}; \
+        rename the columns, as in WITH v(a, b) AS (...) SELECT +a, +b FROM v",
+        index + 1
+    );
+    RowError::Unsendable(Error::new(UNSENDABLE, message))
 }
 
 #[cfg(test)]
@@ -468,7 +523,7 @@ mod tests {
             let mut reply = Reply::new(Endpoint::PipelineV3, max_bytes);
             reply.execute(|rows| {
                 let values = repeat_n(ValueRef::Text(&nuls), 2);
-                assert!(rows.row(values, |bytes| bytes <= allowed_bytes).is_err());
+                assert!(rows.row(values, |bytes| bytes <= allowed_bytes, |_| None).is_err());
                 assert!((6 * MIB..8 * MIB).contains(&rows.bytes()));
                 Err(Error::new("CODE", "message"))
             });

@@ -3,6 +3,7 @@
 //! Hrana tags its unions with a `type` field. Serde would copy each such object into a tree before
 //! reading it, so each is read as a flat `Wire*` struct instead, and then checked.
 
+use bytes::Bytes;
 use serde::Deserialize;
 
 use crate::{Endpoint, Value, json};
@@ -12,6 +13,9 @@ use crate::{Endpoint, Value, json};
 pub struct Pipeline {
     pub baton: Option<String>,
     pub requests: Vec<StreamRequest>,
+    /// Not part of Hrana. The client cannot read `1e999`, so a statement that gives an infinity must fail.
+    #[serde(default)]
+    pub finite_floats: bool,
 }
 
 impl Pipeline {
@@ -34,7 +38,11 @@ impl Pipeline {
         let is_object = body.trim_ascii_start().starts_with(b"{");
         let skimmed = is_object.then(|| serde_json::from_slice::<Skimmed<'_>>(body).ok()).flatten();
         let json = skimmed.map(|it| it.baton.get()).filter(|json| json.len() <= LONGEST_BATON);
-        Self { baton: json.and_then(|it| serde_json::from_str(it).ok()), requests: Vec::new() }
+        Self {
+            baton: json.and_then(|it| serde_json::from_str(it).ok()),
+            requests: Vec::new(),
+            finite_floats: false,
+        }
     }
 
     pub fn parse(endpoint: Endpoint, body: &[u8]) -> Result<Self, serde_json::Error> {
@@ -44,9 +52,18 @@ impl Pipeline {
             Endpoint::PipelineV2 | Endpoint::PipelineV3 => json::parse(body),
             Endpoint::Cursor => {
                 let WireCursor { baton, batch } = json::parse(body)?;
-                Ok(Self { baton, requests: vec![StreamRequest::Batch(batch)] })
+                // The clients that use cursors have strict JSON parsers.
+                Ok(Self { baton, requests: vec![StreamRequest::Batch(batch)], finite_floats: true })
             }
         }
+    }
+}
+
+/// Sets a body's [`Pipeline::finite_floats`], so that it reaches the database's owner.
+pub fn with_finite_floats(body: Bytes) -> Bytes {
+    match body.trim_ascii_end().strip_suffix(b"}") {
+        Some(open) => [open, br#","finite_floats":true}"#].concat().into(),
+        None => body,
     }
 }
 

@@ -34,26 +34,12 @@ const fn spell(byte: u8) -> [u8; 8] {
     [b'\\', letter, 0, 0, 0, 0, 0, 2]
 }
 
-/// Bytes that are not UTF-8 become U+FFFD.
-pub(crate) fn write_text(out: &mut Vec<u8>, text: &[u8]) {
-    // The strict check is much the faster, and nearly always passes.
-    match str::from_utf8(text) {
-        Ok(text) => write_string(out, text),
-        Err(_) => write_string(out, &String::from_utf8_lossy(text)),
-    }
-}
-
-/// How many bytes [`write_text`] adds.
+/// How many bytes [`write_text`] adds, if the text is UTF-8.
 pub(crate) fn written_len(text: &[u8]) -> usize {
-    let spelt = |byte: u8| usize::from(SPELLINGS[usize::from(byte)][7]);
-    let chunks = text.utf8_chunks().map(|chunk| {
-        let replacement = usize::from(!chunk.invalid().is_empty()) * '\u{fffd}'.len_utf8();
-        chunk.valid().bytes().map(spelt).sum::<usize>() + replacement
-    });
-    chunks.sum::<usize>() + 2
+    text.iter().map(|&byte| usize::from(SPELLINGS[usize::from(byte)][7])).sum::<usize>() + 2
 }
 
-fn write_string(out: &mut Vec<u8>, text: &str) {
+pub(crate) fn write_text(out: &mut Vec<u8>, text: &str) {
     out.push(b'"');
     let (blocks, rest) = text.as_bytes().as_chunks::<BLOCK_BYTES>();
     for block in blocks {
@@ -86,13 +72,13 @@ mod tests {
 
     #[test]
     fn every_byte_is_written_as_serde_writes_it_alone_and_in_long_runs() {
-        let runs =
-            (0..=u8::MAX).flat_map(|byte| [0, 1, 3 * BLOCK_BYTES + 1].map(|n| vec![byte; n]));
-        for text in runs.chain([(0..=u8::MAX).collect(), "é\"語\n🐦".repeat(50).into_bytes()]) {
+        let runs = ('\0'..='\u{ff}')
+            .flat_map(|it| [0, 1, 3 * BLOCK_BYTES + 1].map(|n| it.to_string().repeat(n)));
+        for text in runs.chain([('\0'..='\u{ff}').collect(), "é\"語\n🐦".repeat(50)]) {
             let mut written = Vec::new();
             write_text(&mut written, &text);
-            assert_eq!(written.len(), written_len(&text));
-            assert_eq!(written, serde_json::to_vec(&String::from_utf8_lossy(&text)).unwrap());
+            assert_eq!(written.len(), written_len(text.as_bytes()));
+            assert_eq!(written, serde_json::to_vec(&text).unwrap());
         }
     }
 }

@@ -4,26 +4,26 @@ use std::fmt;
 
 use base64::Engine as _;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
-use serde::Deserialize;
-use serde::de::{self, Deserializer, Visitor};
 
+use crate::InvalidArgument;
 use crate::text::{write_text, written_len};
 
 /// Clients disagree on padding, so we write it and do not ask for it.
-const BASE64: GeneralPurpose = GeneralPurpose::new(
+pub(crate) const BASE64: GeneralPurpose = GeneralPurpose::new(
     &base64::alphabet::STANDARD,
     GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
 );
 
 /// An argument from a client.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(try_from = "WireValue")]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Value {
     Null,
     Integer(i64),
     Float(f64),
     Text(String),
     Blob(Vec<u8>),
+    /// Its statement must fail.
+    Invalid(InvalidArgument),
 }
 
 /// A value on its way from a row into a reply.
@@ -35,6 +35,34 @@ pub enum ValueRef<'a> {
     /// SQLite does not check that text is UTF-8.
     Text(&'a [u8]),
     Blob(&'a [u8]),
+    /// Text of a UTF-16 database that is not UTF-16. SQLite would convert it to some other text.
+    BrokenUtf16,
+}
+
+/// A value that a reply cannot carry as it is. It is never altered to fit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unsendable {
+    NotUtf8 { offset: usize, byte: u8 },
+    NotUtf16,
+    Infinity,
+}
+
+impl fmt::Display for Unsendable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NotUtf8 { offset, byte } => {
+                write!(f, "text that is not valid UTF-8 (byte 0x{byte:02X} at offset {offset})")
+            }
+            Self::NotUtf16 => f.write_str("text that is not valid UTF-16 (a lone surrogate)"),
+            Self::Infinity => f.write_str("an infinity, which this client cannot read from JSON"),
+        }
+    }
+}
+
+pub(crate) fn write_utf8(out: &mut Vec<u8>, text: &[u8]) -> Result<(), Unsendable> {
+    let refusal = |offset| Unsendable::NotUtf8 { offset, byte: text[offset] };
+    write_text(out, str::from_utf8(text).map_err(|error| refusal(error.valid_up_to()))?);
+    Ok(())
 }
 
 /// A text or a blob of up to this length is written first, and measured afterwards.
@@ -50,7 +78,8 @@ impl ValueRef<'_> {
         }
     }
 
-    pub(crate) fn write(self, out: &mut Vec<u8>) {
+    /// After a failure, `out` ends in half a value.
+    pub(crate) fn write(self, out: &mut Vec<u8>) -> Result<(), Unsendable> {
         match self {
             Self::Null => out.extend(br#"{"type":"null""#),
             Self::Integer(integer) => {
@@ -69,8 +98,9 @@ impl ValueRef<'_> {
             }
             Self::Text(text) => {
                 out.extend(br#"{"type":"text","value":"#);
-                write_text(out, text);
+                write_utf8(out, text)?;
             }
+            Self::BrokenUtf16 => return Err(Unsendable::NotUtf16),
             Self::Blob(blob) => {
                 out.extend(br#"{"type":"blob","base64":""#);
                 let start = out.len();
@@ -80,6 +110,7 @@ impl ValueRef<'_> {
             }
         }
         out.push(b'}');
+        Ok(())
     }
 }
 
@@ -89,80 +120,4 @@ pub(crate) fn write_integer(out: &mut Vec<u8>, integer: impl itoa::Integer) {
 
 pub(crate) fn write_json(out: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized)) {
     serde_json::to_writer(out, value).expect("plain data, written to memory");
-}
-
-#[derive(Deserialize)]
-struct WireValue {
-    #[serde(rename = "type")]
-    kind: Kind,
-    value: Option<Scalar>,
-    base64: Option<String>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Kind {
-    Null,
-    Integer,
-    Float,
-    Text,
-    Blob,
-}
-
-impl TryFrom<WireValue> for Value {
-    type Error = &'static str;
-
-    fn try_from(wire: WireValue) -> Result<Self, Self::Error> {
-        match (wire.kind, wire.value) {
-            (Kind::Null, _) => Ok(Self::Null),
-            (Kind::Integer, Some(Scalar::String(digits))) => {
-                digits.parse().map(Self::Integer).or(Err("an integer must fit in 64 bits"))
-            }
-            (Kind::Integer, _) => Err("an integer's `value` is a string of digits"),
-            (Kind::Float, Some(Scalar::Number(float))) => Ok(Self::Float(float)),
-            (Kind::Float, _) => Err("a float's `value` is a number"),
-            (Kind::Text, Some(Scalar::String(text))) => Ok(Self::Text(text)),
-            (Kind::Text, _) => Err("a text's `value` is a string"),
-            (Kind::Blob, _) => (wire.base64.and_then(|text| BASE64.decode(text).ok()))
-                .map(Self::Blob)
-                .ok_or("a blob's `base64` is a string in base64"),
-        }
-    }
-}
-
-enum Scalar {
-    String(String),
-    Number(f64),
-}
-
-impl<'de> Deserialize<'de> for Scalar {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ScalarVisitor)
-    }
-}
-
-struct ScalarVisitor;
-
-impl Visitor<'_> for ScalarVisitor {
-    type Value = Scalar;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a string or a number")
-    }
-
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<Scalar, E> {
-        Ok(Scalar::String(text.to_owned()))
-    }
-
-    fn visit_f64<E: de::Error>(self, number: f64) -> Result<Scalar, E> {
-        Ok(Scalar::Number(number))
-    }
-
-    fn visit_i64<E: de::Error>(self, number: i64) -> Result<Scalar, E> {
-        Ok(Scalar::Number(number as f64))
-    }
-
-    fn visit_u64<E: de::Error>(self, number: u64) -> Result<Scalar, E> {
-        Ok(Scalar::Number(number as f64))
-    }
 }

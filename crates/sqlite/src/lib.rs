@@ -11,7 +11,7 @@
 
 use std::ffi::{c_char, c_int};
 
-use libsqlite3_sys::{sqlite3, sqlite3_api_routines, sqlite3_stmt};
+use libsqlite3_sys::{sqlite3, sqlite3_api_routines, sqlite3_stmt, sqlite3_value};
 
 /// The answer by which a progress handler abandons a guarded call. It is heeded only in a counted loop,
 /// and elsewhere asks for a stop like any other but zero.
@@ -43,6 +43,12 @@ unsafe extern "C" {
 
     /// Sets what `changes()` and `total_changes()` give.
     pub fn sqlite3_set_changes(db: *mut sqlite3, latest: i64, total: i64);
+
+    /// Stock, but `libsqlite3-sys` declares none of the functions for UTF-16.
+    pub fn sqlite3_value_bytes16(value: *mut sqlite3_value) -> c_int;
+
+    /// Makes a statement that is at a row fail at its next step, which undoes what it wrote.
+    pub fn sqlite3_refuse_row(statement: *mut sqlite3_stmt);
 
     /// A loop does not know its connection, so it asks `current` for the guard of the call that it is
     /// in, or null. Call this before any SQL runs.

@@ -30,7 +30,7 @@ pub fn explain(connection: &Connection, failure: Failure) -> Error {
     match failure {
         Failure::Sqlite(error) => explain_sqlite(connection, error),
         Failure::TooLarge(too_large) => too_large.into(),
-        Failure::Invalid(error) => error,
+        Failure::Unsendable(error) | Failure::Invalid(error) => error,
     }
 }
 

@@ -19,6 +19,8 @@ pub enum Failure {
     Sqlite(SqliteError),
     /// The statement was stopped part of the way through its rows.
     TooLarge(TooLarge),
+    /// The statement was undone, since its result has a value that the reply cannot carry.
+    Unsendable(Error),
     /// The statement never began.
     Invalid(Error),
 }
@@ -27,7 +29,7 @@ impl Failure {
     pub fn may_leave_a_trace(&self) -> bool {
         match self {
             Self::Sqlite(error) => may_leave_a_trace(error),
-            Self::TooLarge(_) => true,
+            Self::TooLarge(_) | Self::Unsendable(_) => true,
             Self::Invalid(_) => false,
         }
     }
@@ -36,6 +38,16 @@ impl Failure {
 impl From<SqliteError> for Failure {
     fn from(error: SqliteError) -> Self {
         Self::Sqlite(error)
+    }
+}
+
+impl From<RowError> for Failure {
+    fn from(error: RowError) -> Self {
+        match error {
+            RowError::TooLarge(too_large) => Self::TooLarge(too_large),
+            RowError::NoMemory => stopped(codes::SQLITE_NOMEM),
+            RowError::Unsendable(error) => Self::Unsendable(error),
+        }
     }
 }
 
@@ -155,6 +167,10 @@ pub fn bind(
                 .get(index)
                 .ok_or_else(|| mismatch(format!("parameter {} has no argument", index + 1)))?,
         };
+        if let Value::Invalid(invalid) = value {
+            let name = name.map_or_else(|| (index + 1).to_string().into(), String::from_utf8_lossy);
+            return Err(mismatch(format!("the argument for parameter {name:.80} is {invalid}")));
+        }
         statement.bind(index, value)?;
     }
     match used.iter().position(|used| !used) {
@@ -208,23 +224,23 @@ pub fn run<'c>(
 
     let mut at_row = statement.step()?;
     if let Some((rows, want_rows)) = out {
-        if let Err(too_large) = rows.columns(statement.columns(), vfs::hold_columns) {
+        if let Err(error) = rows.columns(statement.columns(), vfs::hold_columns) {
+            let has_ended_a_write = !at_row && !statement.is_readonly();
+            let fatal = match &error {
+                RowError::TooLarge(too_large) => Some(Error::from(*too_large)),
+                RowError::Unsendable(error) if has_ended_a_write => Some(error.clone()),
+                _ => None,
+            };
             // The statement may have committed already, which only the request's failure undoes.
-            let Error { code, message } = too_large.into();
-            connection.context().view.fail(BadRequest { code, message }.into());
-            if at_row {
-                // Dropping it would close its cursors under no guard.
-                statement.abort();
+            if let Some(Error { code, message }) = fatal {
+                connection.context().view.fail(BadRequest { code, message }.into());
             }
-            return Err(Failure::TooLarge(too_large));
+            return Err(if at_row { stop_at_row(statement, error) } else { error.into() });
         }
         while at_row && want_rows {
-            if let Err(error) = rows.row(statement.row(), vfs::hold_reply) {
-                statement.abort();
-                return Err(match error {
-                    RowError::TooLarge(too_large) => Failure::TooLarge(too_large),
-                    RowError::NoMemory => stopped(codes::SQLITE_NOMEM),
-                });
+            let name_of = |index| statement.columns().nth(index)?.name;
+            if let Err(error) = rows.row(statement.row(), vfs::hold_reply, name_of) {
+                return Err(stop_at_row(statement, error));
             }
             at_row = statement.step()?;
         }
@@ -239,6 +255,15 @@ pub fn run<'c>(
         affected_row_count: connection.change_counts().latest as u64,
         last_insert_rowid: Some(connection.last_insert_rowid()),
     })
+}
+
+/// Dropping the statement would commit it, and close its cursors under no guard.
+fn stop_at_row(statement: Statement<'_>, error: RowError) -> Failure {
+    match error {
+        RowError::Unsendable(_) => statement.refuse_row(),
+        RowError::TooLarge(_) | RowError::NoMemory => statement.abort(),
+    }
+    error.into()
 }
 
 /// A large program may have large constants, which cost no allocation. `sqlite-vec` burns no fuel, and

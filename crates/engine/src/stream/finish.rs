@@ -161,6 +161,7 @@ pub fn run(
 
         let mut baton = request.baton.clone();
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
+        reply.set_finite_floats(request.finite_floats);
         let mut runner = Runner::new(&connection, status, lost_temp, is_fresh, &overran);
         runner.expects_keys_off = request.expects_keys_off;
         if let (Hold::Connection { stream, .. }, true) = (request.baton.hold, is_fresh) {

@@ -622,6 +622,7 @@ impl<'a> Runner<'a> {
     /// another copy of the request.
     fn is_up_to_the_data(&self, error: &Error) -> bool {
         match error.code {
+            roost_hrana::UNSENDABLE => true,
             "SQLITE_ERROR" | "SQLITE_CONSTRAINT" | "RESPONSE_TOO_LARGE" => true,
             // Compiling a view or connecting a virtual table can end so.
             "SQLITE_NOMEM" | "SQLITE_INTERRUPT" | "SQLITE_CORRUPT" => true,

@@ -158,6 +158,7 @@ impl Statement<'_> {
         // SAFETY: the statement is live, and SQLite checks the index and copies the bytes.
         self.connection.check(unsafe {
             match value {
+                Value::Invalid(_) => ffi::SQLITE_MISMATCH,
                 Value::Null => ffi::sqlite3_bind_null(raw, at),
                 Value::Integer(integer) => ffi::sqlite3_bind_int64(raw, at, *integer),
                 Value::Float(float) => ffi::sqlite3_bind_double(raw, at, *float),
@@ -187,6 +188,13 @@ impl Statement<'_> {
     pub fn abort(mut self) {
         // SAFETY: the connection is open. SQLite forgets the interrupt when its next statement starts.
         unsafe { ffi::sqlite3_interrupt(self.connection.db) };
+        while let Ok(true) = self.step() {}
+    }
+
+    /// As [`Self::abort`], but a write with RETURNING is undone alone, and its transaction goes on.
+    pub fn refuse_row(mut self) {
+        // SAFETY: the statement is live.
+        unsafe { roost_sqlite::sqlite3_refuse_row(self.raw()) };
         while let Ok(true) = self.step() {}
     }
 
@@ -221,6 +229,9 @@ impl Statement<'_> {
                 Some(match ffi::sqlite3_column_type(raw, index) {
                     ffi::SQLITE_INTEGER => ValueRef::Integer(ffi::sqlite3_column_int64(raw, index)),
                     ffi::SQLITE_FLOAT => ValueRef::Float(ffi::sqlite3_column_double(raw, index)),
+                    ffi::SQLITE_TEXT if is_broken_utf16(ffi::sqlite3_column_value(raw, index)) => {
+                        ValueRef::BrokenUtf16
+                    }
                     ffi::SQLITE_TEXT => {
                         ValueRef::Text(bytes(ffi::sqlite3_column_text(raw, index))?)
                     }
@@ -259,6 +270,32 @@ impl Drop for Statement<'_> {
             self.connection.finalize(cache.remove(0).1);
         }
         cache.push((sql, compiled));
+    }
+}
+
+/// # Safety
+/// `value` is a live text.
+unsafe fn is_broken_utf16(value: *mut ffi::sqlite3_value) -> bool {
+    // SAFETY: as the caller promises. The text is asked for in the encoding that it has.
+    let (bytes, unit): (_, fn([u8; 2]) -> u16) = unsafe {
+        match ffi::sqlite3_value_encoding(value) {
+            ffi::SQLITE_UTF16LE => (stored_bytes(value), u16::from_le_bytes),
+            ffi::SQLITE_UTF16BE => (stored_bytes(value), u16::from_be_bytes),
+            _ => return false,
+        }
+    };
+    let (units, odd) = bytes.as_chunks();
+    !odd.is_empty() || char::decode_utf16(units.iter().copied().map(unit)).any(|it| it.is_err())
+}
+
+/// # Safety
+/// `value` is a live text in UTF-16, which stays as it is for `'a`.
+unsafe fn stored_bytes<'a>(value: *mut ffi::sqlite3_value) -> &'a [u8] {
+    // SAFETY: as the caller promises. Neither call converts such a text, and an empty one has no address.
+    unsafe {
+        let (len, start) =
+            (roost_sqlite::sqlite3_value_bytes16(value), ffi::sqlite3_value_blob(value));
+        if start.is_null() { &[] } else { slice::from_raw_parts(start.cast(), len as usize) }
     }
 }
 

@@ -20,3 +20,4 @@ mod sharing;
 mod socket;
 mod sqlite;
 mod transactions;
+mod values;

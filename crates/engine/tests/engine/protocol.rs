@@ -29,11 +29,11 @@ async fn every_kind_of_value_comes_back_as_it_was_sent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn infinity_is_a_number_and_broken_text_is_mended() {
-    let sql = ["SELECT 9e999, -9e999, CAST(x'61ff' AS TEXT)"];
+async fn infinity_is_a_number() {
+    let sql = ["SELECT 9e999, -9e999"];
     let reply = TestDatabase::new().client().attempt(&sql, 0).await.unwrap().reply;
     let reply = str::from_utf8(&reply).unwrap();
-    for expected in [r#""value":1e999}"#, r#""value":-1e999}"#, "\"value\":\"a\u{fffd}\""] {
+    for expected in [r#""value":1e999}"#, r#""value":-1e999}"#] {
         assert!(reply.contains(expected), "{reply}");
     }
 }

@@ -76,7 +76,7 @@ impl<'a> Writer<'a> {
                 None => return self.put(r#""sql_id":"#).integer(*id),
             },
         };
-        write_text(&mut self.put(r#""sql":"#).out, text.as_bytes());
+        write_text(&mut self.put(r#""sql":"#).out, text);
         self
     }
 
@@ -100,8 +100,9 @@ impl<'a> Writer<'a> {
             Value::Float(float) => ValueRef::Float(*float),
             Value::Text(text) => ValueRef::Text(text.as_bytes()),
             Value::Blob(blob) => ValueRef::Blob(blob),
+            Value::Invalid(invalid) => return self.put(&invalid.json()),
         };
-        value.write(&mut self.out);
+        value.write(&mut self.out).expect("an argument's text is UTF-8");
         self
     }
 
