@@ -22,6 +22,8 @@ When you add a file, add its line here.
 - [scans](scans.md): Reading ahead, for scans of more than the caches hold.
 - [bad-disk](bad-disk.md): Going on without a cache disk that hangs, and past a log that blocks.
 - [transfers](transfers.md): A transfer pays for what it holds, and waits only for its own tenant.
+- [erased-exports](erased-exports.md): An export zeroes unused bytes as it streams, and has SQLite merge only search indexes.
+- [unaltered-values](unaltered-values.md): A value that JSON or its client cannot carry fails its statement.
 - [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.
 - [format-4](format-4.md): The design of the next format: history, shared forks, a key for each life of a database, and keys that begin with a hash.
 

@@ -53,6 +53,7 @@ const PATCHES: &[&str] = &[
     "patches/oversized-binds.patch",
     "patches/exact-names.patch",
     "patches/external-content.patch",
+    "patches/forced-merge.patch",
     "patches/refused-row.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[

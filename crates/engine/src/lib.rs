@@ -8,6 +8,7 @@
 //! - `sql`: what a statement may do, for how long, and how it is run.
 //! - `pages`: the versions of the database, and one connection's view of them.
 //! - `import`: judging a file that comes from outside.
+//! - `export`: keeping deleted data out of a file that leaves.
 //! - `blame`: whose SQL a crash would be put down to, and refusing what is in quarantine.
 //! - `vfs`: SQLite's C interface, and the stacks on which it can wait. All `unsafe` is there.
 
@@ -17,6 +18,7 @@ mod caller;
 mod database;
 mod engine;
 mod error;
+mod export;
 mod import;
 mod limits;
 mod outside;
@@ -32,6 +34,7 @@ pub use caller::{Admitted, Caller, Signer, Subject};
 pub use database::{Database, Withheld};
 pub use engine::{Engine, Request};
 pub use error::{BadRequest, Closed, ExecuteError};
+pub use export::{Eraser, PURGE_PLAN, PURGE_SETTINGS, PurgeError, needs_purge};
 pub use import::{ImportError, Imported};
 pub use limits::Limits;
 pub use outside::{Environment, Offload, PageReader, PageSource, SourceError, Spool};

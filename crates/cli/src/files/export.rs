@@ -11,6 +11,7 @@ use roost_format::DatabaseName;
 use roost_node::{Damaged, Failure, Inspector, StoredState};
 use serde_json::json;
 
+use super::erase::{erase_unused_bytes, purge};
 use super::{TRANSFER, log_beside};
 use crate::bucket::Direct;
 use crate::client::{Client, Connection, Miss};
@@ -79,7 +80,9 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
                 .await?
                 .filter(StoredState::exists)
             {
-                Some(state) => Ok(draft.fill_from_bucket(inspector, state).await??.record.txid.0),
+                Some(state) => {
+                    draft.export_from_bucket(inspector, state, temporary.path(), output).await
+                }
                 None if inspector.check_fleet().await == Ok(false) => Err(place.no_fleet()),
                 None => Err(Failure::no_database(&db).into()),
             };
@@ -87,7 +90,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         }
         None => unless_interrupted(draft.fill_from_node(&connection.open()?, &db)).await?,
     };
-    let size_bytes = draft.progress.position();
+    let size_bytes = temporary.as_file().metadata().map_err(&unwritable)?.len();
     drop(draft);
     temporary.as_file().sync_all().map_err(&unwritable)?;
     temporary.persist(&file).map_err(|failure| unwritable(failure.error))?;
@@ -127,7 +130,27 @@ impl Draft<'_> {
         client.persist(Method::GET, &format!("db/{db}/file"), attempt).await
     }
 
-    /// Returns the state that the file holds, which is a later one if the first went from under it.
+    /// Leaves no deleted data in the file, which is at `temporary`. Returns the file's last transaction.
+    async fn export_from_bucket(
+        &self,
+        inspector: &Inspector,
+        state: StoredState,
+        temporary: &Path,
+        output: Output,
+    ) -> Result<u64> {
+        let unwritable = |error| self.unwritable(error);
+        let mut state = self.fill_from_bucket(inspector, state).await??;
+        if let Err(why) = purge(self.file, temporary).await.map_err(unwritable)? {
+            output.note(format!(
+                "Its search indexes may keep deleted words: SQLite cannot merge them ({why})."
+            ));
+            state = self.fill_from_bucket(inspector, state).await??;
+        }
+        erase_unused_bytes(self.file).await.map_err(unwritable)?;
+        Ok(state.record.txid.0)
+    }
+
+    /// Copies the pages as they are. Returns the state that the file holds, which is a later one if the first went from under it.
     pub async fn fill_from_bucket(
         &self,
         inspector: &Inspector,

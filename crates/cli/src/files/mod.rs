@@ -1,5 +1,6 @@
 //! Commands on a whole database.
 
+mod erase;
 pub mod export;
 pub mod import;
 

@@ -11,11 +11,14 @@ const PAGE_SIZE: usize = 16;
 const VERSIONS: usize = 18;
 const CHANGE_COUNTER: usize = 24;
 const PAGE_COUNT: usize = 28;
+const SCHEMA_FORMAT: usize = 44;
 const SUGGESTED_CACHE_SIZE: usize = 48;
+/// 1 for UTF-8, 2 or 3 for UTF-16, and 0 until the first table is made.
+const TEXT_ENCODING: usize = 56;
 /// The page count holds only if this equals the change counter. Very old writers kept neither.
 const PAGE_COUNT_VALID_FOR: usize = 92;
 
-pub(super) struct Header {
+pub(crate) struct Header {
     pub page_bytes: u32,
     pub page_count: u32,
 }
@@ -45,6 +48,13 @@ impl Header {
         }
         if !matches!(bytes[VERSIONS..], [1 | 2, 1 | 2, ..]) {
             return Err("its file format is unknown".into());
+        }
+        // SQLite looks at only some bits of these two in one place, and at all of them in another.
+        if word(TEXT_ENCODING) > 3 {
+            return Err(format!("its text encoding, {}, is unknown", word(TEXT_ENCODING)));
+        }
+        if word(SCHEMA_FORMAT) > 4 {
+            return Err(format!("its schema format, {}, is unknown", word(SCHEMA_FORMAT)));
         }
         let page_bytes = match word(PAGE_SIZE) >> 16 {
             1 => 1 << 16,

@@ -10,23 +10,17 @@
 
 mod header;
 mod schema;
+mod scratch;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use roost_format::{Epoch, Evidence, PAGE_BYTES, Page, PageNo, TxId};
+use roost_format::{Evidence, PAGE_BYTES};
 use roost_hrana::ValueRef;
 use roost_protocol::scheduler::memory::{Holder, OverShare};
-use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 
-use self::header::Header;
-use crate::pages::View;
-use crate::sql::{self, Context, Settings};
+pub(crate) use self::header::Header;
+use crate::sql::{self, Settings};
 use crate::vfs::{self, Connection, SqliteError, Statement, codes, spools};
-use crate::{Database, Engine, ExecuteError, Limits, Offload, PageReader, PageSource, Spool};
+use crate::{Engine, ExecuteError, Limits, Offload, Spool};
 
-/// A step of the check may walk the whole file, and has a statement's time for each so many bytes.
-const BYTES_PER_STATEMENT_TIME: u64 = 16 << 20;
 /// As SQLite counts it. With the rounding of each page's block, it costs the importer under 8 MiB.
 const CACHE_KIB: usize = 6 << 10;
 
@@ -55,52 +49,23 @@ impl Engine {
         &self,
         holder: &Holder,
         mut file: S,
-        mut spare: S,
+        spare: S,
         evidence: Option<Evidence>,
         offload: &dyn Offload,
     ) -> Result<Imported<S>, ImportError> {
         let header = Header::settle(&mut file).await?;
-        let turns = 1 + (header.database_bytes() / BYTES_PER_STATEMENT_TIME) as u32;
-        let usual = self.0.limits.clone();
-        let limits = Limits {
-            // The half is for a step that SQL did only just in time, perhaps on a faster machine.
-            statement_time: usual.statement_time * turns + usual.statement_time / 2,
-            // An import has no deadline to keep.
-            queued_statement_time: Duration::MAX,
-            // A rewrite holds a second copy of the schema, and the check one of its names.
-            memory_bytes: usual.memory_bytes + usual.schema_bytes(),
-            // SQLite makes an object by a statement that quotes the object's text and its names, and ALTER
-            // TABLE may have made those as long as can be parsed. The file itself has the usual limit.
-            statement_bytes: usual.statement_bytes * 8,
-            ..usual.clone()
-        };
-        // An engine of its own, for those limits.
-        let engine = Engine::new(self.0.env.clone(), &self.0.node, [0; 32], limits);
-
-        let common = engine.0.clone();
-        let allowance = self.0.allowances.of_nobody(&self.0.limits);
-        let work = move || {
-            let _noted = vfs::note(evidence);
-            vfs::offload();
-            let mut check = |by| examine(&engine, (&mut file, &mut spare), &header, &usual, by);
-            let examined = match check(CheckBy::Table) {
+        let len_bytes = header.database_bytes();
+        let work = move |engine: &Engine, usual: &Limits, [file, spare]: &mut [S; 2]| {
+            let mut check = |by| examine(engine, (&mut *file, &mut *spare), &header, usual, by);
+            match check(CheckBy::Table) {
                 Err(error) if error == ImportError::too_greedy() && vfs::refusal().is_none() => {
                     check(CheckBy::Index)
                 }
                 examined => examined,
-            };
-            (vfs::refusal().map_or(examined, |refusal| Err(refusal.into())), file, spare)
+            }
         };
-        let memory = holder.charge_or_wait(SQL_PIECE_BYTES, |time| common.env.sleep(time)).await?;
-        let (examined, file, spare) =
-            vfs::run(&common, || allowance.clone(), offload, memory, work)
-                .await
-                .or(Err(ImportError::Unavailable))?;
-        // SQLite reports some failures to read as damage.
-        if file.has_failed() || spare.has_failed() {
-            return Err(ImportError::Unavailable);
-        }
-        let was_rewritten = examined?;
+        let ([file, spare], was_rewritten) =
+            self.work_on_files(holder, [file, spare], len_bytes, evidence, offload, work).await?;
         let mut spool = if was_rewritten { spare } else { file };
         let page_count = Header::settle(&mut spool).await?.page_count;
         Ok(Imported { spool, page_count })
@@ -118,15 +83,12 @@ enum CheckBy {
 /// Returns whether the database is now in the second spool. `usual` are the limits that it must live within.
 fn examine(
     engine: &Engine,
-    files: (&mut dyn Spool, &mut dyn Spool),
+    (input, output): (&mut dyn Spool, &mut dyn Spool),
     header: &Header,
     usual: &Limits,
     by: CheckBy,
 ) -> Result<bool, ImportError> {
-    let name = "import".parse().expect("a valid name");
-    let Database(empty) = &engine.open(name, Epoch(0), TxId(0), TxId(0), 0, Arc::new(NoPages));
-    let context = Context::new(View::new(empty.clone(), TxId(0)));
-    spools::with_connection(context, usual, files, |file| {
+    engine.with_file(usual, input, Some(output), |file, empty| {
         sql::run_own(file, "PRAGMA importing = ON")?;
         // A client too can have rows that break a CHECK, and this way no CHECK is evaluated.
         sql::run_own(file, "PRAGMA ignore_check_constraints = ON")?;
@@ -153,7 +115,7 @@ fn examine(
             sql::run_own(file, &format!("VACUUM INTO '{}'", spools::OUTPUT.to_string_lossy()))?;
         }
         Ok(must_rewrite)
-    })?
+    })
 }
 
 /// While `importing` is on, a finding is an error.
@@ -167,7 +129,7 @@ fn check_integrity(file: &Connection) -> Result<(), ImportError> {
 }
 
 /// The texts in each row of a query of our own.
-fn rows<const COLUMNS: usize>(
+pub(crate) fn rows<const COLUMNS: usize>(
     connection: &Connection,
     query: &str,
 ) -> Result<Vec<[String; COLUMNS]>, SqliteError> {
@@ -213,17 +175,5 @@ impl From<SqliteError> for ImportError {
 impl From<ExecuteError> for ImportError {
     fn from(_: ExecuteError) -> Self {
         Self::Unavailable
-    }
-}
-
-struct NoPages;
-
-impl PageSource for NoPages {
-    fn cached(&self, _: PageNo) -> Option<Page> {
-        None
-    }
-
-    fn reader(self: Arc<Self>) -> Box<dyn PageReader> {
-        unreachable!("a source is asked only for pages that exist")
     }
 }

@@ -119,6 +119,13 @@ impl Connection {
         unsafe { hooks::install_renewals(self.db, Rc::as_ptr(&self.context)) };
     }
 
+    /// Only for a connection that runs no SQL of a client's.
+    pub fn allow_writes_to_shadow_tables(&self) {
+        let option = ffi::SQLITE_DBCONFIG_DEFENSIVE;
+        // SAFETY: the connection is open, and the option is given the arguments that SQLite documents.
+        unsafe { ffi::sqlite3_db_config(self.db, option, 0, ptr::null_mut::<c_int>()) };
+    }
+
     pub fn is_autocommit(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_get_autocommit(self.db) != 0 }

@@ -18,7 +18,7 @@ pub const OUTPUT: &CStr = c"output";
 
 struct Spools<'a> {
     input: RefCell<&'a mut dyn Spool>,
-    output: RefCell<&'a mut dyn Spool>,
+    output: Option<RefCell<&'a mut dyn Spool>>,
     max_bytes: u64,
     context: *const RefCell<Context>,
 }
@@ -27,7 +27,7 @@ struct Spools<'a> {
 struct File<'a> {
     base: sqlite3_file,
     spools: &'a Spools<'a>,
-    /// `None` for the output's journal, which keeps nothing: a copy that fails is thrown away.
+    /// `None` for a journal, which keeps nothing: a copy that fails is thrown away.
     spool: Option<&'a RefCell<&'a mut dyn Spool>>,
 }
 
@@ -35,7 +35,8 @@ struct File<'a> {
 pub fn with_connection<T>(
     context: Context,
     limits: &Limits,
-    (input, output): (&mut dyn Spool, &mut dyn Spool),
+    input: &mut dyn Spool,
+    output: Option<&mut dyn Spool>,
     visit: impl FnOnce(&Connection) -> T,
 ) -> Result<T, SqliteError> {
     struct Registered(*mut sqlite3_vfs);
@@ -49,7 +50,7 @@ pub fn with_connection<T>(
     let context = Rc::new(RefCell::new(context));
     let spools = Spools {
         input: RefCell::new(input),
-        output: RefCell::new(output),
+        output: output.map(|output| RefCell::new(output as &mut dyn Spool)),
         max_bytes: limits.database_bytes,
         context: Rc::as_ptr(&context),
     };
@@ -92,8 +93,12 @@ unsafe extern "C" fn open(
     // `szOsFile` bytes for the file, and `out_flags` is null or writable.
     unsafe {
         let spools = &*(*vfs).pAppData.cast::<Spools>();
-        let spool = (flags & ffi::SQLITE_OPEN_MAIN_DB != 0)
-            .then(|| if CStr::from_ptr(name) == INPUT { &spools.input } else { &spools.output });
+        let spool = match &spools.output {
+            _ if flags & ffi::SQLITE_OPEN_MAIN_DB == 0 => None,
+            _ if CStr::from_ptr(name) == INPUT => Some(&spools.input),
+            Some(output) => Some(output),
+            None => return ffi::SQLITE_CANTOPEN,
+        };
         let base = sqlite3_file { pMethods: &METHODS };
         file.cast::<File>().write(File { base, spools, spool });
         if !out_flags.is_null() {

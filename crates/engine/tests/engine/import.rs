@@ -17,6 +17,7 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB};
 use serde_json::json;
 
+use crate::export::export;
 use crate::harness::{TestDatabase, holder, name, offload, offloaded_runs};
 
 const CONTENTS: &str = "
@@ -52,7 +53,7 @@ const QUERIES: [&str; 6] = [
 ];
 
 #[derive(Default)]
-struct InMemory(Vec<u8>);
+pub struct InMemory(pub Vec<u8>);
 
 impl Spool for InMemory {
     fn len_bytes(&self) -> u64 {
@@ -148,6 +149,9 @@ async fn a_header_that_lies_is_refused() {
         file
     };
     assert_refused(Vec::new(), "not a SQLite database").await;
+    assert_refused(with(56, &[0, 0, 0, 4]), "text encoding, 4,").await;
+    assert_refused(with(56, &[0, 0, 1, 1]), "text encoding, 257,").await;
+    assert_refused(with(44, &[0, 0, 1, 4]), "schema format, 260,").await;
     assert_refused(with(0, b"PK"), "not a SQLite database").await;
     assert_refused(with(16, &[3, 0]), "page size").await;
     assert_refused(with(19, &[3]), "format is unknown").await;
@@ -277,7 +281,7 @@ async fn export_of(script: &str) -> Vec<u8> {
     let db = TestDatabase::new();
     let made = db.client().send(&[json!({ "type": "sequence", "sql": script })]).await;
     assert_eq!(made[0]["type"], "ok", "{made:?}");
-    pages_of(&db)
+    export(pages_of(&db)).await.unwrap_or_else(|error| panic!("{error}: {script:.200}"))
 }
 
 fn pages_of(db: &TestDatabase) -> Vec<u8> {

@@ -6,6 +6,7 @@ mod batons;
 mod copies;
 mod differential;
 mod differential_streams;
+mod export;
 mod harness;
 mod hostile;
 mod import;

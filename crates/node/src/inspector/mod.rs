@@ -149,7 +149,7 @@ impl Inspector {
         let account = Account::own(&state.record.name);
         let pages = Arc::new(StoredPages::open(&state.record, self.store.clone(), &account).await?);
         Ok(pages
-            .stretches(READ_AHEAD_BYTES)
+            .stretches(1, READ_AHEAD_BYTES)
             .and_then(move |pages| std::future::ready(unpack(pages)))
             .boxed())
     }

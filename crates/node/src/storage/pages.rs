@@ -76,20 +76,21 @@ impl StoredPages {
         self.page_count
     }
 
-    /// Every page in order, a stretch at a time, each held against its checksum. A stretch takes
+    /// Every page from `first` on, a stretch at a time, each held against its checksum. A stretch takes
     /// at most one read of each layer. Those in flight and the reader's fit in `buffer_bytes`.
     pub fn stretches(
         self: Arc<Self>,
+        first: u32,
         buffer_bytes: usize,
     ) -> impl Stream<Item = Result<Vec<PackedPage>, Damaged>> + Send + use<> {
         let length = (buffer_bytes / PAGE_BYTES / (STRETCHES_AT_ONCE + 1)).max(1);
-        let firsts = (1..=self.page_count).step_by(length);
+        let firsts = (first..=self.page_count).step_by(length);
         stream::iter(firsts)
             .map(move |first| self.clone().stretch(first, length))
             .buffered(STRETCHES_AT_ONCE)
     }
 
-    async fn stretch(
+    pub(crate) async fn stretch(
         self: Arc<Self>,
         first: u32,
         length: usize,

@@ -362,3 +362,29 @@ async fn commands_go_on_writing_to_a_restored_database_that_refuses_plain_keys()
     let script = "CREATE TEMP TABLE t (x);\nINSERT INTO t VALUES (1);\n";
     run(&mut fleet.command(&["shell", "a"]), script).await.ok();
 }
+
+#[tokio::test]
+async fn no_export_of_a_fork_has_what_was_deleted_before_it() {
+    let fleet = Fleet::start(1).await;
+    // Several chunks, with overflow chains in each.
+    fleet.import_notes("a", 300).await;
+    let secrets = "SELECT replace(hex(zeroblob(rowid * 5)), '00', 'secret ') FROM notes";
+    for (fork, table) in
+        [("plain", "TABLE plain (x)"), ("search", "VIRTUAL TABLE search USING fts5(x)")]
+    {
+        let (create, fill) = (format!("CREATE {table}"), format!("INSERT INTO {fork} {secrets}"));
+        fleet.db(0, "a").run(&[&create, &fill]).await;
+        let shorten = format!("UPDATE {fork} SET x = hex(zeroblob(rowid * 9))");
+        fleet.db(0, "a").run(&[&shorten, &format!("DELETE FROM {fork} WHERE rowid % 2")]).await;
+        assert_eq!(fleet.fork(0, "a", fork).executed().await.status, 200);
+
+        let from_node = fleet.export(0, fork).executed().await.bytes;
+        assert!(!from_node.windows(6).any(|bytes| bytes == b"secret"), "{fork}");
+        assert_eq!(notes_in(&from_node).len(), 300);
+        fleet.export_from_bucket(fork).await.ok();
+        let from_bucket = fs::read(fleet.file("out")).unwrap();
+        assert!(!from_bucket.windows(6).any(|bytes| bytes == b"secret"), "{fork}");
+        assert_eq!(notes_in(&from_bucket).len(), 300);
+        assert_eq!(fleet.import(0, "back", from_bucket).executed().await.status, 200);
+    }
+}

@@ -7,13 +7,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_format::{Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, TxId, keys};
+use roost_engine::Eraser;
+use roost_format::{
+    Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, Page, TxId, keys,
+};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder};
 use tokio::sync::mpsc;
 
+use super::download::{Download, PAGES_PER_CHUNK};
 use super::limits::size_buffer;
 use super::{ask, refused, stay};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
@@ -21,16 +26,16 @@ use crate::frontend::Frontend;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
-use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, unpack_all};
+use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages};
 use crate::tenants::memory::image_bytes;
 use crate::world::Runtime;
 
 /// A transfer is given up when the bucket, or its client, has not moved one stretch in this time.
-const STALLED: Duration = Duration::from_secs(60);
-/// Unpacking this many pages takes well under a millisecond.
-const PAGES_PER_CHUNK: usize = 64;
+pub(super) const STALLED: Duration = Duration::from_secs(60);
 /// Besides the chunk that is being sent.
 const CHUNKS_QUEUED: usize = 2;
+
+type Stretches<E> = BoxStream<'static, Result<Vec<PackedPage>, E>>;
 
 pub struct Export {
     /// The last transaction that the file holds.
@@ -42,7 +47,7 @@ pub struct Export {
 
 /// A durable state, whose layers its owner keeps for as long as someone stays.
 pub(super) struct Snapshot {
-    frontend: Arc<Frontend>,
+    pub frontend: Arc<Frontend>,
     account: Account,
     pub record: DatabaseRecord,
     pub pages: Arc<StoredPages>,
@@ -56,20 +61,16 @@ impl Frontend {
         let holder = self.service.memory.holder(account);
         let snapshot = Snapshot::take(self, account, &holder).await?;
         let txid = snapshot.record.txid;
-        let len_bytes = u64::from(snapshot.pages.page_count()) * PAGE_BYTES as u64;
-        // One more chunk waits for a place in the queue, and another is on its way to the client.
-        let chunks_bytes = (CHUNKS_QUEUED + 2) * PAGES_PER_CHUNK * PAGE_BYTES;
-        let memory = holder
-            .charge_or_wait(chunks_bytes.min(len_bytes as usize), |time| self.tasks.sleep(time))
-            .await?;
         let (sender, receiver) = mpsc::channel(CHUNKS_QUEUED);
+        let (announce, announced) = oneshot::channel();
         self.tasks.spawn(Runtime::Background, async move {
-            let sent = snapshot.while_staying(snapshot.send_to(&sender));
+            let sent = snapshot.while_staying(send(&snapshot, &holder, announce, &sender));
             if let Some(Err(failure)) = unless(sender.closed(), Box::pin(sent)).await {
                 let _ = sender.try_send(Err(failure));
             }
             drop(turn);
         });
+        let (len_bytes, memory) = announced.await.map_err(|_| stalled())??;
         // The queue can outlast the task that fills it, so its charge goes with the reader.
         let start = (receiver, len_bytes, memory);
         let chunks = stream::try_unfold(start, async |(mut receiver, left, memory)| {
@@ -81,6 +82,34 @@ impl Frontend {
             Ok(Some((chunk, (receiver, left, memory))))
         });
         Ok(Export { txid, len_bytes, chunks: chunks.boxed() })
+    }
+}
+
+/// Announces the file's length with the charge for its chunks, or why there is no file, and then sends it.
+async fn send(
+    snapshot: &Snapshot,
+    holder: &Holder,
+    announce: oneshot::Sender<Result<(u64, Charge), Failure>>,
+    sender: &mpsc::Sender<Result<Bytes, Failure>>,
+) -> Result<(), Failure> {
+    let prepare = async {
+        let download = Download::prepare(snapshot, holder).await?;
+        let len_bytes = download.page_count as usize * PAGE_BYTES;
+        // One more chunk is held back, one waits for a place in the queue, and one is on its way to the client.
+        let chunks_bytes = (CHUNKS_QUEUED + 3) * PAGES_PER_CHUNK * PAGE_BYTES;
+        let held_bytes = chunks_bytes.min(len_bytes) + Eraser::memory_bytes(download.page_count);
+        let sleep = |time| snapshot.frontend.tasks.sleep(time);
+        Ok((download, len_bytes as u64, holder.charge_or_wait(held_bytes, sleep).await?))
+    };
+    match prepare.await {
+        Ok((download, len_bytes, memory)) => {
+            let _ = announce.send(Ok((len_bytes, memory)));
+            download.send_to(sender).await
+        }
+        Err(failure) => {
+            let _ = announce.send(Err(failure));
+            Ok(())
+        }
     }
 }
 
@@ -124,9 +153,19 @@ impl Snapshot {
         unless(staying, work).await.expect("staying never ends")
     }
 
-    pub fn stretches(&self) -> BoxStream<'static, Result<Vec<PackedPage>, Failure>> {
-        let (frontend, name) = (self.frontend.clone(), self.record.name.clone());
-        let start = (self.pages.clone().stretches(self.read_ahead_bytes).boxed(), frontend, name);
+    pub fn stretches_from(&self, first: u32) -> Stretches<Failure> {
+        self.watch(self.pages.clone().stretches(first, self.read_ahead_bytes).boxed())
+    }
+
+    pub async fn page(&self, number: u32) -> Result<Page, Failure> {
+        let read = stream::once(self.pages.clone().stretch(number, 1)).boxed();
+        let stretch = self.watch(read).try_concat().await?;
+        Ok(stretch[0].unpack().map_err(Damaged::at(&keys::database(&self.record.name)))?)
+    }
+
+    /// Gives up on a read that stalls, and explains one that fails.
+    fn watch(&self, stretches: Stretches<Damaged>) -> Stretches<Failure> {
+        let start = (stretches, self.frontend.clone(), self.record.name.clone());
         let next =
             async |(mut stretches, frontend, name): (BoxStream<'static, _>, Arc<Frontend>, _)| {
                 match frontend.tasks.within(STALLED, stretches.next()).await.ok_or_else(stalled)? {
@@ -137,23 +176,9 @@ impl Snapshot {
             };
         stream::try_unfold(start, next).boxed()
     }
-
-    async fn send_to(&self, sender: &mpsc::Sender<Result<Bytes, Failure>>) -> Result<(), Failure> {
-        let (tasks, key) = (&self.frontend.tasks, keys::database(&self.record.name));
-        let mut stretches = self.stretches();
-        while let Some(stretch) = stretches.try_next().await? {
-            for pages in stretch.chunks(PAGES_PER_CHUNK) {
-                let chunk = unpack_all(pages).map_err(Damaged::at(&key))?;
-                let sent = tasks.within(STALLED, sender.send(Ok(chunk))).await;
-                sent.and_then(Result::ok).ok_or_else(stalled)?;
-                tasks.yield_now().await;
-            }
-        }
-        Ok(())
-    }
 }
 
-fn stalled() -> Failure {
+pub(super) fn stalled() -> Failure {
     Failure::retry("Reading the database stalled")
 }
 

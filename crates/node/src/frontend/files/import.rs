@@ -14,7 +14,7 @@ use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
 use super::export::Snapshot;
-use super::spool::Spool;
+use super::spool::{Spool, disk_failed};
 use super::stage::{Stretches, replace};
 use super::{FIRST_ANSWER_WITHIN, confirm, in_background, watch_key};
 use crate::cluster::admin::{AdminKind, Answer, Replacement};
@@ -192,7 +192,7 @@ async fn copy(
     // The copy would crash a node too.
     frontend.policy.holds().check_database(&from.database)?;
     let snapshot = Snapshot::take(frontend, from, &frontend.service.memory.holder(to)).await?;
-    let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches());
+    let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches_from(1));
     let staying = async move { snapshot.while_staying(std::future::pending()).await };
     Ok(Stretches { page_count, pages, meanwhile: Box::pin(staying) })
 }
@@ -221,8 +221,4 @@ fn failure(frontend: &Frontend, error: ImportError) -> Failure {
         ImportError::Unavailable => disk_failed(),
         ImportError::OverShare(refusal) => refusal.into(),
     }
-}
-
-fn disk_failed() -> Failure {
-    Failure::retry("The node's disk is full or failing, so use another node")
 }

@@ -3,6 +3,7 @@
 //! The bytes go straight between this node and the bucket. The owner only names a state to be read,
 //! or swaps a new one in, so a large transfer costs it nothing and does not end with it.
 
+mod download;
 mod export;
 mod import;
 mod limits;

@@ -1,4 +1,4 @@
-//! A file on its way in. It is kept in blocks, a few in memory and the rest on the disk.
+//! A file on its way in, or a copy on its way out. It is kept in blocks, a few in memory and the rest on the disk.
 //!
 //! The disk may return anything, and here there is no other copy. So memory holds a hash of each
 //! block, and an import fails rather than bring in a wrong byte.
@@ -116,6 +116,10 @@ impl Spool {
         }
         Ok(Block { number, bytes: bytes.into(), is_changed: false })
     }
+}
+
+pub(super) fn disk_failed() -> Failure {
+    Failure::retry("The node's disk is full or failing, so use another node")
 }
 
 impl roost_engine::Spool for Spool {

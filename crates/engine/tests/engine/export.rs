@@ -1,0 +1,205 @@
+//! An export keeps every live row, and no deleted byte.
+
+use std::convert::Infallible;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use roost_engine::{Eraser, PurgeError, needs_purge};
+use roost_format::{PAGE_BYTES, Page};
+use rusqlite::types::Value;
+use rusqlite::{Connection, MAIN_DB};
+
+use crate::harness::{TestDatabase, holder, name, offload};
+use crate::import::{InMemory, file};
+
+const NUMBERS: &str =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300)";
+const SHAPES: [&str; 3] = [
+    "PRAGMA encoding = 'UTF-8'",
+    "PRAGMA encoding = 'UTF-16le'; PRAGMA auto_vacuum = FULL",
+    "PRAGMA encoding = 'UTF-16be'; PRAGMA auto_vacuum = INCREMENTAL",
+];
+
+async fn page(file: &[u8], number: u32) -> Result<Page, Infallible> {
+    Ok(Page::new(&file.as_chunks().0[number as usize - 1]))
+}
+
+async fn erase(mut file: Vec<u8>) -> Vec<u8> {
+    let mut eraser = Eraser::new(file.first_chunk().unwrap(), (file.len() / PAGE_BYTES) as u32);
+    let Ok(()) = eraser.read_free_list(|number| page(&file, number)).await;
+    eraser.scan(&file[PAGE_BYTES..]);
+    eraser.erase(1, &mut file);
+    file
+}
+
+async fn is_purged_first(file: &[u8]) -> bool {
+    let (Ok(first), count) = (page(file, 1).await, (file.len() / PAGE_BYTES) as u32);
+    needs_purge(&first, count, |number| page(file, number)).await.unwrap()
+}
+
+pub async fn export(mut file: Vec<u8>) -> Result<Vec<u8>, PurgeError> {
+    if is_purged_first(&file).await {
+        let engine = TestDatabase::new().engine.clone();
+        let (copy, pages) = engine.purge(&holder(&name()), InMemory(file), None, &offload).await?;
+        file = copy.0[..pages as usize * PAGE_BYTES].to_vec();
+    }
+    Ok(erase(file).await)
+}
+
+/// In any encoding.
+fn has(file: &[u8], bytes: &[u8]) -> bool {
+    let dense = |bytes: &[u8]| Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0));
+    let wanted = dense(bytes);
+    dense(file).windows(wanted.len()).any(|window| window == wanted)
+}
+
+fn answer(file: &[u8], query: &str) -> Vec<Vec<Value>> {
+    let mut stock = Connection::open_in_memory().unwrap();
+    stock.deserialize_read_exact(MAIN_DB, file, file.len(), true).unwrap();
+    let mut statement = stock.prepare(query).unwrap();
+    let columns = statement.column_count();
+    let rows = statement.query_map([], |row| (0..columns).map(|at| row.get(at)).collect());
+    rows.unwrap().map(Result::unwrap).collect()
+}
+
+async fn assert_forgets(script: &str, secret: &[u8], query: &str) {
+    for shape in SHAPES {
+        let stored = file(&format!("{shape}; {script}"));
+        // A full auto_vacuum cuts free pages off.
+        assert!(has(&stored, secret) || shape.ends_with("FULL"), "nothing to erase: {script}");
+        let exported = export(stored.clone()).await.unwrap();
+        assert!(!has(&exported, secret), "{shape}; {script}");
+        assert_eq!(answer(&exported, "PRAGMA integrity_check"), [[Value::Text("ok".into())]]);
+        assert!(!answer(&stored, query).is_empty());
+        assert_eq!(answer(&exported, query), answer(&stored, query));
+    }
+}
+
+#[tokio::test]
+async fn no_kind_of_deletion_leaves_bytes_in_an_export() {
+    let fill = format!(
+        "CREATE TABLE t (a, b); CREATE TABLE other (k PRIMARY KEY) WITHOUT ROWID; \
+        {NUMBERS} INSERT INTO t SELECT printf('%.*c', i * 37, 'x'), NULL FROM n"
+    );
+    let short = "'secret' || rowid";
+    let long = "rowid || replace(hex(zeroblob(rowid * 9)), '00', 'secret')";
+    for deletion in [
+        format!("UPDATE t SET b = {short} WHERE rowid % 2; DELETE FROM t WHERE rowid % 2"),
+        format!("UPDATE t SET b = {short}; UPDATE t SET b = rowid"),
+        format!("UPDATE t SET b = {long}; ALTER TABLE t DROP COLUMN b"),
+        format!("CREATE INDEX i ON t (b); UPDATE t SET b = {long}; UPDATE t SET b = a"),
+        format!("INSERT INTO other SELECT {long} || {long} FROM t; DROP TABLE other"),
+        // A new overflow chain ends in a page of the old one.
+        "INSERT INTO other VALUES (replace(hex(zeroblob(1400)), '00', 'secret')); \
+            DELETE FROM other; INSERT INTO other VALUES (hex(zeroblob(600)))"
+            .to_owned(),
+        "CREATE VIEW secret AS SELECT 1; CREATE VIEW v AS SELECT 1; DROP VIEW secret".to_owned(),
+    ] {
+        let query = "SELECT rowid, * FROM t";
+        assert_forgets(&format!("{fill}; {deletion}"), b"secret", query).await;
+    }
+}
+
+#[tokio::test]
+async fn a_search_index_keeps_no_deleted_word() {
+    let fill = |table| {
+        format!(
+            "{NUMBERS} INSERT INTO {table} (rowid, body) \
+        SELECT i, iif(i % 2, 'secret', 'public') || ' w' || i FROM n"
+        )
+    };
+    let (table, query) = ("\"a \"\"b\"", "SELECT rowid FROM \"a \"\"b\" WHERE body MATCH 'pub*'");
+    let delete = format!("DELETE FROM {table} WHERE rowid % 2");
+    for (module, deletion) in [
+        ("fts5(body)", delete.clone()),
+        ("fts5(body, prefix = 6)", format!("UPDATE {table} SET body = 'x' WHERE rowid % 2")),
+        (
+            "fts5(body, content = '', contentless_delete = 1)",
+            format!("INSERT INTO {table} ({table}, rank) VALUES ('deletemerge', 0); {delete}"),
+        ),
+        (
+            "fts5(body, content = '')",
+            format!(
+                "{NUMBERS} INSERT INTO {table} ({table}, rowid, body) \
+            SELECT 'delete', i, 'secret w' || i FROM n WHERE i % 2"
+            ),
+        ),
+        ("fts4(body)", delete.clone()),
+        ("fts3(body)", delete),
+    ] {
+        // The table's row is not on the schema's first page, and one view cannot be compiled.
+        let views = (0..200).map(|i| format!("CREATE VIEW view_{i} AS SELECT x FROM missing;"));
+        let script = format!(
+            "{} CREATE VIRTUAL TABLE {table} USING {module}; {}; {deletion}",
+            String::from_iter(views),
+            fill(table)
+        );
+        assert_forgets(&script, b"secret", query).await;
+    }
+}
+
+/// Stock SQLite's 'optimize' would leave it alone.
+#[tokio::test]
+async fn an_index_of_one_segment_keeps_no_marker_of_a_deletion() {
+    let script = "CREATE VIRTUAL TABLE f USING fts5(body, content = ''); \
+        INSERT INTO f (f, rowid, body) VALUES (NULL, 1, 'public words'), (NULL, 2, 'public'), ('delete', 3, 'secret')";
+    assert_forgets(script, b"secret", "SELECT rowid FROM f('public')").await;
+}
+
+#[tokio::test]
+async fn an_r_tree_keeps_no_deleted_cell() {
+    let id = i64::from_be_bytes(*b"secret!!");
+    for module in ["rtree(id, a, b, +note)", "rtree_i32(id, a, b, c, d)"] {
+        let script = format!(
+            "CREATE VIRTUAL TABLE r USING {module}; \
+            {NUMBERS} INSERT INTO r (id, a, b) SELECT i, i, i + 1 FROM n; \
+            INSERT INTO r (id, a, b) VALUES ({id}, 5, 6); DELETE FROM r WHERE id = {id}"
+        );
+        assert_forgets(&script, b"secret", "SELECT * FROM r WHERE a > 3").await;
+    }
+}
+
+#[tokio::test]
+async fn an_imported_files_samples_of_index_keys_are_dropped() {
+    let script = "CREATE TABLE t (x UNIQUE); INSERT INTO t VALUES (1); ANALYZE; \
+        PRAGMA writable_schema = ON; CREATE TABLE sqlite_stat4(tbl,idx,neq,nlt,ndlt,sample); \
+        INSERT INTO sqlite_stat4 VALUES ('t', 'sqlite_autoindex_t_1', '1', '0', '0', 'secret')";
+    assert_forgets(script, b"secret", "SELECT * FROM t, sqlite_stat1").await;
+}
+
+#[tokio::test]
+async fn a_database_of_plain_tables_is_exported_without_sqlite() {
+    let plain = "CREATE TABLE t (x UNIQUE); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT 1; \
+        CREATE TRIGGER g AFTER INSERT ON t BEGIN SELECT 1; END; ANALYZE";
+    for shape in SHAPES {
+        assert!(!is_purged_first(&file(&format!("{shape}; {plain}"))).await);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_search_index_is_told_from_a_failure_of_the_node() {
+    let damaged = file(
+        "CREATE VIRTUAL TABLE f USING fts5(x); INSERT INTO f VALUES ('a'); \
+        INSERT INTO f VALUES ('b'); DELETE FROM f_data WHERE id > 10",
+    );
+    assert!(matches!(export(damaged).await, Err(PurgeError::Impossible(_))));
+}
+
+#[tokio::test]
+async fn erasing_a_damaged_file_only_ever_writes_zeros() {
+    let sound = file(&format!(
+        "CREATE TABLE t (a UNIQUE); {NUMBERS} INSERT INTO t \
+        SELECT printf('%.*c', i * 99, 'x') FROM n WHERE i < 50; DELETE FROM t WHERE rowid % 3"
+    ));
+    let mut rng = StdRng::seed_from_u64(0);
+    for _ in 0..300 {
+        let mut damaged = sound.clone();
+        for page in damaged.chunks_mut(PAGE_BYTES) {
+            let within = [12, 120, PAGE_BYTES][rng.random_range(0..3)];
+            page[rng.random_range(0..within)] = rng.random();
+        }
+        is_purged_first(&damaged).await;
+        let erased = erase(damaged.clone()).await;
+        assert!(erased.iter().zip(damaged).all(|(&after, before)| after == before || after == 0));
+    }
+}
