@@ -64,8 +64,8 @@ def main() -> None:
             database = client.database(saver.database_name(THREAD))
             request: MessagesState = {"messages": [HumanMessage("Pay the open invoices.")]}
             victim = None
-            # With durability="sync", no step starts until the one before it is in the bucket.
-            for _ in agent().compile(saver).stream(request, CONFIG, durability="sync"):
+            # No step starts until the one before it is in the bucket.
+            for _ in agent().compile(saver).stream(request, CONFIG):
                 if len(payments) == 3 and victim is None:
                     victim = fleet.owner(database)
                     victim.kill()
