@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use roost_layout as layout;
 use roost_node::world::Runtime;
 
 use crate::check::Moment;
@@ -17,8 +18,16 @@ use crate::{Fleet, Sim};
 /// A sealer waits ten ninths of a read lease's trust, which is enough while rates are this close to true.
 const MAX_DRIFT: f64 = 0.04;
 const MAX_MACHINES: usize = 9;
-const PREFIXES: [&str; 8] =
-    ["births/", "entities/", "layers/", "log/", "members/", "overflow/", "packs/", "terms/"];
+const PREFIXES: [&str; 8] = [
+    layout::MARKERS,
+    layout::RECORDS,
+    layout::LAYERS,
+    layout::LOG,
+    layout::MEMBERS,
+    layout::OVERFLOW,
+    layout::PACKS,
+    layout::TERMS,
+];
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {

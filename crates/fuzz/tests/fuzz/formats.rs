@@ -15,6 +15,7 @@ use roost_format::{
 use roost_fuzz::bytes::{awkward_number, mutate};
 use roost_fuzz::rig::Objects;
 use roost_fuzz::{Dice, forge, fuzz, within_memory};
+use roost_layout as layout;
 use serde_json::json;
 
 use crate::specimen::{SPECIMEN, any, any_layer};
@@ -49,12 +50,12 @@ fn fleet_records() {
 
 #[test]
 fn term_records() {
-    fuzz_record(1, "terms/", |term: TermRecord| drop((term.revised(), term.watermark.next())));
+    fuzz_record(1, layout::TERMS, |term: TermRecord| drop((term.revised(), term.watermark.next())));
 }
 
 #[test]
 fn database_records() {
-    fuzz_record(4, "entities/", |database: DatabaseRecord| {
+    fuzz_record(4, layout::RECORDS, |database: DatabaseRecord| {
         assert!(database.epoch.next() > database.epoch && database.txid.next() > database.txid);
         assert!(database.page_count < u32::MAX);
         database.pages.iter().for_each(|(_, page)| drop(page.unpack()));
@@ -74,7 +75,7 @@ fn read_bundle(stored: &Bytes) -> Result<(Label, Vec<LogRecord>), Damage> {
 #[test]
 fn segments_seals_and_packs() {
     fuzz(4, |dice| {
-        let (objects, kind) = (objects(dice), ["log/", "packs/"].choose(dice).unwrap());
+        let (objects, kind) = (objects(dice), [layout::LOG, layout::PACKS].choose(dice).unwrap());
         let (_, stored) = any(dice, objects, kind);
         let (label, records) = read_bundle(stored).unwrap();
         let (damaged, forged) = (mutate(dice, stored).into(), forge::bundle(dice, stored));
@@ -206,7 +207,7 @@ fn the_largest_commit_and_the_largest_idempotency_record_can_be_read() {
 
 /// Commits of one database, from the first after a checkpoint.
 fn commits() -> Vec<LogRecord> {
-    let packs = SPECIMEN.buckets[1].iter().filter(|(key, _)| key.starts_with("packs/"));
+    let packs = SPECIMEN.buckets[1].iter().filter(|(key, _)| layout::selects(layout::PACKS, key));
     let records = packs.flat_map(|(_, stored)| read_bundle(stored).unwrap().1);
     let ours = records.filter(|record| record.name.as_str() == "small-awake" && record.epoch.0 > 1);
     ours.map(|record| (record.txid, record)).collect::<BTreeMap<_, _>>().into_values().collect()

@@ -7,6 +7,7 @@ use roost_format::{FleetRecord, Stored, TermRecord, keys};
 use roost_fuzz::bytes::mutate;
 use roost_fuzz::rig::{Objects, Rig, request, rows};
 use roost_fuzz::{Dice, forge, fuzz};
+use roost_layout as layout;
 use roost_node::Failure;
 use serde_json::{Value, json};
 
@@ -15,18 +16,18 @@ use crate::specimen::{FIRST_WRITE, NAMES, READ, SPECIMEN, any, any_layer};
 const COST: u64 = 100;
 /// In proportion to how much reads them.
 const KINDS: [&str; 12] = [
-    "fleet",
-    "terms/",
-    "terms/",
-    "terms/",
-    "log/",
-    "log/",
-    "packs/",
-    "packs/",
-    "entities/",
-    "entities/",
-    "entities/",
-    "layers/",
+    layout::FLEET,
+    layout::TERMS,
+    layout::TERMS,
+    layout::TERMS,
+    layout::LOG,
+    layout::LOG,
+    layout::PACKS,
+    layout::PACKS,
+    layout::RECORDS,
+    layout::RECORDS,
+    layout::RECORDS,
+    layout::LAYERS,
 ];
 
 /// What one database answered. `None` is a failure of any kind.
@@ -93,7 +94,7 @@ fn a_damaged_or_misplaced_object_never_gives_a_wrong_answer() {
 #[test]
 fn another_terms_record_is_called_damage_and_not_read_over_and_over() {
     let mut objects = SPECIMEN.buckets[1].clone();
-    let mut records = objects.iter_mut().filter(|(key, _)| key.starts_with("terms/"));
+    let mut records = objects.iter_mut().filter(|(key, _)| layout::selects(layout::TERMS, key));
     std::mem::swap(records.next().unwrap().1, records.next().unwrap().1);
     let answer = Rig::run(3, objects, async |rig| {
         let node = rig.start("n0").await.unwrap();
@@ -116,11 +117,11 @@ fn forge_one(dice: &mut Dice, objects: &mut Objects) {
     let (key, stored) = any(dice, objects, kind);
     let (mut key, stored) = (key.clone(), stored.clone());
     let forged = match kind {
-        "fleet" => forge::record::<FleetRecord>(dice, &stored),
-        "terms/" => forge::record::<TermRecord>(dice, &stored),
-        "entities/" => forge::database(dice, &stored),
-        "log/" => forge::bundle(dice, &stored),
-        "packs/" => {
+        layout::FLEET => forge::record::<FleetRecord>(dice, &stored),
+        layout::TERMS => forge::record::<TermRecord>(dice, &stored),
+        layout::RECORDS => forge::database(dice, &stored),
+        layout::LOG => forge::bundle(dice, &stored),
+        layout::PACKS => {
             let forged = forge::bundle(dice, &stored);
             refer_to_pack(objects, &stored, &forged);
             forged
@@ -149,7 +150,9 @@ fn refer_to_pack(objects: &mut Objects, original: &[u8], forged: &[u8]) {
 #[test]
 fn a_run_that_claims_gigabytes_takes_no_memory() {
     let mut objects = SPECIMEN.buckets[1].clone();
-    for (key, stored) in SPECIMEN.buckets[1].iter().filter(|(key, _)| key.starts_with("packs/")) {
+    for (key, stored) in
+        SPECIMEN.buckets[1].iter().filter(|(key, _)| layout::selects(layout::PACKS, key))
+    {
         let Index { label, witnessed, runs, .. } = Index::decode(stored).unwrap();
         let mut runs: Vec<Value> = runs.iter().map(|(run, _)| json!(run)).collect();
         runs.last_mut().unwrap()["bytes"] = json!(1u64 << 37);

@@ -7,6 +7,7 @@ use rand::seq::IteratorRandom;
 use roost_format::{DatabaseRecord, LayerRef, Stored, keys};
 use roost_fuzz::Dice;
 use roost_fuzz::rig::{Objects, Rig, rows};
+use roost_layout as layout;
 use serde_json::Value;
 
 /// Small and large, asleep and with commits in the log.
@@ -29,8 +30,10 @@ pub static SPECIMEN: LazyLock<Specimen> = LazyLock::new(|| {
         rig.sleep_s(8).await;
         rig.bucket.objects()
     });
-    for kind in ["fleet", "terms/", "log/", "packs/", "entities/", "layers/"] {
-        assert!(open.keys().any(|key| key.starts_with(kind)), "no {kind}");
+    for kind in
+        [layout::FLEET, layout::TERMS, layout::LOG, layout::PACKS, layout::RECORDS, layout::LAYERS]
+    {
+        assert!(open.keys().any(|key| layout::selects(kind, key)), "no {kind}");
     }
     Specimen { buckets: [open, sealed], contents }
 });
@@ -62,7 +65,7 @@ async fn fill(rig: Rig) -> (Objects, Vec<Value>) {
 
 /// One object whose key starts with `kind`.
 pub fn any<'a>(dice: &mut Dice, objects: &'a Objects, kind: &str) -> (&'a String, &'a Bytes) {
-    objects.iter().filter(|(key, _)| key.starts_with(kind)).choose(dice).unwrap()
+    objects.iter().filter(|(key, _)| layout::selects(kind, key)).choose(dice).unwrap()
 }
 
 /// A layer: the record that names it, its reference there, and its key.

@@ -7,6 +7,7 @@ use std::time::UNIX_EPOCH;
 
 use futures::{StreamExt, stream};
 use roost_format::{DatabaseRecord, Stored, keys};
+use roost_layout as layout;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -393,7 +394,7 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
         objects.set(&keys::database(&record.name), Some(record.encode().into())).await;
     };
     stream::iter(&expected).for_each_concurrent(16, &store).await;
-    objects.set("entities/0000/not ours", Some(Vec::new())).await;
+    objects.set(layout::STRAY_AMONG_RECORDS, Some(Vec::new())).await;
     for name in ["new-gone", "new-read", "new-back"] {
         fleet.db(0, name).create_notes().await;
         fleet.roost(&["delete", name]).await.ok();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use roost_bucket::{Callers, Fault, Requests, Settings};
+use roost_layout as layout;
 use serde_json::Value;
 
 use crate::harness::{Fleet, run, until};
@@ -26,11 +27,11 @@ async fn a_harmful_setting_is_found_in_the_settings_alone_and_in_the_replies_alo
     let fleet = Fleet::start(0).await;
     let cases: [(Settings, &[&str]); 8] = [
         (expiring(""), &["lifecycle rules"]),
-        (expiring("test/log/"), &["lifecycle rules"]),
-        (expiring("test/entities/"), &["lifecycle rules"]),
+        (expiring(&format!("test/{}", layout::prefix_of(layout::LOG))), &["lifecycle rules"]),
+        (expiring(&format!("test/{}", layout::prefix_of(layout::RECORDS))), &["lifecycle rules"]),
         (expiring("test/probes/"), &[]),
         (expiring("test/other/"), &[]),
-        (expiring("log/"), &[]),
+        (expiring(layout::LOG), &[]),
         (Settings { versioning: true, ..Settings::default() }, &["versioning"]),
         (Settings { object_lock: true, ..Settings::default() }, &["object lock"]),
     ];
@@ -93,8 +94,9 @@ async fn objects_that_doctor_could_not_delete_do_not_disturb_a_fleet() {
     for key in objects.keys("").await {
         objects.set(&key, None).await;
     }
-    for root in
-        roost_format::keys::ROOTS.iter().filter(|root| root.ends_with('/') && **root != "members/")
+    for root in roost_format::keys::ROOTS
+        .iter()
+        .filter(|root| root.ends_with('/') && **root != layout::MEMBERS)
     {
         objects.set(&format!("{root}probes/0123/0000007"), Some(b"witness".into())).await;
     }
@@ -111,7 +113,10 @@ async fn a_node_that_starts_on_a_bucket_with_an_expiry_logs_an_error() {
         let lines = fleet.log(0).into_iter().map(|line| line.to_string());
         lines.filter(|line| line.contains("ERROR") && line.contains("lifecycle rules")).count()
     };
-    for settings in [expiring("test/layers/"), Settings { deny_settings: true, ..expiring("") }] {
+    for settings in [
+        expiring(&format!("test/{}", layout::prefix_of(layout::LAYERS))),
+        Settings { deny_settings: true, ..expiring("") },
+    ] {
         fleet.kill_and_wipe(0).await;
         let before = errors(&fleet);
         fleet.bucket.set_settings(settings);
@@ -124,7 +129,7 @@ async fn a_node_that_starts_on_a_bucket_with_an_expiry_logs_an_error() {
 async fn a_node_does_not_start_on_a_bucket_with_an_expiry_unless_told_to() {
     let mut fleet = Fleet::start(1).await;
     fleet.kill_and_wipe(0).await;
-    fleet.bucket.set_settings(expiring("test/layers/"));
+    fleet.bucket.set_settings(expiring(&format!("test/{}", layout::prefix_of(layout::LAYERS))));
     let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
     let refuses = async || run(&mut fleet.command(&serve), "").await.fails(1, "--allow-expiry");
     refuses().await;

@@ -6,6 +6,8 @@ use futures::future::join_all;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use roost_layout as layout;
+
 use crate::harness::{Call, Fleet, Issuer, Reply, Socket, until};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS notes (body)";
@@ -145,7 +147,7 @@ async fn a_quota_cannot_be_escaped_by_another_name_or_another_token() {
     assert!(elsewhere.refusal() == too_many() && elsewhere.text.contains("start with acme."));
     fleet.operate("tenant quota rival --databases 9 --prefix ac").await.fails(1, "quota of acme");
 
-    let keys = fleet.objects().keys("entities/").await;
+    let keys = fleet.objects().keys(layout::RECORDS).await;
     let ledger = keys.iter().find_map(|key| Some(&key[key.find("/.")?..])).unwrap();
     assert_eq!(fleet.get(0, &format!("/db{ledger}")).await.refusal(), (400, "BAD_NAME".into()));
 }

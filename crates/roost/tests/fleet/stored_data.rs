@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::fs;
 
 use roost_format::{DatabaseRecord, Stored, TermRecord, TermState, keys};
+use roost_layout as layout;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -32,7 +33,7 @@ impl Fleet {
 
     /// The record of the one term that there has been.
     async fn term(&self) -> TermRecord {
-        let key = self.objects().keys("terms/").await.remove(0);
+        let key = self.objects().keys(layout::TERMS).await.remove(0);
         TermRecord::decode(&self.objects().get(&key).await.unwrap()).unwrap()
     }
 
@@ -54,7 +55,7 @@ async fn with_every_node_killed_the_bucket_alone_gives_all_that_was_acknowledged
         fleet.add_note(name, "in a pack").await;
     }
     let objects = fleet.objects();
-    until("a pack", async || !objects.keys("packs/").await.is_empty()).await;
+    until("a pack", async || !objects.keys(layout::PACKS).await.is_empty()).await;
     fleet.roost(&["delete", "d"]).await.ok();
     fleet.db(0, "d").create_notes().await;
     fleet.db(0, "new").create_notes().await;
@@ -134,7 +135,7 @@ async fn verify_names_each_object_that_is_damaged_or_missing() {
     fleet.kill_and_wipe(0).await;
 
     let (objects, term, name) = (fleet.objects(), fleet.term().await, "a".parse().unwrap());
-    let layer = objects.keys("layers/").await.remove(0);
+    let layer = objects.keys(layout::LAYERS).await.remove(0);
     let (record, pack) = (keys::database(&name), keys::pack(term.packs[0].id));
     for key in [keys::FLEET, keys::POLICY, &keys::term(term.member.term), &record, &layer, &pack] {
         let intact = objects.get(key).await.unwrap();
@@ -205,7 +206,7 @@ async fn verify_notices_an_older_record_of_which_no_log_has_a_trace() {
     fleet.roost(&["verify"]).await.ok();
 
     objects.set(&record, older).await;
-    assert_eq!(fleet.damaged_objects().await, [keys::DATABASES]);
+    assert_eq!(fleet.damaged_objects().await, [layout::RECORDS]);
     fleet.roost(&["verify", "--lost-wakes=1"]).await.ok();
 }
 
@@ -254,7 +255,7 @@ async fn stray_keys_hinder_neither_a_first_start_nor_verify() {
     for key in objects.keys("").await {
         objects.set(&key, None).await;
     }
-    for key in ["members/ffff", "members/notes.txt", "terms/ffff", "terms/000000000000FFFF"] {
+    for key in layout::STRAYS_AMONG_TERMS {
         objects.set(key, Some(Vec::new())).await;
     }
     fleet.start_node(0).await;
@@ -263,11 +264,8 @@ async fn stray_keys_hinder_neither_a_first_start_nor_verify() {
 }
 
 /// The record as an earlier or a later version of the format would have it.
-fn of_another_version(mut record: Vec<u8>, step: i8) -> Vec<u8> {
-    let (covered, checksum) = record.split_last_chunk_mut::<4>().unwrap();
-    covered[4] = covered[4].wrapping_add_signed(step);
-    *checksum = crc32fast::hash(covered).to_le_bytes();
-    record
+fn of_another_version(record: Vec<u8>, step: i8) -> Vec<u8> {
+    layout::shift_version(layout::RECORDS, record, step)
 }
 
 #[tokio::test]
@@ -278,12 +276,12 @@ async fn a_node_does_not_start_in_a_fleet_of_another_format() {
     let ours = objects.get(keys::FLEET).await.unwrap();
     for (step, advice) in [(1, "upgrade the node"), (-2, "export the databases")] {
         objects.set(keys::FLEET, Some(of_another_version(ours.clone(), step))).await;
-        let before = (objects.get(keys::FLEET).await, objects.keys("terms/").await);
+        let before = (objects.get(keys::FLEET).await, objects.keys(layout::TERMS).await);
         let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
         run(&mut fleet.command(&serve), "").await.fails(1, advice);
         let verified = fleet.roost(&["verify"]).await.fails(1, "could not be checked");
         assert!(verified.out.contains("UNCHECKED fleet"));
-        assert_eq!((objects.get(keys::FLEET).await, objects.keys("terms/").await), before);
+        assert_eq!((objects.get(keys::FLEET).await, objects.keys(layout::TERMS).await), before);
     }
 }
 
@@ -296,7 +294,7 @@ async fn a_fleet_of_the_earlier_format_serves_and_is_upgraded_once_no_earlier_no
     let upgraded = objects.get(keys::FLEET).await.unwrap();
     let earlier = Some(of_another_version(upgraded.clone(), -1));
     objects.set(keys::FLEET, earlier.clone()).await;
-    objects.set(&objects.keys(keys::MEMBERS).await[0], Some(Vec::new())).await;
+    objects.set(&objects.keys(layout::MEMBERS).await[0], Some(Vec::new())).await;
     fleet.roost(&["upgrade"]).await.fails(1, "are of an earlier build");
 
     fleet.start_node(0).await;
@@ -343,7 +341,8 @@ async fn a_layer_in_parts_outlives_two_owners_and_is_verified_and_deleted_whole(
     objects.set(&parts[1], saved).await;
 
     fleet.roost(&["delete", "large", &format!("--url=http://{}", fleet.address(last))]).await.ok();
-    let are_gone = async || !objects.keys("layers/").await.iter().any(|key| parts.contains(key));
+    let are_gone =
+        async || !objects.keys(layout::LAYERS).await.iter().any(|key| parts.contains(key));
     until("all parts to go", are_gone).await;
 }
 

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use roost_format::{DatabaseName, Epoch, TxId};
+use roost_layout as layout;
 
-use super::ledger::{Change, Ledger, records_in, term_of};
+use super::ledger::{Change, Ledger};
 use super::{Finding, require};
 use crate::clients::sql::{Reply, State};
 
@@ -27,12 +28,12 @@ impl Durability {
         bytes: &Bytes,
     ) -> Finding {
         let (Change::Segment(.., index) | Change::Pack(_, index)) = change else { return Ok(()) };
-        for mut record in records_in(index, bytes) {
+        for mut record in layout::records_in(index, bytes) {
             if !self.decoded.insert((record.name.clone(), record.epoch, record.txid)) {
                 continue;
             }
             if record.overflow().is_some() {
-                let term = term_of(key).expect("a bundle's key names its term");
+                let term = layout::term_of(key).expect("a bundle's key names its term");
                 match ledger.objects_of(term, &record) {
                     Some(objects) => record = record.join(&objects).expect("they are intact"),
                     // A write that lands after the sweep is in no log.

@@ -1,8 +1,9 @@
 //! What a fleet that has been left in peace may leave in the bucket.
 
 use roost_format::TermId;
+use roost_layout as layout;
 
-use super::ledger::{Ledger, term_of};
+use super::ledger::Ledger;
 use super::{Finding, require};
 
 /// An idle log writes about one segment a second, and the watermark follows within two renewals.
@@ -14,7 +15,7 @@ pub fn is_collected(ledger: &Ledger, alive: &[TermId]) -> Finding {
     require(listed.is_empty(), || format!("the dead terms {listed:?} are not swept"))?;
     let segments = ledger.segments.keys().map(|&(term, _)| term);
     let others = ledger.packs.keys().chain(ledger.overflow.keys());
-    let mut writers = segments.chain(others.filter_map(|key| term_of(key)));
+    let mut writers = segments.chain(others.filter_map(|key| layout::term_of(key)));
     if let Some(term) = writers.find(|&term| ledger.is_sealed(term)) {
         return Err(format!("the sweep of {term} left a segment, a pack or an overflow object"));
     }
@@ -23,7 +24,7 @@ pub fn is_collected(ledger: &Ledger, alive: &[TermId]) -> Finding {
     }
     alive.iter().try_for_each(|&term| {
         let segments = ledger.segments_from(term, ledger.terms[&term].watermark).count();
-        let packs = ledger.packs.keys().filter(|key| term_of(key) == Some(term)).count();
+        let packs = ledger.packs.keys().filter(|key| layout::term_of(key) == Some(term)).count();
         let is_bounded = segments <= MAX_UNPACKED && packs <= MAX_PACKS;
         require(is_bounded, || {
             format!("{term} has {segments} segments above its watermark and {packs} packs")

@@ -9,6 +9,7 @@ use roost_format::{
     Borrowed, Cell, Damage, DatabaseName, DatabaseRecord, DeferredSearch, Epoch, LayerRef,
     LogRecord, PlacementRecord, Slot, Stored, TermId, TermRecord, TermState, TxId, keys,
 };
+use roost_layout::{self as layout, cell_of, records_in, term_of};
 
 /// One write or deletion that has taken effect.
 #[derive(Debug)]
@@ -36,15 +37,12 @@ pub enum Change<'a> {
 impl<'a> Change<'a> {
     pub fn of_write(key: &'a str, bytes: &[u8]) -> Result<Self, Damage> {
         let term = || term_of(key).ok_or(Damage::Misplaced);
-        Ok(match key.split('/').next() {
-            Some("entities") => Self::Database(Stored::decode(bytes)?),
-            Some("births") => {
-                let name = key.rsplit('/').next().and_then(|name| name.to_owned().try_into().ok());
-                Self::Birth(name.ok_or(Damage::Misplaced)?)
-            }
-            Some("jumps") => Self::Jump,
-            Some("terms") => Self::Term(Stored::decode(bytes)?),
-            Some("log") => {
+        Ok(match layout::kind_of(key) {
+            Some(layout::RECORDS) => Self::Database(Stored::decode(bytes)?),
+            Some(layout::MARKERS) => Self::Birth(keys::name_of(key).ok_or(Damage::Misplaced)?),
+            Some(layout::JUMPS) => Self::Jump,
+            Some(layout::TERMS) => Self::Term(Stored::decode(bytes)?),
+            Some(layout::LOG) => {
                 let (term, cell) = cell_of(key).ok_or(Damage::Misplaced)?;
                 let index = Index::decode(bytes)?;
                 match index.label {
@@ -55,35 +53,18 @@ impl<'a> Change<'a> {
                     _ => return Err(Damage::Misplaced),
                 }
             }
-            Some("packs") => Self::Pack(key, Index::decode(bytes)?),
-            Some("layers") => Self::Layer(key),
-            Some("overflow") => Self::Overflow(key),
-            Some("members") => Self::Member(term()?),
-            Some(keys::FLEET | keys::POLICY) => Self::Fleet,
-            Some("rules") if key == keys::OPERATOR_REPLIES => Self::Fleet,
-            Some("rules") => Self::Rules(keys::revision_of(key).ok_or(Damage::Misplaced)?),
-            Some(keys::PLACEMENT) => PlacementRecord::decode(bytes).map(|_| Self::Placement)?,
-            Some("searches") => DeferredSearch::decode(bytes).map(|_| Self::Search)?,
+            Some(layout::PACKS) => Self::Pack(key, Index::decode(bytes)?),
+            Some(layout::LAYERS) => Self::Layer(key),
+            Some(layout::OVERFLOW) => Self::Overflow(key),
+            Some(layout::MEMBERS) => Self::Member(term()?),
+            Some(layout::FLEET | layout::POLICY) => Self::Fleet,
+            Some(layout::RULES) if key == keys::OPERATOR_REPLIES => Self::Fleet,
+            Some(layout::RULES) => Self::Rules(keys::revision_of(key).ok_or(Damage::Misplaced)?),
+            Some(layout::PLACEMENT) => PlacementRecord::decode(bytes).map(|_| Self::Placement)?,
+            Some(layout::SEARCHES) => DeferredSearch::decode(bytes).map(|_| Self::Search)?,
             _ => return Err(Damage::Misplaced),
         })
     }
-}
-
-pub fn term_of(key: &str) -> Option<TermId> {
-    u64::from_str_radix(key.split('/').nth(1)?, 16).ok().map(TermId)
-}
-
-fn cell_of(key: &str) -> Option<(TermId, Cell)> {
-    term_of(key)
-        .zip(key.rsplit('/').next()?.parse().ok().map(Cell))
-        .filter(|_| key.starts_with("log/"))
-}
-
-pub fn records_in(index: &Index, bundle: &Bytes) -> impl Iterator<Item = LogRecord> {
-    index.runs.iter().flat_map(|(run, place)| {
-        let records = run.records(bundle.slice(place.start as usize..place.end as usize));
-        records.expect("a node writes intact bundles")
-    })
 }
 
 pub struct Bundle {
@@ -229,24 +210,26 @@ impl Ledger {
     /// Whether a record that is in the bucket now depends on this object.
     pub fn refers_to(&self, key: &str) -> bool {
         let term = term_of(key).and_then(|term| self.terms.get(&term));
-        match key.split('/').next() {
-            Some("layers") => self.databases.values().any(|database| {
+        match layout::kind_of(key) {
+            Some(layout::LAYERS) => self.databases.values().any(|database| {
                 let mut parts = database.layers.iter().flat_map(LayerRef::parts);
                 parts.any(|part| keys::part(&database.name, part) == key)
             }),
             // Whether a commit that is still needed points to it shows in what is `recoverable`.
-            Some("overflow") => false,
-            Some("packs") => term.is_some_and(|t| t.packs.iter().any(|p| keys::pack(p.id) == key)),
+            Some(layout::OVERFLOW) => false,
+            Some(layout::PACKS) => {
+                term.is_some_and(|t| t.packs.iter().any(|p| keys::pack(p.id) == key))
+            }
             // Until the seal ends, even a needless segment is the condition of the next write.
-            Some("log") => term.is_some_and(|term| {
+            Some(layout::LOG) => term.is_some_and(|term| {
                 term.state != TermState::Sealed
                     || term.seals.iter().any(|&slot| term.key_of(slot) == key)
             }),
-            Some("members") => {
+            Some(layout::MEMBERS) => {
                 term.is_some_and(|t| t.state != TermState::Sealed || !t.packs.is_empty())
             }
-            Some("rules") => keys::revision_of(key).is_none_or(|it| it >= self.copied_rules),
-            Some("searches") => false,
+            Some(layout::RULES) => keys::revision_of(key).is_none_or(|it| it >= self.copied_rules),
+            Some(layout::SEARCHES) => false,
             _ => true,
         }
     }

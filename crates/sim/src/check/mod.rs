@@ -17,6 +17,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use roost_format::bundle::Displaced;
 use roost_format::{DatabaseName, DatabaseRecord, Epoch, TermId, TxId, keys};
+use roost_layout as layout;
 
 use self::durability::Durability;
 use self::fencing::Fencing;
@@ -82,7 +83,8 @@ impl Audit {
     pub(crate) fn handle_write(&self, from: Machine, key: &str, bytes: &Bytes) {
         // Only a term whose record has been tampered with is fenced without it.
         let is_of_a_fence = || {
-            keys::is_set_aside(key) || key.starts_with(keys::LOGS) && Displaced::by(bytes).is_ok()
+            keys::is_set_aside(key)
+                || layout::selects(layout::LOG, key) && Displaced::by(bytes).is_ok()
         };
         match Change::of_write(key, bytes) {
             Err(_) if is_of_a_fence() && self.books.lock().is_stopped => {}
@@ -146,7 +148,7 @@ impl Audit {
         sim.uphold("a pointer comes after what it points to", finding);
         books.fencing.note(&books.ledger, &change, sim.now());
         let may_lose = matches!(change, Change::Database(_) | Change::Term(_))
-            || matches!(change, Change::Deletion(key) if key.starts_with("overflow/"));
+            || matches!(change, Change::Deletion(key) if layout::selects(layout::OVERFLOW, key));
         books.ledger.apply(change, bytes, sim.now());
         if may_lose {
             sim.uphold("what is durable stays so", books.durability.nothing_is_lost(&books.ledger));

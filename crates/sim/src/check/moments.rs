@@ -1,6 +1,7 @@
 //! Names for the steps of the protocol that show in the bucket, to count them and to aim faults at them.
 
 use roost_format::{Age, DatabaseRecord, TermState};
+use roost_layout as layout;
 use roost_protocol::idempotency::has_expired;
 
 use super::ledger::{Change, Ledger};
@@ -81,7 +82,7 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         Change::Placement => Moment::Rebalanced,
         Change::Layer(_) => Moment::LayerWritten,
         Change::Overflow(_) => Moment::OverflowWritten,
-        Change::Deletion(key) if key.starts_with("layers/") => Moment::LayerDeleted,
+        Change::Deletion(key) if layout::selects(layout::LAYERS, key) => Moment::LayerDeleted,
         Change::Deletion(_)
         | Change::Birth(_)
         | Change::Member(_)

@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use futures::future::{join_all, select};
 use roost_format::keys;
+use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Failure, Node, Request};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
@@ -18,15 +19,15 @@ const DATABASES: usize = 4;
 /// A record and its creation marker together make a database look unused. Short listings come apart,
 /// because they hide the dead term from its sweeper, which then meets none of the other lies.
 const LIES: [&[BucketFault]; 12] = [
-    &[DeniesKeys("entities/"), DeniesKeys("births/")],
-    &[DeniesKeys("entities/")],
-    &[DeniesKeys("terms/")],
-    &[DeniesKeys("packs/")],
-    &[DeniesKeys("log/")],
-    &[DeniesKeys("layers/")],
+    &[DeniesKeys(layout::RECORDS), DeniesKeys(layout::MARKERS)],
+    &[DeniesKeys(layout::RECORDS)],
+    &[DeniesKeys(layout::TERMS)],
+    &[DeniesKeys(layout::PACKS)],
+    &[DeniesKeys(layout::LOG)],
+    &[DeniesKeys(layout::LAYERS)],
     &[DeniesKeys("")],
-    &[CutsObjects("log/")],
-    &[CutsObjects("entities/")],
+    &[CutsObjects(layout::LOG)],
+    &[CutsObjects(layout::RECORDS)],
     &[CutsObjects("")],
     &[ShortListings],
     &[ShortListings, DeniesKeys("")],
@@ -176,12 +177,13 @@ fn a_sweeper_that_another_overtakes_reports_no_damage() {
         let (slow, sealed) = (stage.owner(0), stage.audit.next(Moment::SealFinished));
         let _cut_off = stage.network.split(&[slow], &stage.all_but(slow), Cut::Silent);
         sealed.await;
-        let stall = |machine| stage.bucket.inject(Some(machine), BucketFault::StallUnder("packs/"));
+        let stall =
+            |machine| stage.bucket.inject(Some(machine), BucketFault::StallUnder(layout::PACKS));
         let (stalled, others) = (stall(slow), stage.all_but(slow).into_iter().map(stall));
         let others: Vec<_> = others.collect();
         stage.sim.sleep(seconds(380)).await;
         drop(others);
-        stage.until(|| stage.bucket.keys("packs/").is_empty()).await;
+        stage.until(|| stage.bucket.keys(layout::PACKS).is_empty()).await;
         drop(stalled);
         stage.sim.sleep(seconds(30)).await;
         assert_eq!(damage_reports(&stage, slow), 0);
@@ -242,7 +244,7 @@ fn no_name_is_unused_while_the_fleets_record_has_expired() {
     play(1, sleepy(), async |stage| {
         stage.write(0, ROW).await;
         stage.until_asleep(0).await;
-        remove_all(&stage, &[keys::FLEET, keys::DATABASES, keys::CREATION_MARKERS]);
+        remove_all(&stage, &[keys::FLEET, layout::RECORDS, layout::MARKERS]);
         expect_damage(&stage, "object fleet").await;
         let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
         let described = stage.call(Machine(0), describe).await;
@@ -250,7 +252,7 @@ fn no_name_is_unused_while_the_fleets_record_has_expired() {
         assert!(damage_reports(&stage, Machine(0)) > 0);
 
         stage.crash(Machine(0));
-        remove_all(&stage, &[keys::MEMBERS, keys::POLICY]);
+        remove_all(&stage, &[layout::MEMBERS, keys::POLICY]);
         let refusal = stage.refusal_to_start().await.unwrap().to_string();
         assert!(refusal.contains("object fleet"), "{refusal}");
     });

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use roost_format::keys;
+use roost_layout as layout;
 use roost_node::{Config, Inspector};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
@@ -22,7 +23,7 @@ fn borrowing() -> Config {
 
 /// No checkpoint can end until the result is dropped.
 async fn borrow(stage: &Stage) -> InForce {
-    let no_layers = stage.bucket.inject(None, BucketFault::Hang(Requests::Under("layers/")));
+    let no_layers = stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::LAYERS)));
     stage.write(0, LARGE).await;
     stage.crash(stage.owner(0));
     stage.write(0, ROW).await;
@@ -35,7 +36,7 @@ fn lenders(stage: &Stage) -> usize {
 }
 
 async fn until_swept(stage: &Stage) {
-    stage.until(|| stage.bucket.keys("overflow/").is_empty()).await;
+    stage.until(|| stage.bucket.keys(layout::OVERFLOW).is_empty()).await;
     assert_eq!(lenders(stage), 0);
     stage.read_back(1).await;
 }
@@ -65,7 +66,8 @@ fn no_record_is_of_a_later_version_than_its_fleet() {
 fn no_claim_borrows_until_its_fleet_is_upgraded_which_running_nodes_notice() {
     play(1, borrowing(), async |stage| {
         restart_in_an_earlier_format(&stage, 3).await;
-        let no_layers = stage.bucket.inject(None, BucketFault::Hang(Requests::Under("layers/")));
+        let no_layers =
+            stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::LAYERS)));
         stage.write(0, LARGE).await;
         stage.crash(stage.owner(0));
         stage.write(0, ROW).await;
@@ -115,17 +117,18 @@ fn a_sealed_owner_whose_release_loses_to_a_borrower_deletes_nothing() {
         stage.write(0, LARGE).await;
         let (owner, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
         let stall = |on, prefix| stage.bucket.inject(Some(on), BucketFault::StallUnder(prefix));
-        let (no_swap, no_layers) = (stall(owner, "entities/"), stall(others[0], "layers/"));
+        let (no_swap, no_layers) =
+            (stall(owner, layout::RECORDS), stall(others[0], layout::LAYERS));
         stage.audit.next(Moment::LayerWritten).await;
         let unaware = (
-            [stall(owner, "log/"), stall(owner, "terms/")],
+            [stall(owner, layout::LOG), stall(owner, layout::TERMS)],
             stage.network.split(&[owner], &others, Cut::Silent),
         );
         let wake = stage.request(others[0], pipeline(0, r#"{"requests":[]}"#));
         join(wake, stage.until(|| lenders(&stage) == 1)).await.0.unwrap();
         drop(no_swap);
         stage.sim.sleep(seconds(3)).await;
-        assert!(!stage.bucket.keys("overflow/").is_empty());
+        assert!(!stage.bucket.keys(layout::OVERFLOW).is_empty());
         drop((unaware, no_layers));
         until_swept(&stage).await;
     });
@@ -140,7 +143,7 @@ fn the_sweep_wakes_a_database_whose_claim_borrowed_and_then_served_nothing() {
         stage.write(0, LARGE).await;
         let (owner, next) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
         stage.crash(owner);
-        let denied = stage.bucket.inject(None, BucketFault::DeniesKeys("layers/"));
+        let denied = stage.bucket.inject(None, BucketFault::DeniesKeys(layout::LAYERS));
         stage.request(next, pipeline(0, r#"{"requests":[]}"#)).await.unwrap_err();
         assert_eq!(lenders(&stage), 1);
         drop(denied);
@@ -157,7 +160,7 @@ fn erasing_a_neighbour_from_a_lenders_log_spares_what_is_borrowed() {
         stage.write(neighbours[0], LARGE).await;
         stage.bucket.tamper(&keys::database(&name(neighbours[1])), REMOVE);
         let no_layers = borrow(&stage).await;
-        let overflows = || stage.bucket.keys("overflow/").len();
+        let overflows = || stage.bucket.keys(layout::OVERFLOW).len();
         let before = overflows();
         stage.delete(neighbours[0]).await.unwrap();
         stage.sim.sleep(seconds(300)).await;
@@ -200,7 +203,7 @@ fn an_export_has_what_was_borrowed_and_a_deletion_gives_it_up() {
                 assert!(stage.export(0).await.unwrap().len() > 300_000);
             }
             assert_eq!((stage.times(Moment::Borrowed), lenders(&stage)), (1, 0));
-            stage.until(|| stage.bucket.keys("overflow/").is_empty()).await;
+            stage.until(|| stage.bucket.keys(layout::OVERFLOW).is_empty()).await;
         });
     }
 }

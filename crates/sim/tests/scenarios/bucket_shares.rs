@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
+use roost_layout as layout;
 use roost_node::{Config, Failure, Request};
 use roost_sim::Unanswered;
 use roost_sim::clients::Manner;
@@ -68,7 +69,7 @@ fn a_flood_of_creations_is_refused_and_slows_no_other_tenant() {
             })
             .count();
         assert!((500..1500).contains(&count), "{count} were refused");
-        assert_eq!(stage.bucket.keys("entities/").len(), 40 + ends.len() - count);
+        assert_eq!(stage.bucket.keys(layout::RECORDS).len(), 40 + ends.len() - count);
     });
 }
 

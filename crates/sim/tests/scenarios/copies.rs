@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::{join, join_all};
+use roost_layout as layout;
 use roost_sim::Fleet;
 use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Cut, Machine, Verb};
@@ -120,7 +121,7 @@ fn a_copys_node_that_keeps_calling_costs_each_node_two_reads_a_minute() {
     play(3, config(), async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;
         let copy = stage.on_a_copy();
-        let _stall = copy.bucket.inject(None, BucketFault::StallUnder("log/"));
+        let _stall = copy.bucket.inject(None, BucketFault::StallUnder(layout::LOG));
         copy.start(DRILL[0]);
         let pester = async |database| {
             loop {
@@ -130,8 +131,8 @@ fn a_copys_node_that_keeps_calling_costs_each_node_two_reads_a_minute() {
         };
         let minute = stage.sim.within(seconds(59), join_all((0..DATABASES).map(&pester)));
         let mut reads = stage.bucket.requests_during(minute).await;
-        let ours = stage.bucket.keys("terms/");
-        reads.retain(|read| read.verb == Verb::Get && read.key.starts_with("terms/"));
+        let ours = stage.bucket.keys(layout::TERMS);
+        reads.retain(|read| read.verb == Verb::Get && layout::selects(layout::TERMS, &read.key));
         reads.retain(|read| !ours.contains(&read.key));
         assert_eq!(reads.len(), 2 * stage.running().len());
     });

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
-use roost_format::{Ring, keys};
+use roost_format::Ring;
+use roost_layout as layout;
 use roost_node::Config;
 use roost_protocol::log::RING;
 use roost_sim::check::Moment;
@@ -18,7 +19,7 @@ const SLACK: Duration = Duration::from_millis(60);
 fn count(requests: &[BucketRequest], verb: Verb, prefix: &str) -> usize {
     requests
         .iter()
-        .filter(|request| request.verb == verb && request.key.starts_with(prefix))
+        .filter(|request| request.verb == verb && layout::selects(prefix, &request.key))
         .count()
 }
 
@@ -48,16 +49,16 @@ fn a_small_database_wakes_and_sleeps_with_one_read_and_two_writes() {
         };
         wake_and_sleep().await;
         let requests = stage.bucket.requests_during(wake_and_sleep()).await;
-        assert_eq!(count(&requests, Verb::Get, "entities/"), 1);
-        assert_eq!(count(&requests, Verb::Put, "entities/"), 2);
-        assert!(requests.iter().all(|request| !request.key.starts_with("layers/")));
+        assert_eq!(count(&requests, Verb::Get, layout::RECORDS), 1);
+        assert_eq!(count(&requests, Verb::Put, layout::RECORDS), 2);
+        assert!(requests.iter().all(|request| !layout::selects(layout::LAYERS, &request.key)));
         // These writes create their tables if need be, as a new database's would.
-        assert_eq!(count(&requests, Verb::Get, "births/"), 1);
-        assert_eq!(count(&requests, Verb::Put, "births/"), 0);
+        assert_eq!(count(&requests, Verb::Get, layout::MARKERS), 1);
+        assert_eq!(count(&requests, Verb::Put, layout::MARKERS), 0);
         let database = name(0);
         let read = async { _ = stage.clients.read(&database, false, Manner::DOGGED).await };
         let requests = stage.bucket.requests_during(read).await;
-        assert!(requests.iter().all(|request| !request.key.starts_with("births/")));
+        assert!(requests.iter().all(|request| !layout::selects(layout::MARKERS, &request.key)));
     });
 }
 
@@ -70,8 +71,8 @@ fn a_creation_costs_one_write_more_than_a_wake_and_no_more_time() {
             stage.until_asleep(0).await;
         };
         let requests = stage.bucket.requests_during(create_and_sleep).await;
-        assert_eq!(count(&requests, Verb::Put, "entities/"), 2);
-        assert_eq!(count(&requests, Verb::Put, "births/"), 1);
+        assert_eq!(count(&requests, Verb::Put, layout::RECORDS), 2);
+        assert_eq!(count(&requests, Verb::Put, layout::MARKERS), 1);
     });
 }
 
@@ -96,8 +97,10 @@ fn an_idle_fleets_traffic_does_not_depend_on_its_databases() {
             stage.sim.sleep(seconds(15)).await;
             let requests = stage.bucket.requests_during(stage.sim.sleep(seconds(240))).await;
             // The scrubber's listing is of no database, and is made with none too.
-            let is_of = |kind, key: &str| key.starts_with(kind) && key != keys::LAYERS;
-            for kind in ["births/", "entities/", "layers/"] {
+            let is_of = |kind, key: &str| {
+                layout::selects(kind, key) && key != layout::prefix_of(layout::LAYERS)
+            };
+            for kind in [layout::MARKERS, layout::RECORDS, layout::LAYERS] {
                 assert!(requests.iter().all(|request| !is_of(kind, &request.key)));
             }
             requests.len()
@@ -119,8 +122,8 @@ fn the_scrubber_makes_as_many_requests_for_many_databases_with_layers_as_for_non
         let scrubbing = async || {
             stage.sim.sleep(seconds(400)).await;
             let requests = stage.bucket.requests_during(stage.sim.sleep(seconds(600))).await;
-            let of = |kind| requests.iter().filter(|it| it.key.starts_with(kind)).count();
-            of("layers/") + of("entities/")
+            let of = |kind| requests.iter().filter(|it| layout::selects(kind, &it.key)).count();
+            of(layout::LAYERS) + of(layout::RECORDS)
         };
         let with_none = scrubbing().await;
         join_all((0..40).map(|it| stage.write(it, Effect::Blob { bytes: 200_000 }))).await;
@@ -181,7 +184,8 @@ fn a_database_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed() 
 fn nothing_piles_up_on_a_budget_that_the_log_alone_uses_up() {
     play(1, Config { bucket_writes_per_s: 3.0, ring: Ring::of(39), ..config() }, async |stage| {
         stage.keep_writing(1, seconds(200), Manner::DOGGED).await;
-        let [segments, packs] = ["log/", "packs/"].map(|prefix| stage.bucket.keys(prefix).len());
+        let [segments, packs] =
+            [layout::LOG, layout::PACKS].map(|prefix| stage.bucket.keys(prefix).len());
         assert!(segments < 40 && packs <= 12, "{segments} segments and {packs} packs");
         assert!(stage.times(Moment::CellReused) > 100);
     });
@@ -192,9 +196,9 @@ fn a_busy_log_stays_within_its_ring_and_deletes_no_segment() {
     play(1, config(), async |stage| {
         let busy = async { _ = stage.keep_writing(1, seconds(200), Manner::DOGGED).await };
         let requests = stage.bucket.requests_during(busy).await;
-        assert!(count(&requests, Verb::Put, "log/") > 2 * RING.cells() as usize);
-        assert_eq!(count(&requests, Verb::Delete, "log/"), 0);
-        assert_eq!(stage.bucket.keys("log/").len(), RING.cells() as usize);
+        assert!(count(&requests, Verb::Put, layout::LOG) > 2 * RING.cells() as usize);
+        assert_eq!(count(&requests, Verb::Delete, layout::LOG), 0);
+        assert_eq!(stage.bucket.keys(layout::LOG).len(), RING.cells() as usize);
     });
 }
 
@@ -208,7 +212,7 @@ fn a_scan_with_no_disk_and_a_tiny_cache_fetches_each_chunk_about_once() {
         };
         let requests = stage.bucket.requests_during(scan).await;
         // A thousand pages are seventeen chunks.
-        let reads = count(&requests, Verb::Get, "layers/");
+        let reads = count(&requests, Verb::Get, layout::LAYERS);
         assert!(reads <= 1 + 17, "{reads}");
     });
 }

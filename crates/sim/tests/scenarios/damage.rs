@@ -5,6 +5,7 @@ use std::ops::Range;
 use futures::future::join;
 use roost_format::bundle::{self, Index, Label};
 use roost_format::{Cell, DatabaseName, Slot, keys};
+use roost_layout as layout;
 use roost_node::{Config, Failure, Inspector};
 use roost_protocol::log::RING;
 use roost_sim::Unanswered;
@@ -16,34 +17,28 @@ use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 pub type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
 
-pub const FLIP_FIRST: Harm = |bytes| flip(bytes, 9);
-const FLIP_MIDDLE: Harm = |bytes| flip(bytes.clone(), bytes.len() / 2);
-/// Of a segment. Either says what the other does.
-pub const FLIP_LABEL_AND_INDEX: Harm = |bytes| {
-    let index = bundle::index_place(&bytes).unwrap();
-    flip(flip(bytes, 9)?, index.start)
-};
+pub const FLIP_FIRST: Harm = |bytes| Some(layout::flip_head(bytes));
+const FLIP_MIDDLE: Harm = |bytes| Some(layout::flip(bytes.clone(), bytes.len() / 2));
+pub const FLIP_LABEL_AND_INDEX: Harm = |bytes| Some(layout::flip_label_and_index(bytes));
 const TRUNCATE: Harm = |bytes| Some(bytes[..bytes.len() / 2].to_vec());
 pub const REMOVE: Harm = |_| None;
 
-fn flip(mut bytes: Vec<u8>, place: usize) -> Option<Vec<u8>> {
-    bytes[place] ^= 1;
-    Some(bytes)
+pub fn flip_commit_of(database: &DatabaseName, bytes: Vec<u8>) -> Option<Vec<u8>> {
+    Some(layout::flip_commit_of(database, bytes))
 }
 
-/// Harms the database's last commit in a segment or a pack, if it has one there.
-pub fn flip_commit_of(database: &DatabaseName, bytes: Vec<u8>) -> Option<Vec<u8>> {
-    match Index::decode(&bytes).unwrap().runs.iter().find(|(run, _)| run.name == *database) {
-        Some((_, place)) => flip(bytes, place.end as usize - 1),
-        None => Some(bytes),
-    }
+/// The prefix of the log that this cell is of.
+pub fn log_of(cell: &str) -> String {
+    keys::log(layout::term_of(cell).unwrap())
 }
 
 /// Reads every page of the first database, which must fail and name `object`.
 pub async fn expect_damage(stage: &Stage, object: &str) {
     let body = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
     match stage.request(stage.running()[0], pipeline(0, body)).await {
-        Err(Unanswered::Failed(Failure::Damaged(why))) => assert!(why.contains(object), "{why}"),
+        Err(Unanswered::Failed(Failure::Damaged(why))) => {
+            assert!(layout::is_named_in(object, &why), "{why}")
+        }
         other => panic!("{object}: {other:?}"),
     }
 }
@@ -94,13 +89,14 @@ fn a_birth_mark_that_its_creator_never_wrote_is_written_by_the_successor_or_the_
             let creator = stage.running()[0];
             let hold_the_mark = async {
                 stage.audit.next(Moment::Claimed).await;
-                stage.bucket.inject(Some(creator), BucketFault::StallUnder("births/"))
+                stage.bucket.inject(Some(creator), BucketFault::StallUnder(layout::MARKERS))
             };
             let (database, once) = (name(0), Manner::once_via(creator));
             let write = stage.sim.within(seconds(1), stage.clients.write(&database, ROW, once));
             let (_held, acknowledged) = join(hold_the_mark, write).await;
             assert!(acknowledged.is_none(), "a commit was acknowledged before the marker landed");
-            replace_the_node(&stage, || assert!(stage.bucket.keys("births/").is_empty())).await;
+            replace_the_node(&stage, || assert!(stage.bucket.keys(layout::MARKERS).is_empty()))
+                .await;
             if has_successor {
                 stage.write(0, ROW).await;
             }
@@ -134,9 +130,10 @@ fn an_older_record_whose_layer_has_been_merged_away_stops_only_its_database() {
         let record = keys::database(&name(0));
         stage.write(0, Effect::Blob { bytes: 500_000 }).await;
         stage.until_asleep(0).await;
-        let (older, layer) = (stage.bucket.bytes(&record), stage.bucket.keys("layers/").remove(0));
+        let (older, layer) =
+            (stage.bucket.bytes(&record), stage.bucket.keys(layout::LAYERS).remove(0));
         stage.write(0, Effect::Blob { bytes: 2_000_000 }).await;
-        stage.until(|| !stage.bucket.keys("layers/").contains(&layer)).await;
+        stage.until(|| !stage.bucket.keys(layout::LAYERS).contains(&layer)).await;
         stage.until_asleep(0).await;
         stage.bucket.tamper(&record, |_| Some(older));
         expect_only_the_first_to_stop(&stage, &layer).await;
@@ -149,7 +146,7 @@ fn a_damaged_or_missing_layer_stops_only_its_database() {
         play(2, sleepy(), move |stage| async move {
             stage.write(0, Effect::Blob { bytes: 500_000 }).await;
             stage.until_asleep(0).await;
-            let layer = stage.bucket.keys("layers/").remove(0);
+            let layer = stage.bucket.keys(layout::LAYERS).remove(0);
             stage.bucket.tamper(&layer, harm);
             expect_only_the_first_to_stop(&stage, &layer).await;
         });
@@ -161,7 +158,7 @@ fn a_damaged_commit_in_a_pack_stops_only_its_database() {
     play(1, config(), async |stage| {
         stage.write_all(2, Manner::DOGGED).await;
         stage.sim.sleep(seconds(15)).await;
-        let pack = stage.bucket.keys("packs/").remove(0);
+        let pack = stage.bucket.keys(layout::PACKS).remove(0);
         replace_the_node(&stage, || stage.bucket.tamper(&pack, |b| flip_commit_of(&name(0), b)))
             .await;
         expect_only_the_first_to_stop(&stage, &pack).await;
@@ -174,7 +171,7 @@ fn a_pack_that_is_missing_or_has_no_index_stops_only_its_terms_databases() {
         play(1, config(), move |stage| async move {
             stage.write(0, ROW).await;
             stage.sim.sleep(seconds(15)).await;
-            let pack = stage.bucket.keys("packs/").remove(0);
+            let pack = stage.bucket.keys(layout::PACKS).remove(0);
             replace_the_node(&stage, || stage.bucket.tamper(&pack, harm)).await;
             expect_only_the_first_to_stop(&stage, &pack).await;
         });
@@ -186,10 +183,10 @@ fn a_commit_that_is_damaged_in_every_segment_stops_only_its_database() {
     play(1, config(), async |stage| {
         stage.write_all(2, Manner::DOGGED).await;
         assert_eq!(stage.times(Moment::PackWritten), 0);
-        let segments = stage.bucket.keys("log/");
-        let log = segments[0].rsplit_once('/').unwrap().0;
+        let segments = stage.bucket.keys(layout::LOG);
+        let log = &log_of(&segments[0]);
         let harm_all = || {
-            for segment in stage.bucket.keys("log/") {
+            for segment in stage.bucket.keys(layout::LOG) {
                 stage.bucket.tamper(&segment, |bytes| flip_commit_of(&name(0), bytes));
             }
         };
@@ -202,10 +199,10 @@ fn a_commit_that_is_damaged_in_every_segment_stops_only_its_database() {
 fn segments_that_were_removed_before_they_were_packed_are_missed() {
     play(1, config(), async |stage| {
         stage.write(0, ROW).await;
-        let carriers = stage.bucket.keys("log/");
+        let carriers = stage.bucket.keys(layout::LOG);
         stage.sim.sleep(seconds(1)).await;
         assert_eq!(stage.times(Moment::PackWritten), 0);
-        let log = carriers[0].rsplit_once('/').unwrap().0;
+        let log = &log_of(&carriers[0]);
         let remove_all = || carriers.iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
         replace_the_node(&stage, remove_all).await;
         expect_only_the_first_to_stop(&stage, log).await;
@@ -218,11 +215,11 @@ fn a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log() {
     for (from, to, length) in [(1, 40, 70), (0, 40, 50)] {
         play(1, config(), move |stage| async move {
             stage.write(0, ROW).await;
-            let first = stage.bucket.keys("log/").remove(0);
-            let log = first.rsplit_once('/').unwrap().0;
-            let term = keys::term_of(&log.replace("log/", keys::TERMS)).unwrap();
+            let first = stage.bucket.keys(layout::LOG).remove(0);
+            let log = &log_of(&first);
+            let term = layout::term_of(&first).unwrap();
             let cell = |cell| keys::cell(term, Cell(cell));
-            let no_watermark = stage.bucket.inject(None, BucketFault::StallUnder(keys::TERMS));
+            let no_watermark = stage.bucket.inject(None, BucketFault::StallUnder(layout::TERMS));
             while stage.bucket.keys(&cell(length)).is_empty() {
                 stage.write(0, ROW).await;
             }
@@ -254,7 +251,8 @@ async fn die_with_a_hole(stage: &Stage, hole: Range<u16>) {
         }
     };
     write_until(hole.start - 5).await;
-    let _no_watermark = stage.bucket.inject(None, BucketFault::Hang(Requests::Under(keys::TERMS)));
+    let _no_watermark =
+        stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::TERMS)));
     write_until(hole.end - 1).await;
     for _ in 0..5 {
         stage.write(0, ROW).await;
@@ -316,7 +314,7 @@ fn a_window_of_removed_segments_is_noticed_though_the_sealer_can_read_none_after
     for end in [512, 550] {
         play(1, config(), move |stage| async move {
             die_with_a_hole(&stage, 470..end).await;
-            let garbling = stage.bucket.inject(None, BucketFault::CachesBadCopies("log/"));
+            let garbling = stage.bucket.inject(None, BucketFault::CachesBadCopies(layout::LOG));
             stage.grow(1).await;
             stage.sim.sleep(seconds(30)).await;
             drop(garbling);
@@ -330,7 +328,7 @@ fn a_window_of_removed_segments_is_noticed_though_the_sealer_can_read_none_after
 fn harm_all_after_a_hole(harm: Harm) {
     play(1, config(), move |stage| async move {
         die_with_a_hole(&stage, 470..512).await;
-        for key in stage.bucket.keys(keys::LOGS) {
+        for key in stage.bucket.keys(layout::LOG) {
             if let Ok(Label::Segment(_, Slot(512..))) = Label::of(&stage.bucket.bytes(&key)) {
                 stage.bucket.tamper(&key, harm);
             }
@@ -359,7 +357,7 @@ fn a_window_of_removed_segments_is_noticed_though_nothing_is_left_of_the_later_o
 fn needless_segments_that_are_written_over_do_not_stop_a_young_log() {
     play(1, config(), async |stage| {
         die_with_a_hole(&stage, 200..200).await;
-        let log = stage.bucket.keys(keys::LOGS);
+        let log = stage.bucket.keys(layout::LOG);
         log[..100].iter().for_each(|key| stage.bucket.tamper(key, |_| Some(b"noise".into())));
         stage.grow(1).await;
         let ((), waited) = stage.timed(stage.read_back(1)).await;
@@ -373,7 +371,7 @@ fn the_eraser_spares_a_segment_that_was_put_back_before_it_was_missed() {
     play(1, config(), async |stage| {
         stage.write_all(2, Manner::DOGGED).await;
         let term = stage.audit.record(&name(0)).unwrap().owner.unwrap();
-        let no_watermark = stage.bucket.inject(None, BucketFault::StallUnder(keys::TERMS));
+        let no_watermark = stage.bucket.inject(None, BucketFault::StallUnder(layout::TERMS));
         while stage.bucket.keys(&keys::log(term)).len() < 450 {
             stage.write_all(2, Manner::DOGGED).await;
         }
@@ -405,7 +403,7 @@ fn a_window_of_removed_segments_is_noticed_behind_a_fence() {
     play(1, config(), async |stage| {
         stage.write(1, ROW).await;
         die_with_a_hole(&stage, 470..550).await;
-        let key = stage.bucket.keys(keys::TERMS).remove(0);
+        let key = stage.bucket.keys(layout::TERMS).remove(0);
         let intact = stage.bucket.bytes(&key);
         stage.bucket.tamper(&key, REMOVE);
         stage.grow(1).await;
@@ -434,12 +432,12 @@ fn segments_that_are_restored_after_the_seal_bring_their_database_back() {
     for harm in [FLIP_LABEL_AND_INDEX, TRUNCATE, REMOVE] {
         play(1, config(), move |stage| async move {
             stage.write(0, ROW).await;
-            let carriers = stage.bucket.keys("log/");
+            let carriers = stage.bucket.keys(layout::LOG);
             let backups: Vec<_> = carriers.iter().map(|key| stage.bucket.bytes(key)).collect();
             stage.sim.sleep(seconds(1)).await;
             let harm_all = || carriers.iter().for_each(|key| stage.bucket.tamper(key, harm));
             replace_the_node(&stage, harm_all).await;
-            expect_only_the_first_to_stop(&stage, "log/").await;
+            expect_only_the_first_to_stop(&stage, layout::LOG).await;
             for (key, backup) in carriers.iter().zip(backups) {
                 stage.bucket.tamper(key, |_| Some(backup));
             }
@@ -452,9 +450,9 @@ fn segments_that_are_restored_after_the_seal_bring_their_database_back() {
 #[test]
 fn a_seal_that_is_put_over_a_damaged_segment_does_not_take_its_loss_back() {
     play(1, config(), async |stage| {
-        let before = stage.bucket.keys("log/");
+        let before = stage.bucket.keys(layout::LOG);
         stage.write(0, ROW).await;
-        let mut carriers = stage.bucket.keys("log/");
+        let mut carriers = stage.bucket.keys(layout::LOG);
         carriers.retain(|key| !before.contains(key));
         let holds_a_commit =
             |key: &String| !Index::decode(&stage.bucket.bytes(key)).unwrap().runs.is_empty();
@@ -463,10 +461,10 @@ fn a_seal_that_is_put_over_a_damaged_segment_does_not_take_its_loss_back() {
         let change_all =
             |harm: Harm| carriers.iter().for_each(|key| stage.bucket.tamper(key, harm));
         replace_the_node(&stage, || change_all(FLIP_LABEL_AND_INDEX)).await;
-        expect_only_the_first_to_stop(&stage, "log/").await;
+        expect_only_the_first_to_stop(&stage, layout::LOG).await;
         change_all(|_| Some(bundle::seal().into()));
         stage.sim.sleep(seconds(10)).await;
-        expect_only_the_first_to_stop(&stage, "log/").await;
+        expect_only_the_first_to_stop(&stage, layout::LOG).await;
     });
 }
 
@@ -476,7 +474,7 @@ fn a_carried_copy_makes_up_for_a_damaged_or_missing_segment() {
     for harm in [harm_commit, REMOVE] {
         play(1, config(), move |stage| async move {
             stage.write(0, ROW).await;
-            let carrier = stage.bucket.keys("log/").pop().unwrap();
+            let carrier = stage.bucket.keys(layout::LOG).pop().unwrap();
             replace_the_node(&stage, || stage.bucket.tamper(&carrier, harm)).await;
             stage.read_back(1).await;
         });
@@ -488,7 +486,7 @@ fn a_damaged_or_missing_term_record_stops_only_its_databases() {
     for harm in [FLIP_MIDDLE, REMOVE] {
         play(1, config(), move |stage| async move {
             stage.write(0, ROW).await;
-            let term = stage.bucket.keys("terms/").remove(0);
+            let term = stage.bucket.keys(layout::TERMS).remove(0);
             replace_the_node(&stage, || stage.bucket.tamper(&term, harm)).await;
             expect_only_the_first_to_stop(&stage, &term).await;
         });
@@ -513,9 +511,10 @@ fn an_older_term_record_whose_pack_has_been_merged_away_stops_only_its_databases
     play(1, config(), async |stage| {
         stage.write(0, ROW).await;
         stage.sim.sleep(seconds(15)).await;
-        let [term, pack] = ["terms/", "packs/"].map(|kind| stage.bucket.keys(kind).remove(0));
+        let [term, pack] =
+            [layout::TERMS, layout::PACKS].map(|kind| stage.bucket.keys(kind).remove(0));
         let older = stage.bucket.bytes(&term);
-        while stage.bucket.keys("packs/").contains(&pack) {
+        while stage.bucket.keys(layout::PACKS).contains(&pack) {
             stage.write(0, ROW).await;
         }
         replace_the_node(&stage, || stage.bucket.tamper(&term, |_| Some(older))).await;
@@ -547,11 +546,13 @@ fn a_replaced_owner_does_not_report_a_layer_that_its_successor_has_merged_away()
         let (owner, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
         let stall = |prefix| stage.bucket.inject(Some(owner), BucketFault::StallUnder(prefix));
         // Its release has to merge the first layer, and is left waiting for that.
-        let merge_waits = stall("layers/");
+        let merge_waits = stall(layout::LAYERS);
         let reads = stage.bucket.requests_during(stage.sim.sleep(seconds(5))).await;
-        assert!(reads.iter().any(|it| it.verb == Verb::Get && it.key.starts_with("layers/")));
+        assert!(
+            reads.iter().any(|it| it.verb == Verb::Get && layout::selects(layout::LAYERS, &it.key))
+        );
 
-        let _unaware = ["log/", "terms/", "members/", "entities/"].map(stall);
+        let _unaware = [layout::LOG, layout::TERMS, layout::MEMBERS, layout::RECORDS].map(stall);
         let _cut = stage.network.split(&[owner], &others, Cut::Refused);
         let via_successor = Manner { via: Some(others[0]), ..Manner::DOGGED };
         stage.clients.write(&name(0), SPILLS, via_successor).await;

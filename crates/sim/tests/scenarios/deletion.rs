@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::bundle::{Displaced, Index};
-use roost_format::{DatabaseRecord, Epoch, IdempotencyBlock, LayerId, Stored, keys};
+use roost_format::bundle::Index;
+use roost_format::{DatabaseRecord, Epoch, LayerId, Stored, keys};
+use roost_layout as layout;
 use roost_node::{Account, Config, Inspector};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
@@ -42,40 +43,13 @@ async fn delete(stage: &Stage) {
 
 /// All that an object holds, unpacked.
 fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
-    let stored = Bytes::from(stage.bucket.bytes(key));
-    let replies = |blocks: Vec<IdempotencyBlock>| {
-        blocks
-            .into_iter()
-            .flat_map(|block| block.unpack().unwrap())
-            .map(|idempotency_record| idempotency_record.reply)
-    };
-    let page = |page: roost_format::Page| Bytes::copy_from_slice(&*page);
-    match key.split('/').next().unwrap() {
-        "entities" => {
-            let DatabaseRecord { pages, idempotency_records, .. } =
-                Stored::decode(&stored).unwrap();
-            pages
-                .iter()
-                .map(|(_, it)| page(it.unpack().unwrap()))
-                .chain(replies(idempotency_records))
-                .collect()
-        }
-        "log" if Displaced::by(&stored).is_ok() => vec![stored],
-        "log" | "packs" => {
-            let runs = Index::decode(&stored).unwrap().runs.into_iter();
-            let records = runs.flat_map(|(run, place)| {
-                run.records(stored.slice(place.start as usize..place.end as usize)).unwrap()
-            });
-            let inline = records.filter(|record| record.overflow().is_none() && !record.is_blank());
-            let commits = inline.map(|record| record.commit().unwrap());
-            commits.flat_map(|commit| [commit.changes, commit.idempotency_record.reply]).collect()
-        }
-        // A layer belongs to one database, and cannot be read without the record that named it.
-        "layers" if key.starts_with(&keys::layers(&name(DOOMED))) => vec![SECRET.into()],
-        // Only the doomed database makes commits this large.
-        "overflow" => vec![SECRET.into()],
-        _ => vec![stored],
+    // A layer belongs to one database, and cannot be read without the record that named it.
+    // Only the doomed database makes commits that overflow.
+    if layout::selects(&keys::layers(&name(DOOMED)), key) || layout::selects(layout::OVERFLOW, key)
+    {
+        return vec![SECRET.into()];
     }
+    layout::unpacked(key, stage.bucket.bytes(key).into())
 }
 
 fn has_the_secret(stage: &Stage, key: &str) -> bool {
@@ -87,7 +61,8 @@ fn has_the_secret(stage: &Stage, key: &str) -> bool {
 fn hiding_places(stage: &Stage) -> Vec<String> {
     let mut keys = stage.bucket.keys("");
     keys.retain(|key| has_the_secret(stage, key));
-    let mut kinds: Vec<_> = keys.iter().map(|key| key.split('/').next().unwrap().into()).collect();
+    let mut kinds: Vec<_> =
+        keys.iter().map(|key| layout::kind_of(key).unwrap_or(key).into()).collect();
     kinds.dedup();
     kinds
 }
@@ -98,7 +73,7 @@ async fn spread_the_secret(stage: &Stage) {
     stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
     futures::future::join(stage.write_all(DATABASES, Manner::DOGGED), tell(stage, 1)).await;
     stage.sim.sleep(seconds(10)).await;
-    assert_eq!(hiding_places(stage), ["entities", "layers", "log", "packs"]);
+    assert_eq!(hiding_places(stage), [layout::RECORDS, layout::LAYERS, layout::LOG, layout::PACKS]);
 }
 
 async fn expect_it_to_go(stage: &Stage) {
@@ -135,7 +110,7 @@ fn deleted_data_goes_although_its_owner_dies_as_the_deletion_lands() {
     play(2, wakeful(), async |stage| {
         spread_the_secret(&stage).await;
         let _no_deletes =
-            stage.bucket.inject(Some(stage.owner(DOOMED)), BucketFault::StallUnder("layers/"));
+            stage.bucket.inject(Some(stage.owner(DOOMED)), BucketFault::StallUnder(layout::LAYERS));
         let (replaced, other) =
             (stage.audit.next(Moment::Replaced), stage.all_but(stage.owner(DOOMED))[0]);
         let delete = async |node: roost_node::Node| {
@@ -151,7 +126,7 @@ fn deleted_data_goes_although_its_owner_dies_as_the_deletion_lands() {
 async fn delete_before_a_late_copy(stage: &Stage, late: Duration) {
     tell(stage, 300).await;
     stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
-    let layer = stage.bucket.keys("layers/").remove(0);
+    let layer = stage.bucket.keys(layout::LAYERS).remove(0);
     let bytes = stage.bucket.bytes(&layer);
     delete(stage).await;
     stage.sim.sleep(late).await;
@@ -164,7 +139,7 @@ fn a_deleted_layer_goes_again_when_a_copy_of_its_write_lands_very_late() {
         play(1, wakeful(), move |stage| async move {
             delete_before_a_late_copy(&stage, seconds(late)).await;
             stage.sim.sleep(seconds(late)).await;
-            assert_eq!(stage.bucket.keys("layers/"), [""; 0]);
+            assert_eq!(stage.bucket.keys(layout::LAYERS), [""; 0]);
         });
     }
 }
@@ -176,7 +151,7 @@ fn a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended() {
         stage.crash(stage.running()[0]);
         stage.grow(1).await;
         stage.sim.sleep(GONE_WITHIN).await;
-        assert!(stage.bucket.keys("layers/").is_empty(), "the late layer stays");
+        assert!(stage.bucket.keys(layout::LAYERS).is_empty(), "the late layer stays");
     });
 }
 
@@ -194,7 +169,7 @@ fn a_layer_that_lands_just_after_a_search_still_goes_in_time() {
         stage.sim.sleep(late).await;
         stage.bucket.land_late(&layer, bytes);
         stage.sim.sleep(GONE_WITHIN - late).await;
-        assert!(stage.bucket.keys("layers/") == others, "the late layer outlasts its time");
+        assert!(stage.bucket.keys(layout::LAYERS) == others, "the late layer outlasts its time");
     });
 }
 
@@ -221,7 +196,7 @@ fn deleted_layers_go_although_deletes_were_refused_until_their_node_ended() {
     play(1, Config { max_gc_intents: 8, ..wakeful() }, async |stage| {
         delete_while_deletes_are_refused(&stage).await;
         stage.sim.sleep(GONE_WITHIN).await;
-        assert!(stage.bucket.keys("layers/").is_empty(), "the refused layers stay");
+        assert!(stage.bucket.keys(layout::LAYERS).is_empty(), "the refused layers stay");
     });
 }
 
@@ -238,7 +213,7 @@ fn refused_deletes_are_made_up_for_as_soon_in_a_large_bucket() {
     play(1, Config { max_gc_intents: 8, ..wakeful() }, async |stage| {
         let others = crowd_the_bucket(&stage);
         delete_while_deletes_are_refused(&stage).await;
-        stage.until(|| stage.bucket.keys("layers/") == others).await;
+        stage.until(|| stage.bucket.keys(layout::LAYERS) == others).await;
     });
 }
 
@@ -248,7 +223,7 @@ fn a_late_layer_goes_as_soon_from_a_large_bucket_whenever_the_node_that_deleted_
         play(1, wakeful(), move |stage| async move {
             tell(&stage, 300).await;
             stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
-            let layer = stage.bucket.keys("layers/").remove(0);
+            let layer = stage.bucket.keys(layout::LAYERS).remove(0);
             let (bytes, others) = (stage.bucket.bytes(&layer), crowd_the_bucket(&stage));
             delete(&stage).await;
             let deleted = stage.sim.now();
@@ -258,7 +233,7 @@ fn a_late_layer_goes_as_soon_from_a_large_bucket_whenever_the_node_that_deleted_
             stage.sim.sleep(seconds(500)).await;
             stage.bucket.land_late(&layer, bytes);
             stage.sim.sleep(deleted + GONE_WITHIN - stage.sim.now()).await;
-            assert!(stage.bucket.keys("layers/") == others, "the late layer stays");
+            assert!(stage.bucket.keys(layout::LAYERS) == others, "the late layer stays");
         });
     }
 }
@@ -270,11 +245,11 @@ fn deleted_data_leaves_the_packs_of_a_term_whose_record_is_damaged() {
         delete(&stage).await;
         stage.crash(stage.running()[0]);
         stage.sim.sleep(seconds(1)).await;
-        stage.bucket.tamper(&stage.bucket.keys("terms/")[0], FLIP_FIRST);
+        stage.bucket.tamper(&stage.bucket.keys(layout::TERMS)[0], FLIP_FIRST);
         stage.grow(1).await;
         stage.sim.sleep(GONE_WITHIN).await;
         assert!(
-            !hiding_places(&stage).contains(&"packs".into()),
+            !hiding_places(&stage).contains(&layout::PACKS.into()),
             "the deleted rows stay in a pack"
         );
     });
@@ -311,8 +286,8 @@ fn deleted_data_leaves_a_log_that_is_kept_for_another_databases_damaged_record()
 #[test]
 fn a_term_whose_record_is_put_back_gives_all_but_what_was_erased() {
     play(1, wakeful(), async |stage| {
-        let left = left_beside_damage(&stage, || stage.bucket.keys("terms/").remove(0)).await;
-        assert!(left.iter().all(|kind| kind == "log"), "{left:?}");
+        let left = left_beside_damage(&stage, || stage.bucket.keys(layout::TERMS).remove(0)).await;
+        assert!(left.iter().all(|kind| kind == layout::LOG), "{left:?}");
     });
 }
 
@@ -320,7 +295,7 @@ fn a_term_whose_record_is_put_back_gives_all_but_what_was_erased() {
 #[test]
 fn deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged() {
     play_seeds(1, 1, wakeful(), async |stage| {
-        let left = left_beside_damage(&stage, || stage.bucket.keys("terms/").remove(0)).await;
+        let left = left_beside_damage(&stage, || stage.bucket.keys(layout::TERMS).remove(0)).await;
         assert!(left.is_empty(), "the deleted rows stay in a segment");
     });
 }
@@ -337,7 +312,7 @@ async fn delete_and_crash(stage: &Stage, prefix: &str) -> String {
 #[test]
 fn deleted_data_leaves_a_pack_whose_label_is_damaged() {
     play_seeds(1, 1, wakeful(), async |stage| {
-        let key = delete_and_crash(&stage, "packs/").await;
+        let key = delete_and_crash(&stage, layout::PACKS).await;
         stage.bucket.tamper(&key, FLIP_FIRST);
         let damaged = stage.bucket.bytes(&key);
         stage.grow(1).await;
@@ -354,7 +329,7 @@ fn deleted_data_leaves_a_pack_whose_label_is_damaged() {
 #[should_panic(expected = "the deleted rows stay in a damaged pack")]
 fn deleted_data_leaves_a_pack_that_is_damaged() {
     play_seeds(1, 1, wakeful(), async |stage| {
-        let key = delete_and_crash(&stage, "packs/").await;
+        let key = delete_and_crash(&stage, layout::PACKS).await;
         stage.bucket.tamper(&key, FLIP_LABEL_AND_INDEX);
         let damaged = stage.bucket.bytes(&key);
         stage.grow(1).await;
@@ -368,13 +343,13 @@ fn deleted_data_leaves_a_pack_that_is_damaged() {
 fn deleted_data_leaves_the_segments_beside_a_pack_that_is_lost() {
     for harm in [FLIP_LABEL_AND_INDEX, REMOVE] {
         play_seeds(1, 1, wakeful(), move |stage| async move {
-            let key = delete_and_crash(&stage, "packs/").await;
+            let key = delete_and_crash(&stage, layout::PACKS).await;
             let intact = stage.bucket.bytes(&key);
             stage.bucket.tamper(&key, harm);
             stage.grow(1).await;
             stage.sim.sleep(GONE_WITHIN).await;
             stage.bucket.restore(&key, intact);
-            assert_eq!(hiding_places(&stage), ["packs"]);
+            assert_eq!(hiding_places(&stage), [layout::PACKS]);
             stage.read_back(DATABASES).await;
         });
     }
@@ -383,7 +358,8 @@ fn deleted_data_leaves_the_segments_beside_a_pack_that_is_lost() {
 #[test]
 fn a_damaged_segment_that_nobody_needs_goes_from_a_log_that_is_kept() {
     play_seeds(1, 1, wakeful(), async |stage| {
-        let (segment, record) = (delete_and_crash(&stage, "log/").await, keys::database(&name(0)));
+        let (segment, record) =
+            (delete_and_crash(&stage, layout::LOG).await, keys::database(&name(0)));
         let intact = stage.bucket.bytes(&record);
         stage.bucket.tamper(&segment, FLIP_LABEL_AND_INDEX);
         stage.bucket.tamper(&record, FLIP_FIRST);
@@ -398,7 +374,7 @@ fn a_damaged_segment_that_nobody_needs_goes_from_a_log_that_is_kept() {
 /// Ends the node with a commit of the secret, and of each other database, in no pack. Returns the
 /// segments as they were before the commit of `victim` was damaged in each.
 async fn lose_a_commit_of(stage: &Stage, victim: usize) -> Vec<(String, Vec<u8>)> {
-    let _no_pack = stage.bucket.inject(None, BucketFault::StallUnder("packs/"));
+    let _no_pack = stage.bucket.inject(None, BucketFault::StallUnder(layout::PACKS));
     futures::future::join(stage.write_all(DATABASES, Manner::DOGGED), tell(stage, 1)).await;
     stage.crash(stage.running()[0]);
     stage.sim.sleep(seconds(1)).await;
@@ -407,7 +383,7 @@ async fn lose_a_commit_of(stage: &Stage, victim: usize) -> Vec<(String, Vec<u8>)
         stage.bucket.tamper(&key, |bytes| flip_commit_of(&name(victim), bytes));
         (stage.bucket.bytes(&key) != intact).then_some((key, intact))
     };
-    stage.bucket.keys("log/").into_iter().filter_map(harm).collect()
+    stage.bucket.keys(layout::LOG).into_iter().filter_map(harm).collect()
 }
 
 #[test]
@@ -447,7 +423,7 @@ fn no_damaged_commit_is_erased_on_the_word_of_a_record_that_the_log_contradicts(
             let mut runs = Index::decode(&stage.bucket.bytes(key)).unwrap().runs.into_iter();
             runs.find(|(run, _)| run.name == name(0)).map(|(run, _)| (key.clone(), run.last))
         };
-        let (pack, txid) = stage.bucket.keys("packs/").iter().find_map(run_in).unwrap();
+        let (pack, txid) = stage.bucket.keys(layout::PACKS).iter().find_map(run_in).unwrap();
         delete(&stage).await;
         stage.write(0, Effect::Row { bytes: 100 }).await;
         stage.crash(stage.running()[0]);
@@ -471,7 +447,7 @@ fn no_damaged_commit_is_erased_on_the_word_of_a_record_that_the_log_contradicts(
 
 #[test]
 fn an_eraser_behind_a_bad_cache_destroys_no_other_databases_commits() {
-    for (prefix, fault) in ["packs/", "log/"].into_iter().flat_map(|it| {
+    for (prefix, fault) in [layout::PACKS, layout::LOG].into_iter().flat_map(|it| {
         [BucketFault::CachesBadCopies(it), BucketFault::Garbles(it)].map(|fault| (it, fault))
     }) {
         play_seeds(1, 1, wakeful(), move |stage| async move {
@@ -493,14 +469,14 @@ fn nothing_is_erased_on_the_word_of_another_terms_pack() {
         let overflow = async |database| {
             stage.write(database, Effect::Row { bytes: 400_000 }).await;
             stage.sim.sleep(seconds(5)).await;
-            let key = stage.bucket.keys("packs/").remove(0);
+            let key = stage.bucket.keys(layout::PACKS).remove(0);
             (stage.bucket.bytes(&key), key)
         };
         let (stranger, _) = overflow(1).await;
         stage.delete(1).await.unwrap();
         stage.crash(stage.running()[0]);
         stage.grow(1).await;
-        stage.until(|| stage.bucket.keys("packs/").is_empty()).await;
+        stage.until(|| stage.bucket.keys(layout::PACKS).is_empty()).await;
         let (intact, key) = overflow(0).await;
         stage.crash(stage.running()[0]);
         stage.sim.sleep(seconds(1)).await;
@@ -508,7 +484,7 @@ fn nothing_is_erased_on_the_word_of_another_terms_pack() {
         stage.grow(1).await;
         stage.sim.sleep(GONE_WITHIN).await;
         stage.bucket.restore(&key, intact);
-        assert!(!stage.bucket.keys("overflow/").is_empty(), "a live commit has been deleted");
+        assert!(!stage.bucket.keys(layout::OVERFLOW).is_empty(), "a live commit has been deleted");
         stage.read_back(1).await;
     });
 }
@@ -522,7 +498,7 @@ fn a_reader_whose_commits_are_erased_under_it_reads_the_record_again() {
         stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
         stage.grow(1).await;
         stage.sim.sleep(seconds(10)).await;
-        let stall = stage.bucket.inject(Some(Machine(9)), BucketFault::StallUnder("packs/"));
+        let stall = stage.bucket.inject(Some(Machine(9)), BucketFault::StallUnder(layout::PACKS));
         let pages = |inspector: Inspector| async move {
             inspector.state(&name(DOOMED)).await.map(|it| it.map_or(0, |it| it.record.page_count))
         };
@@ -542,10 +518,10 @@ fn refuse_a_cell_in_each_round(time: Duration) {
     play_seeds(1, 1, wakeful(), move |stage| async move {
         tell(&stage, 1).await;
         delete(&stage).await;
-        let mut cells = stage.bucket.keys(keys::LOGS);
+        let mut cells = stage.bucket.keys(layout::LOG);
         cells.retain(|key| has_the_secret(&stage, key));
         let cell = &*cells.swap_remove(0).leak();
-        let log = stage.bucket.keys(keys::LOGS);
+        let log = stage.bucket.keys(layout::LOG);
         let before = &log[log.iter().position(|key| key == cell).unwrap() - 1];
         let refuse_each_round = async {
             loop {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use futures::future::join;
 use futures::stream;
+use roost_layout as layout;
 use roost_node::{Account, Config, Failure, Node};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
@@ -29,7 +30,10 @@ async fn fill(stage: &Stage) {
 
 async fn layer_reads_of_a_scan(stage: &Stage) -> usize {
     let requests = stage.bucket.requests_during(stage.read_back(1)).await;
-    requests.iter().filter(|it| it.verb == Verb::Get && it.key.starts_with("layers/")).count()
+    requests
+        .iter()
+        .filter(|it| it.verb == Verb::Get && layout::selects(layout::LAYERS, &it.key))
+        .count()
 }
 
 /// A slow disk is quick half of the time, so it is left and taken back by turns.

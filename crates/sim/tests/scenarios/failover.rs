@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use roost_format::{Cell, TermId, keys};
+use roost_layout as layout;
 use roost_node::Config;
 use roost_node::world::Runtime;
 use roost_sim::check::Moment;
@@ -49,7 +50,7 @@ fn whatever_lasting_trouble_an_owner_has_its_databases_are_back_within_twenty_se
         |stage, owner| vec![stage.bucket.inject(Some(owner), BucketFault::Stall)],
         |stage, owner| vec![stage.bucket.inject(Some(owner), BucketFault::Deaf)],
         |stage, owner| vec![stage.bucket.inject(Some(owner), BucketFault::Unreachable)],
-        |stage, owner| vec![stage.bucket.inject(Some(owner), BucketFault::StallUnder("log/"))],
+        |stage, owner| vec![stage.bucket.inject(Some(owner), BucketFault::StallUnder(layout::LOG))],
     ];
     for (number, trouble) in troubles.into_iter().enumerate() {
         for nodes in [3, 5] {
@@ -152,12 +153,12 @@ fn a_claimant_that_is_replaced_while_it_opens_a_layer_does_not_call_the_layer_da
         let (home, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
         stage.until_asleep(0).await;
         let stall = |prefix| stage.bucket.inject(Some(home), BucketFault::StallUnder(prefix));
-        let slow_layer = stall("layers/");
+        let slow_layer = stall(layout::LAYERS);
         let replace = async {
             stage.audit.next(Moment::Claimed).await;
             let cut_off = (
-                stall("log/"),
-                stall("terms/"),
+                stall(layout::LOG),
+                stall(layout::TERMS),
                 stage.network.split(&[home], &others, Cut::Refused),
             );
             let successor = Manner::once_via(others[0]);
@@ -268,7 +269,7 @@ async fn restart_until_sealing(stage: &Stage, stalled: fn([TermId; 2]) -> String
     stage.write_all(DATABASES, Manner::DOGGED).await;
     let machines = [Machine(0), Machine(1)];
     let terms = machines.map(|it| stage.node(it).unwrap().fleet().term.unwrap());
-    let terms = terms.map(|term| keys::term_of(&format!("{}{term}", keys::TERMS)).unwrap());
+    let terms = terms.map(|term| TermId(u64::from_str_radix(&term, 16).unwrap()));
     machines.into_iter().for_each(|machine| stage.crash(machine));
     let _stall = stage.bucket.inject(None, BucketFault::StallUnder(stalled(terms).leak()));
     stage.start(Machine(0));

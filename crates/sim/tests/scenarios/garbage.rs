@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roost_format::{Epoch, LayerId, PAGE_BYTES, keys};
+use roost_layout as layout;
 use roost_node::{Account, Config};
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
@@ -52,12 +53,13 @@ fn the_sweep_finds_the_orphans_of_more_databases_than_the_scrubber_could() {
     const DATABASES: usize = 8;
     play(1, sleepy(), async |stage| {
         join_all((0..DATABASES).map(|database| stage.write(database, SMALL))).await;
-        let no_swaps = stage.bucket.inject(None, BucketFault::Hang(Requests::Under("entities/")));
+        let no_swaps =
+            stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::RECORDS)));
         let layers = |database| stage.bucket.keys(&keys::layers(&name(database)));
         stage.until(|| (0..DATABASES).all(|database| !layers(database).is_empty())).await;
-        let orphans = stage.bucket.keys(keys::LAYERS);
+        let orphans = stage.bucket.keys(layout::LAYERS);
         replace_the_node(&stage, || drop(no_swaps)).await;
-        let are_gone = || stage.bucket.keys(keys::LAYERS).iter().all(|it| !orphans.contains(it));
+        let are_gone = || stage.bucket.keys(layout::LAYERS).iter().all(|it| !orphans.contains(it));
         assert!(stage.sim.eventually(seconds(60), are_gone).await);
         stage.read_back(DATABASES).await;
     });
@@ -81,14 +83,14 @@ fn a_layer_goes_that_a_frozen_owner_writes_long_after_its_last_sweep() {
     play(3, sleepy(), async |stage| {
         stage.write(0, SMALL).await;
         let owner = stage.owner(0);
-        let held = stage.bucket.inject(Some(owner), BucketFault::StallUnder("layers/"));
+        let held = stage.bucket.inject(Some(owner), BucketFault::StallUnder(layout::LAYERS));
         // The owner must not have time to give up its term, which would end its attempts at the layer.
         stage
             .until(|| stage.sim.times_reached("node: a request to the bucket is overdue") > 0)
             .await;
         let cut_off = stage.bucket.inject(Some(owner), BucketFault::Stall);
         stage.sim.sleep(seconds(500)).await;
-        assert_eq!(stage.bucket.keys(keys::MEMBERS).len(), 2);
+        assert_eq!(stage.bucket.keys(layout::MEMBERS).len(), 2);
         drop((held, cut_off));
         stage.until(|| has_orphans(&stage)).await;
         expect_orphans_to_go(&stage, false).await;
@@ -98,7 +100,7 @@ fn a_layer_goes_that_a_frozen_owner_writes_long_after_its_last_sweep() {
 #[test]
 fn a_layer_goes_that_a_late_copy_has_brought_back() {
     play(1, sleepy(), async |stage| {
-        let late = stage.bucket.inject(None, BucketFault::LateWrites("layers/"));
+        let late = stage.bucket.inject(None, BucketFault::LateWrites(layout::LAYERS));
         for _ in 0..8 {
             stage.write(0, SMALL).await;
             stage.until_asleep(0).await;
@@ -115,7 +117,7 @@ fn a_search_spares_a_dropped_layer_that_an_old_snapshot_may_read() {
     play(2, Config { cache_bytes: 8 << 20, ..config() }, async |stage| {
         stage.write(0, SMALL).await;
         stage.audit.next(Moment::Checkpointed).await;
-        let (layer, owner) = (stage.bucket.keys("layers/").remove(0), stage.owner(0));
+        let (layer, owner) = (stage.bucket.keys(layout::LAYERS).remove(0), stage.owner(0));
         stage.crash(owner);
         stage.write(0, ROW).await;
         stage.sim.sleep(seconds(15)).await;
@@ -126,7 +128,7 @@ fn a_search_spares_a_dropped_layer_that_an_old_snapshot_may_read() {
         stage.write(0, LARGE).await;
         stage.audit.next(Moment::LayersMerged).await;
         stage.audit.next(Moment::Swept).await;
-        assert!(stage.bucket.keys("layers/").contains(&layer));
+        assert!(stage.bucket.keys(layout::LAYERS).contains(&layer));
         stage.until(|| !has_orphans(&stage)).await;
     });
 }
@@ -145,7 +147,7 @@ fn the_scrubber_finds_a_late_layer_that_nothing_leads_to() {
         play(2, config, async |stage| {
             stage.write(0, SMALL).await;
             stage.export(0).await.unwrap();
-            let (key, bytes) = copies(&stage, &["layers/"]).remove(0);
+            let (key, bytes) = copies(&stage, &[layout::LAYERS]).remove(0);
             stage.write(0, LARGE).await;
             stage.export(0).await.unwrap();
             stage.sim.sleep(ROUNDS).await;
@@ -159,7 +161,7 @@ fn the_scrubber_finds_a_late_layer_that_nothing_leads_to() {
 
 #[test]
 fn whatever_a_swept_term_wrote_goes_again_however_late_it_lands() {
-    for kind in ["log/", "packs/", "overflow/"] {
+    for kind in [layout::LOG, layout::PACKS, layout::OVERFLOW] {
         play(1, config(), move |stage| async move {
             stage.write(0, LARGE).await;
             stage.sim.sleep(seconds(5)).await;
@@ -168,7 +170,7 @@ fn whatever_a_swept_term_wrote_goes_again_however_late_it_lands() {
             stage.grow(1).await;
             stage.sim.sleep(ROUNDS).await;
             // As when the last of the deferred searches has been made.
-            stage.bucket.tamper(&stage.bucket.keys(keys::SEARCHES)[0], |_| None);
+            stage.bucket.tamper(&stage.bucket.keys(layout::SEARCHES)[0], |_| None);
             assert!(stage.bucket.keys(&key).is_empty());
             stage.bucket.land_late(&key, bytes);
             assert!(stage.sim.eventually(ROUNDS, || stage.bucket.keys(&key).is_empty()).await);
@@ -186,7 +188,7 @@ fn the_scrubber_changes_nothing_beside_a_record_that_is_removed_damaged_or_set_b
             for effect in [SMALL, LARGE, ROW] {
                 stage.write(0, effect).await;
                 stage.until_asleep(0).await;
-                versions.push((stage.bucket.bytes(&key), copies(&stage, &["layers/"])));
+                versions.push((stage.bucket.bytes(&key), copies(&stage, &[layout::LAYERS])));
             }
             stage.sim.sleep(seconds(10)).await;
             // An orphan by the older record too, which would have that swapped for one of a later epoch.
@@ -194,9 +196,9 @@ fn the_scrubber_changes_nothing_beside_a_record_that_is_removed_damaged_or_set_b
             let stray = keys::layer(&name(0), LayerId { epoch: Epoch(1), number: 99 });
             stage.bucket.land_late(&stray, layers[0].1.clone());
             stage.bucket.tamper(&key, |_| [None, Some(vec![1]), Some(older)][case].clone());
-            let before = copies(&stage, &["entities/", "layers/"]);
+            let before = copies(&stage, &[layout::RECORDS, layout::LAYERS]);
             stage.sim.sleep(ROUNDS).await;
-            assert!(copies(&stage, &["entities/", "layers/"]) == before);
+            assert!(copies(&stage, &[layout::RECORDS, layout::LAYERS]) == before);
         });
     }
 }
@@ -208,7 +210,7 @@ fn deferred_searches_take_no_layers_from_beside_a_record_that_is_set_back() {
         stage.write(0, SMALL).await;
         stage.until_asleep(0).await;
         let (older, (_, layer)) =
-            (stage.bucket.bytes(&key), copies(&stage, &["layers/"]).remove(0));
+            (stage.bucket.bytes(&key), copies(&stage, &[layout::LAYERS]).remove(0));
         stage.run(1, &["CREATE TABLE t AS SELECT randomblob(1000000)"]).await;
         let file = stage.export(1).await.unwrap();
         stage.import(Account::own(&name(0)), "k", &file).await.unwrap();
@@ -217,9 +219,13 @@ fn deferred_searches_take_no_layers_from_beside_a_record_that_is_set_back() {
         let stray = keys::layer(&name(0), LayerId { epoch: Epoch(1), number: 99 });
         stage.bucket.land_late(&stray, layer);
         stage.bucket.tamper(&key, |_| Some(older));
-        let before = copies(&stage, &["layers/"]);
+        let before = copies(&stage, &[layout::LAYERS]);
         stage.sim.sleep(ROUNDS * 3).await;
-        assert!(copies(&stage, &["layers/"]) == before, "{:?}", stage.bucket.keys("layers/"));
+        assert!(
+            copies(&stage, &[layout::LAYERS]) == before,
+            "{:?}",
+            stage.bucket.keys(layout::LAYERS)
+        );
     });
 }
 
@@ -235,7 +241,7 @@ async fn expect_at_most(stage: &Stage, shrinking: &[&str], bytes: usize) {
     stage.until_asleep(0).await;
     assert!(stage.audit.record(&name(0)).unwrap().page_count as usize * PAGE_BYTES <= bytes);
     stage.sim.sleep(seconds(30)).await;
-    let layers = stage.bucket.keys("layers/").into_iter();
+    let layers = stage.bucket.keys(layout::LAYERS).into_iter();
     let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
     assert!(stored_bytes <= bytes, "{stored_bytes}");
     stage.run(0, &["SELECT hex(substr(x, -1)) FROM kept"]).await;
@@ -262,7 +268,7 @@ fn so_do_those_whose_owner_dies_first() {
         stage.crash(stage.owner(0));
         stage.until_asleep(0).await;
         stage.sim.sleep(seconds(900)).await;
-        let layers = stage.bucket.keys("layers/").into_iter();
+        let layers = stage.bucket.keys(layout::LAYERS).into_iter();
         let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
         assert!(stored_bytes <= 500_000, "the pages stay: {stored_bytes}");
     });

@@ -3,6 +3,7 @@
 use futures::future::{join, join_all};
 use roost_format::bundle::Label;
 use roost_format::{Ring, Stored, TermId, TermRecord, TermState, keys};
+use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Failure, Inspector, Node};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_sim::Unanswered;
@@ -41,9 +42,9 @@ fn losses_that_a_seal_recorded_while_every_route_garbled_the_log_are_taken_back(
         play(2, config(), move |stage| async move {
             stage.write_all(DATABASES, Manner::DOGGED).await;
             let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
-            let _nothing_is_packed = stage.bucket.inject(Some(owner), StallUnder("packs/"));
+            let _nothing_is_packed = stage.bucket.inject(Some(owner), StallUnder(layout::PACKS));
             stage.keep_writing(DATABASES, seconds(2), Manner::DOGGED).await;
-            let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+            let garbling = stage.bucket.inject(None, CachesBadCopies(layout::LOG));
             let sealed = stage.audit.next(Moment::SealFinished);
             stage.crash(owner);
             sealed.await;
@@ -62,9 +63,9 @@ fn a_command_does_not_confirm_a_loss_that_only_a_sealer_saw() {
     play(2, config(), async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;
         let owner = stage.owner(0);
-        let _nothing_is_packed = stage.bucket.inject(Some(owner), StallUnder("packs/"));
+        let _nothing_is_packed = stage.bucket.inject(Some(owner), StallUnder(layout::PACKS));
         stage.keep_writing(DATABASES, seconds(2), Manner::DOGGED).await;
-        let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+        let garbling = stage.bucket.inject(None, CachesBadCopies(layout::LOG));
         let sealed = stage.audit.next(Moment::SealFinished);
         stage.crash(owner);
         sealed.await;
@@ -84,9 +85,9 @@ fn a_deposed_owner_commits_nothing_in_a_slot_that_its_sealer_could_not_read() {
         stage.sim.sleep(seconds(50)).await;
         let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
         let cut = stage.network.split(&[owner], &stage.all_but(owner), Cut::Silent);
-        let [held, unaware] =
-            ["log/", "terms/"].map(|prefix| stage.bucket.inject(Some(owner), StallUnder(prefix)));
-        let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+        let [held, unaware] = [layout::LOG, layout::TERMS]
+            .map(|prefix| stage.bucket.inject(Some(owner), StallUnder(prefix)));
+        let garbling = stage.bucket.inject(None, CachesBadCopies(layout::LOG));
         let sealed = stage.audit.next(Moment::SealFinished);
         let land_after_the_seal = async {
             sealed.await;
@@ -129,10 +130,10 @@ async fn delete_behind_a_frozen_owner(stage: Stage, cut: Cut, harm: Harm) {
         cells.iter().zip(older).for_each(|(key, it)| stage.bucket.tamper(key, |_| Some(it)));
     }
     let _cut = stage.network.split(&[owner], &stage.all_but(owner), cut);
-    let _unaware = stage.bucket.inject(Some(owner), StallUnder("terms/"));
+    let _unaware = stage.bucket.inject(Some(owner), StallUnder(layout::TERMS));
     let frozen = stage.host(owner).unwrap().freeze(None);
     let garbling = (harm != Harm::TermsRecordAndLastRound)
-        .then(|| stage.bucket.inject(None, CachesBadCopies("log/")));
+        .then(|| stage.bucket.inject(None, CachesBadCopies(layout::LOG)));
     let is_record_lost = matches!(
         harm,
         Harm::TermsRecord | Harm::TermsRecordAndCells(_) | Harm::TermsRecordAndLastRound
@@ -287,7 +288,7 @@ async fn fence_and_put_back(stage: &Stage, meanwhile: impl AsyncFnOnce(TermId)) 
     stage.write_all(3, Manner::DOGGED).await;
     stage.until(|| stage.times(Moment::CellReused) > 8).await;
     let term = term_of_the_first(stage);
-    let no_pack = stage.bucket.inject(None, StallUnder("packs/"));
+    let no_pack = stage.bucket.inject(None, StallUnder(layout::PACKS));
     stage.write_all(3, Manner::DOGGED).await;
     let mut intact = Vec::new();
     let remove = || {
@@ -312,7 +313,7 @@ fn a_fence_behind_a_bad_cache_destroys_no_other_databases_commits() {
         play(1, roomy_ring(), move |stage| async move {
             let mut garbling = None;
             let delete = async |_| {
-                garbling = Some(stage.bucket.inject(None, CachesBadCopies("log/")));
+                garbling = Some(stage.bucket.inject(None, CachesBadCopies(layout::LOG)));
                 stage.delete(0).await.unwrap();
                 stage.delete(2).await.unwrap();
                 garbling.take_if(|_| !is_sealed_behind_it);
@@ -331,7 +332,7 @@ fn nor_does_one_whose_copies_are_made_again_after_its_seals() {
         play(1, roomy_ring(), move |stage| async move {
             let _store = ignores_versions.then(|| stage.bucket.inject(None, CopiesAnyVersion));
             let delete = async |_| {
-                let faults = [CachesBadCopies("log/"), RepeatsCopies]
+                let faults = [CachesBadCopies(layout::LOG), RepeatsCopies]
                     .map(|it| stage.bucket.inject(None, it));
                 assert_eq!(stage.delete(0).await.is_err(), ignores_versions);
                 drop(faults);
@@ -350,12 +351,11 @@ fn a_seal_in_place_of_what_it_set_aside_is_a_loss_until_that_is_put_back() {
     play(1, roomy_ring(), async |stage| {
         let (mut intact, mut log) = (Vec::new(), String::new());
         let delete = async |term| {
-            let _garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+            let _garbling = stage.bucket.inject(None, CachesBadCopies(layout::LOG));
             stage.delete(0).await.unwrap();
             let copies = stage.bucket.keys(&keys::packs(term));
             for source in stage.bucket.keys(&keys::log(term)) {
-                let of_its_cell = format!("/{}.", source.rsplit('/').next().unwrap());
-                for copy in copies.iter().filter(|key| key.contains(&of_its_cell)) {
+                for copy in copies.iter().filter(|key| layout::is_set_aside_from(key, &source)) {
                     intact.push((copy.clone(), stage.bucket.bytes(copy)));
                     stage.bucket.restore(copy, stage.bucket.bytes(&source));
                 }
@@ -381,7 +381,7 @@ fn losses_that_were_recorded_between_two_fences_are_taken_back() {
     play(1, roomy_ring(), async |stage| {
         let (mut garbling, mut key) = (None, String::new());
         let delete = async |term| {
-            garbling = Some(stage.bucket.inject(None, CachesBadCopies("log/")));
+            garbling = Some(stage.bucket.inject(None, CachesBadCopies(layout::LOG)));
             key = keys::term(term);
             stage.delete(0).await.unwrap();
         };
@@ -397,7 +397,7 @@ fn losses_that_were_recorded_between_two_fences_are_taken_back() {
 }
 
 fn set_aside(stage: &Stage) -> usize {
-    stage.bucket.keys(keys::PACKS).iter().filter(|key| keys::is_set_aside(key)).count()
+    stage.bucket.keys(layout::PACKS).iter().filter(|key| keys::is_set_aside(key)).count()
 }
 
 /// The node has the share of one among eighty.
@@ -460,10 +460,10 @@ fn expect_no_alarm(stage: &Stage) {
 fn a_node_whose_reads_are_garbled_hands_over_once_and_reports_no_damage() {
     for fault in [
         Garbles(""),
-        Garbles("entities/"),
-        Garbles("layers/"),
+        Garbles(layout::RECORDS),
+        Garbles(layout::LAYERS),
         CutsObjects(""),
-        CachesBadCopies("entities/"),
+        CachesBadCopies(layout::RECORDS),
     ] {
         play(3, sleepy(), move |stage| async move {
             let databases = || 0..2 * DATABASES;
@@ -487,7 +487,9 @@ fn a_node_whose_reads_are_garbled_hands_over_once_and_reports_no_damage() {
 
 #[test]
 fn bad_copies_in_a_cache_that_goes_by_the_url_are_bypassed() {
-    for (nodes, prefix) in [(1, "entities/"), (2, "entities/"), (1, "layers/"), (2, "layers/")] {
+    for (nodes, prefix) in
+        [(1, layout::RECORDS), (2, layout::RECORDS), (1, layout::LAYERS), (2, layout::LAYERS)]
+    {
         play(nodes, sleepy(), move |stage| async move {
             stage.write(0, Effect::Blob { bytes: 500_000 }).await;
             stage.until_asleep(0).await;
@@ -511,7 +513,7 @@ fn a_bad_copy_that_every_route_serves_is_not_called_damage() {
     play(2, sleepy(), async |stage| {
         stage.write(0, ROW).await;
         stage.until_asleep(0).await;
-        let _garbling = stage.bucket.inject(None, CachesBadCopies("entities/"));
+        let _garbling = stage.bucket.inject(None, CachesBadCopies(layout::RECORDS));
         let exported = stage.export(0).await;
         let is_damage = matches!(exported, Err(Unanswered::Failed(Failure::Damaged(_))));
         assert!(!is_damage, "a sound bucket is called damaged");
@@ -520,7 +522,7 @@ fn a_bad_copy_that_every_route_serves_is_not_called_damage() {
 
 #[test]
 fn a_failover_ends_though_one_survivors_reads_are_garbled() {
-    for prefix in ["log/", "packs/", "overflow/", "terms/", ""] {
+    for prefix in [layout::LOG, layout::PACKS, layout::OVERFLOW, layout::TERMS, ""] {
         for survivor in 0..2 {
             play(3, config(), move |stage| async move {
                 let databases = || 0..3 * DATABASES;
@@ -561,7 +563,7 @@ fn a_seal_waits_out_replies_that_every_route_garbles() {
     play(2, config(), async |stage| {
         stage.keep_writing(DATABASES, seconds(2), Manner::DOGGED).await;
         let trouble = async {
-            let _garbling = stage.bucket.inject(None, Garbles("log/"));
+            let _garbling = stage.bucket.inject(None, Garbles(layout::LOG));
             stage.crash(stage.owner(0));
             stage.sim.sleep(seconds(10)).await;
         };
@@ -576,7 +578,7 @@ fn a_write_that_won_is_not_taken_for_lost_when_it_is_read_back_garbled() {
     play(2, config(), async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;
         let trouble = async {
-            let faults = [Garbles("terms/"), LateWrites("terms/")];
+            let faults = [Garbles(layout::TERMS), LateWrites(layout::TERMS)];
             let _in_force = faults.map(|fault| stage.bucket.inject(None, fault));
             stage.sim.sleep(seconds(10)).await;
         };
@@ -596,7 +598,7 @@ fn a_garbled_reply_is_not_kept_on_the_disk_and_then_blamed_on_it() {
         stage.until_asleep(0).await;
         let blink = async {
             for _ in 0..20 {
-                let garbling = stage.bucket.inject(None, Garbles("layers/"));
+                let garbling = stage.bucket.inject(None, Garbles(layout::LAYERS));
                 stage.sim.sleep(ROUND_TRIP * 2).await;
                 drop(garbling);
                 stage.sim.sleep(ROUND_TRIP * 2).await;
@@ -615,9 +617,9 @@ fn no_loss_is_taken_back_within_a_read_lease_of_reading_its_slot() {
     play(2, config(), async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;
         let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
-        let _nothing_is_packed = stage.bucket.inject(Some(owner), StallUnder("packs/"));
+        let _nothing_is_packed = stage.bucket.inject(Some(owner), StallUnder(layout::PACKS));
         stage.keep_writing(DATABASES, seconds(2), Manner::DOGGED).await;
-        let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+        let garbling = stage.bucket.inject(None, CachesBadCopies(layout::LOG));
         let sealed = stage.audit.next(Moment::SealFinished);
         stage.crash(owner);
         sealed.await;
@@ -636,7 +638,7 @@ fn a_fence_makes_no_loss_of_a_needless_segment_that_was_removed() {
         let term = term_of_the_first(&stage);
         let needless = stage.bucket.keys(&keys::log(term)).remove(0);
         let intact = fence(&stage, || stage.bucket.tamper(&needless, REMOVE)).await;
-        let no_seal = stage.bucket.inject(Some(stage.running()[0]), StallUnder("terms/"));
+        let no_seal = stage.bucket.inject(Some(stage.running()[0]), StallUnder(layout::TERMS));
         stage.bucket.restore(&keys::term(term), intact);
         let read = |inspector: Inspector| async move { inspector.state(&name(1)).await.map(drop) };
         let read = stage.inspect(Machine(9), 1000.0, read).await;
@@ -671,7 +673,7 @@ fn nor_of_one_that_never_landed_though_the_sealer_cannot_read_the_fence() {
         let term = term_of_the_first(&stage);
         assert_ne!(record_of(&stage, term).unwritten, []);
         let intact = fence(&stage, || ()).await;
-        let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+        let garbling = stage.bucket.inject(None, CachesBadCopies(layout::LOG));
         stage.bucket.restore(&keys::term(term), intact);
         stage.until(|| record_of(&stage, term).state == TermState::Sealed).await;
         drop(garbling);

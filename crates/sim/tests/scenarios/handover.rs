@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use roost_layout as layout;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Machine, Requests, Verb};
@@ -54,11 +55,14 @@ fn a_busy_database_moves_in_a_few_round_trips_and_its_next_owner_reads_nothing_a
         assert!(longest < ROUND_TRIP * 5, "{longest:?}");
         let reads_of = |prefix| {
             let reads = requests.iter().filter(|it| it.verb == Verb::Get);
-            reads.filter(|it| it.key.starts_with(prefix)).map(|it| it.from).collect::<Vec<_>>()
+            reads
+                .filter(|it| layout::selects(prefix, &it.key))
+                .map(|it| it.from)
+                .collect::<Vec<_>>()
         };
-        assert_eq!(reads_of("layers/"), []);
+        assert_eq!(reads_of(layout::LAYERS), []);
         // A request that reaches the former owner just after the release has it look for the next.
-        assert!([vec![], vec![former]].contains(&reads_of("entities/")));
+        assert!([vec![], vec![former]].contains(&reads_of(layout::RECORDS)));
         stage.read_back(1).await;
     });
 }
@@ -135,7 +139,8 @@ fn a_stream_with_temp_objects_puts_a_move_off_until_it_is_closed() {
 fn a_database_stays_in_service_while_its_home_cannot_read_its_layers() {
     play(3, config(), async |stage| {
         let (home, owner) = (away_from_home(&stage).await, stage.owner(0));
-        let _fault = stage.bucket.inject(Some(home), BucketFault::Hang(Requests::Under("layers/")));
+        let _fault =
+            stage.bucket.inject(Some(home), BucketFault::Hang(Requests::Under(layout::LAYERS)));
         stage.start(home);
         let longest = keep_in_use(&stage, owner, seconds(15)).await;
         assert!(longest < seconds(1), "{longest:?}");

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use roost_format::Ring;
+use roost_layout as layout;
 use roost_node::Config;
 use roost_node::world::Runtime;
 use roost_sim::check::Moment;
@@ -24,7 +25,7 @@ fn faults() -> [BucketFault; 7] {
         Errors(Requests::Reads, Refuser::Proxy(404)),
         Errors(Requests::Writes, Refuser::ProxyAfterwards(502)),
         Errors(Requests::LargeWrites, Refuser::Proxy(503)),
-        Errors(Requests::Under("entities/"), Refuser::Policy),
+        Errors(Requests::Under(layout::RECORDS), Refuser::Policy),
         Hang(Requests::LargeWrites),
         Hang(Requests::Reads),
     ]
@@ -114,7 +115,7 @@ fn a_node_is_not_sealed_for_requests_that_a_shared_fault_swallowed_before_it_end
     let config = Config { ring: Ring::of(40), ..config() };
     for lasts in [50, 55] {
         play(3, config.clone(), move |stage| async move {
-            let hole = BucketFault::Hang(Requests::Under("terms/"));
+            let hole = BucketFault::Hang(Requests::Under(layout::TERMS));
             let in_force = stage.bucket.inject(None, hole);
             let writes = stage.keep_writing(1, seconds(lasts), Manner::DOGGED);
             stage.sim.within(seconds(lasts), writes).await;
@@ -142,7 +143,7 @@ fn denied_deletes_stop_nothing_and_the_garbage_goes_once_they_are_allowed() {
         drop(denied);
         let named = |database| stage.audit.record(&name(database)).unwrap().layers.len();
         let is_tidy =
-            || stage.bucket.keys("layers/").len() == (0..DATABASES).map(named).sum::<usize>();
+            || stage.bucket.keys(layout::LAYERS).len() == (0..DATABASES).map(named).sum::<usize>();
         assert!(!is_tidy());
         stage.until(is_tidy).await;
     });
@@ -156,7 +157,7 @@ fn a_node_that_has_given_up_answers_no_read_from_its_old_term() {
         let its = (0..DATABASES).find(|&it| stage.owner(it) == SICK).unwrap();
         let _stuck = stage.host(SICK).unwrap().freeze(Some(Runtime::Background));
         stage.audit.next(Moment::SealBegun).await;
-        let _unaware = ["log/", "terms/"]
+        let _unaware = [layout::LOG, layout::TERMS]
             .map(|prefix| stage.bucket.inject(Some(SICK), BucketFault::StallUnder(prefix)));
         let _cut = stage.network.split(&[SICK], &stage.all_but(SICK), Cut::Refused);
         let read = pipeline(its, r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}}]}"#);

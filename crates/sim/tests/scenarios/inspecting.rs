@@ -1,7 +1,8 @@
 //! Reading the bucket as `verify` and `export --bucket` do.
 
 use futures::future::{Either, select};
-use roost_format::{Ring, keys};
+use roost_format::Ring;
+use roost_layout as layout;
 use roost_node::{Caller, Config, Inspector, ListingQuery, Node};
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Machine, Requests};
@@ -33,7 +34,7 @@ fn a_garbled_reply_is_not_reported_as_damage() {
     play(1, sleepy(), async |stage| {
         stage.write(0, Effect::Row { bytes: 3_000_000 }).await;
         stage.until_asleep(0).await;
-        let garbling = stage.bucket.inject(Some(OPERATOR), BucketFault::Garbles("layers/"));
+        let garbling = stage.bucket.inject(Some(OPERATOR), BucketFault::Garbles(layout::LAYERS));
         let check = |inspector: Inspector| async move { inspector.check_database(&name(0)).await };
         let ends = async {
             stage.sim.sleep(seconds(3)).await;
@@ -67,7 +68,7 @@ fn a_deletion_that_a_listing_does_not_show_after_its_504_never_applies() {
             async |node: Node| node.list(&ListingQuery::default(), Caller::ANY_WRITER, None).await;
         let list = async || stage.call(stage.running()[0], list).await.map(|it| it.databases);
         let late =
-            stage.bucket.inject(None, BucketFault::Hang(Requests::WritesUnder(keys::DATABASES)));
+            stage.bucket.inject(None, BucketFault::Hang(Requests::WritesUnder(layout::RECORDS)));
         stage.delete(0).await.unwrap_err();
         let first = list().await;
         drop(late);

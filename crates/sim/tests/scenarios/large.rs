@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use roost_layout as layout;
 use roost_protocol::scheduler::tuning::bucket::MOST_TAIL_BYTES;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
@@ -57,7 +58,7 @@ fn a_node_that_cannot_hear_is_sealed_soon_enough_for_a_large_commit_to_be_read()
     play(3, config(), async |stage| {
         neighbours_on_a_narrow_bucket(&stage, 1.25e6).await;
         let (owner, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
-        let no_checkpoint = BucketFault::Hang(Requests::Under("layers/"));
+        let no_checkpoint = BucketFault::Hang(Requests::Under(layout::LAYERS));
         let _fault = stage.bucket.inject(Some(owner), no_checkpoint);
         stage.write(0, commit_of(21 << 19)).await;
         let cut = |&from| stage.network.cut(from, owner, Cut::Silent);
@@ -74,7 +75,7 @@ fn so_is_one_of_a_fleet_of_two() {
     play(2, config(), async |stage| {
         neighbours_on_a_narrow_bucket(&stage, 1.25e6).await;
         let (owner, other) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
-        let no_checkpoint = BucketFault::Hang(Requests::Under("layers/"));
+        let no_checkpoint = BucketFault::Hang(Requests::Under(layout::LAYERS));
         let _fault = stage.bucket.inject(Some(owner), no_checkpoint);
         stage.write(0, commit_of(21 << 19)).await;
         let _cut = stage.network.cut(other, owner, Cut::Silent);
@@ -120,11 +121,11 @@ fn a_failover_ends_in_time_although_commits_had_filled_a_narrow_link() {
 #[test]
 fn without_packs_the_tail_stops_growing_and_small_commits_still_get_in() {
     play(2, config(), async |stage| {
-        let stall = stage.bucket.inject(None, BucketFault::StallUnder("packs/"));
+        let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::PACKS));
         let [during, _] = flood_and_kill(&stage, 100e6, || drop(stall)).await;
         assert!(during < seconds(1), "{during:?}");
         let packed =
-            stage.bucket.keys("packs/").into_iter().map(|key| stage.bucket.bytes(&key).len());
+            stage.bucket.keys(layout::PACKS).into_iter().map(|key| stage.bucket.bytes(&key).len());
         // A sealer may write its pack twice, and the owner's own may land late.
         assert!(packed.sum::<usize>() <= 3 * MOST_TAIL_BYTES);
     });
@@ -133,7 +134,7 @@ fn without_packs_the_tail_stops_growing_and_small_commits_still_get_in() {
 #[test]
 fn overflow_objects_leave_the_bucket_with_the_checkpoint_or_the_sweep() {
     play(2, config(), async |stage| {
-        let is_gone = || stage.bucket.keys("overflow/").is_empty();
+        let is_gone = || stage.bucket.keys(layout::OVERFLOW).is_empty();
         stage.write(0, commit_of(1 << 20)).await;
         assert!(!is_gone());
         stage.until(is_gone).await;
@@ -150,7 +151,7 @@ fn overflow_objects_leave_the_bucket_with_the_checkpoint_or_the_sweep() {
 fn a_seal_whose_reads_crowd_a_narrow_link_does_not_hedge_them() {
     play(2, config(), async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;
-        let stall = stage.bucket.inject(None, BucketFault::StallUnder("packs/"));
+        let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::PACKS));
         for _ in 0..100 {
             stage.write(0, commit_of(100 << 10)).await;
         }
@@ -169,10 +170,11 @@ fn an_overflow_object_is_known_for_ours_after_a_lost_reply_whatever_it_begins_wi
     play(1, config(), async |stage| {
         stage.write(0, ROW).await;
         let unheard = Refuser::ProxyAfterwards(502);
-        let unheard =
-            stage.bucket.inject(None, BucketFault::Errors(Requests::Under("overflow/"), unheard));
+        let unheard = stage
+            .bucket
+            .inject(None, BucketFault::Errors(Requests::Under(layout::OVERFLOW), unheard));
         let heal = async {
-            stage.until(|| !stage.bucket.keys("overflow/").is_empty()).await;
+            stage.until(|| !stage.bucket.keys(layout::OVERFLOW).is_empty()).await;
             drop(unheard);
         };
         let write = stage.sim.within(seconds(5), stage.write(0, commit_of(1 << 20)));

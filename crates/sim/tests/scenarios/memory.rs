@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use roost_format::Quota;
+use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Edit, Failure, Node, Request};
 use roost_protocol::scheduler::memory::{Charge, Use};
 use roost_sim::Unanswered;
@@ -352,7 +353,7 @@ fn the_refusal_of_a_query_takes_no_key_from_a_write_whose_reply_is_unread() {
 fn a_database_whose_unread_replies_are_damaged_can_be_deleted() {
     play(1, cramped(), async |stage| {
         let damage_replies = || {
-            for key in stage.bucket.keys("layers/") {
+            for key in stage.bucket.keys(layout::LAYERS) {
                 stage.bucket.tamper(&key, |mut bytes| {
                     bytes[200_000] ^= 1;
                     Some(bytes)
@@ -380,7 +381,7 @@ fn replies_that_expire_unread_do_not_keep_layers_from_being_merged() {
         stage.sim.sleep(seconds(640)).await;
         stage.until_asleep(OTHERS + 1).await;
         stage.sim.sleep(seconds(30)).await;
-        let layers = stage.bucket.keys("layers/").into_iter();
+        let layers = stage.bucket.keys(layout::LAYERS).into_iter();
         let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
         assert!(stored_bytes < 500_000, "{stored_bytes}");
     });

@@ -2,28 +2,17 @@
 //! for damage that it may write over or seal in as a loss.
 
 use roost_format::{FleetRecord, Stored, TermRecord, TermState, keys};
+use roost_layout as layout;
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 
-use crate::damage::{expect_damage, replace_the_node};
+use crate::damage::{expect_damage, log_of, replace_the_node};
 use crate::stage::{ROW, Stage, config, name, play, seconds};
-
-/// Adds `step` to an envelope's version, and mends its checksum.
-fn shift_version(envelope: &mut [u8], step: i8) {
-    let (covered, checksum) = envelope.split_last_chunk_mut::<4>().unwrap();
-    covered[4] = covered[4].wrapping_add_signed(step);
-    *checksum = crc32fast::hash(covered).to_le_bytes();
-}
 
 /// Returns what the key holds then.
 fn shift(stage: &Stage, key: &str, step: i8) -> Vec<u8> {
-    stage.bucket.tamper(key, |mut bytes| {
-        let label = 1..1 + usize::from(bytes[0]);
-        let envelope = if key.starts_with("log/") { label } else { 0..bytes.len() };
-        shift_version(&mut bytes[envelope], step);
-        Some(bytes)
-    });
+    stage.bucket.tamper(key, |bytes| Some(layout::shift_version(key, bytes, step)));
     stage.bucket.bytes(key)
 }
 
@@ -43,7 +32,7 @@ pub async fn restart_in_an_earlier_format(stage: &Stage, nodes: usize) {
 fn a_log_passes_over_a_newer_segment_when_its_ring_comes_round() {
     play(1, config(), async |stage| {
         stage.write(0, ROW).await;
-        let cell = stage.bucket.keys("log/").remove(0);
+        let cell = stage.bucket.keys(layout::LOG).remove(0);
         stage.keep_writing(1, seconds(10), Manner::DOGGED).await;
         let newer = shift(&stage, &cell, 1);
         stage.keep_writing(1, seconds(100), Manner::DOGGED).await;
@@ -57,7 +46,8 @@ fn a_log_passes_over_a_newer_segment_when_its_ring_comes_round() {
 fn a_seal_that_meets_a_newer_segment_is_left_for_a_node_that_can_read_it() {
     play(1, config(), async |stage| {
         stage.write(0, ROW).await;
-        let (term, cells) = (stage.bucket.keys("terms/").remove(0), stage.bucket.keys("log/"));
+        let (term, cells) =
+            (stage.bucket.keys(layout::TERMS).remove(0), stage.bucket.keys(layout::LOG));
         let mut newer = Vec::new();
         replace_the_node(&stage, || newer.extend(cells.iter().map(|key| shift(&stage, key, 1))))
             .await;
@@ -94,14 +84,14 @@ fn a_newer_record_is_written_over_by_neither_its_owner_nor_a_claim_nor_a_sweep()
 fn a_term_whose_record_is_newer_is_neither_sealed_nor_swept() {
     play(1, config(), async |stage| {
         stage.write(0, ROW).await;
-        let term = stage.bucket.keys("terms/").remove(0);
+        let term = stage.bucket.keys(layout::TERMS).remove(0);
         let (mut newer, mut cells) = (Vec::new(), Vec::new());
-        let upgrade = || (newer, cells) = (shift(&stage, &term, 1), stage.bucket.keys("log/"));
+        let upgrade = || (newer, cells) = (shift(&stage, &term, 1), stage.bucket.keys(layout::LOG));
         replace_the_node(&stage, upgrade).await;
         stage.sim.sleep(seconds(500)).await;
         expect_damage(&stage, &term).await;
         assert_eq!(stage.bucket.bytes(&term), newer);
-        let log = format!("{}/", cells[0].rsplit_once('/').unwrap().0);
+        let log = log_of(&cells[0]);
         assert_eq!(stage.bucket.keys(&log), cells);
     });
 }

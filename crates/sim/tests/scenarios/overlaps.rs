@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::future::{join, select};
+use roost_layout as layout;
 use roost_node::world::Runtime;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
@@ -109,7 +110,7 @@ fn a_node_that_has_given_up_its_term_answers_no_read_on_the_rest_of_its_lease() 
 
 #[test]
 fn a_sick_node_does_not_join_on_the_word_of_a_peer_that_is_sick_too() {
-    let fault = BucketFault::Errors(Requests::Under("entities/"), Refuser::Policy);
+    let fault = BucketFault::Errors(Requests::Under(layout::RECORDS), Refuser::Policy);
     for others in [[1, 2], [3, 4], [5, 6]] {
         play(NODES, config(), move |stage| async move {
             stage.drain(SICK).await;
@@ -142,7 +143,7 @@ fn a_node_whose_first_fault_ends_does_not_join_with_a_second_that_began_meanwhil
     type Fault = fn(&Stage) -> Vec<InForce>;
     let cut_off: Fault = |stage| stage.network.split(&[SICK], &stage.all_but(SICK), Cut::Silent);
     let refused: Fault = |stage| {
-        let fault = BucketFault::Errors(Requests::Under("entities/"), Refuser::Policy);
+        let fault = BucketFault::Errors(Requests::Under(layout::RECORDS), Refuser::Policy);
         vec![stage.bucket.inject(Some(SICK), fault)]
     };
     let slow: Fault = |stage| {
@@ -166,7 +167,7 @@ fn a_sealer_that_is_stuck_does_not_hold_the_first_place_in_the_line_of_its_rescu
     for stuck in 1..NODES {
         play(NODES, config(), move |stage| async move {
             stage.write_all(DATABASES, Manner::DOGGED).await;
-            let cannot_seal = BucketFault::Errors(Requests::Under("packs/"), Refuser::Policy);
+            let cannot_seal = BucketFault::Errors(Requests::Under(layout::PACKS), Refuser::Policy);
             let _fault = stage.bucket.inject(Some(Machine(stuck)), cannot_seal);
             stage.crash(SICK);
             let took = time_until(&stage, Moment::SealFinished).await;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use roost_layout as layout;
 use roost_protocol::placement::Placement;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
@@ -39,7 +40,8 @@ fn trouble_with_the_whole_bucket_ends_with_no_takeover() {
 fn requests_that_a_black_hole_swallowed_are_sent_again_well_within_a_failovers_time() {
     play(2, config(), async |stage| {
         let black_hole = async {
-            let _hole = stage.bucket.inject(None, BucketFault::Hang(Requests::Under("entities/")));
+            let _hole =
+                stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::RECORDS)));
             // Long enough to take every hedged copy.
             stage.sim.sleep(seconds(2)).await;
         };

@@ -3,6 +3,7 @@
 use futures::future::join;
 use futures::stream;
 use roost_format::keys;
+use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Failure, Node, Request};
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
@@ -32,7 +33,7 @@ async fn die_in_debt(stage: &Stage) {
 
 fn has_orphans(stage: &Stage) -> bool {
     let record = stage.audit.record(&name(0)).unwrap();
-    stage.bucket.keys("layers/").iter().any(|key| !record.names_key(key))
+    stage.bucket.keys(layout::LAYERS).iter().any(|key| !record.names_key(key))
 }
 
 #[test]
@@ -97,7 +98,7 @@ fn a_spill_goes_that_lost_its_race_with_another() {
     play(3, small_parts(), async |stage| {
         die_in_debt(&stage).await;
         // The claim is still uploading when the sweep begins.
-        let stall = stage.bucket.inject(None, BucketFault::StallUnder("layers/"));
+        let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::LAYERS));
         let heal = async {
             stage.sim.sleep(seconds(45)).await;
             drop(stall);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::stream;
 use roost_format::{DatabaseName, Quota, keys};
+use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Edit, Failure, KeyStamp, Node, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
@@ -206,12 +207,12 @@ fn nor_does_one_that_is_still_writing_its_layers_when_the_refusal_expires() {
         stage.must(&["CREATE TABLE t AS SELECT randomblob(3000000)"]).await;
         stage.export(0).await.unwrap();
         let meanwhile = async {
-            let layers = || stage.bucket.keys("layers/").len();
+            let layers = || stage.bucket.keys(layout::LAYERS).len();
             let before = layers();
             stage.until(|| layers() > before).await;
             // Two layers get through in each round.
             for round in 0..42 {
-                let stall = stage.bucket.inject(None, BucketFault::StallUnder("layers/"));
+                let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::LAYERS));
                 let pause = stage.sim.sleep(seconds(16));
                 if round == 0 {
                     stage.run(1, &[CREATE]).await;
@@ -251,10 +252,11 @@ fn nor_does_such_a_copy_of_an_import_erase_a_later_write() {
         };
         let owner = stage.owner(0);
         let slow = stage.running().into_iter().find(|&it| it != owner).unwrap();
-        let layers = || stage.bucket.keys("layers/").len();
+        let layers = || stage.bucket.keys(layout::LAYERS).len();
         let meanwhile = async {
             for round in 0..42 {
-                let stall = stage.bucket.inject(Some(slow), BucketFault::StallUnder("layers/"));
+                let stall =
+                    stage.bucket.inject(Some(slow), BucketFault::StallUnder(layout::LAYERS));
                 let pause = stage.sim.sleep(seconds(16));
                 if round == 0 {
                     stage.sim.sleep(seconds(2)).await;
@@ -471,7 +473,7 @@ fn large_replies_do_not_stay_in_the_bucket_under_a_quota() {
         stage.sim.sleep(seconds(590)).await;
         assert!(stage.send(&stash).await == first);
         stage.until_asleep(0).await;
-        stage.until(|| stage.bucket.keys("layers/").is_empty()).await;
+        stage.until(|| stage.bucket.keys(layout::LAYERS).is_empty()).await;
         assert!(stage.bucket.bytes(&keys::database(&name(0))).len() < 1000);
     });
 }
@@ -493,7 +495,7 @@ fn expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database() {
             stage.until_asleep(0).await;
             let stored_bytes = || -> usize {
                 let keys =
-                    stage.bucket.keys("layers/").into_iter().chain([keys::database(&name(0))]);
+                    stage.bucket.keys(layout::LAYERS).into_iter().chain([keys::database(&name(0))]);
                 keys.map(|key| stage.bucket.bytes(&key).len()).sum()
             };
             stage.until(|| stored_bytes() < 2 * rows_bytes + 1000).await;
@@ -528,7 +530,7 @@ fn checkpointed_replies_do_not_stay_under_a_quota_when_one_owner_after_another_d
             stage.replace_the_owner(0).await;
         }
         stage.sim.sleep(seconds(900)).await;
-        assert_eq!(stage.bucket.keys("layers/"), [""; 0]);
+        assert_eq!(stage.bucket.keys(layout::LAYERS), [""; 0]);
     });
 }
 
@@ -542,7 +544,7 @@ fn expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge() {
         stage.sim.sleep(seconds(630)).await;
         stage.until_asleep(0).await;
         stage.sim.sleep(seconds(30)).await;
-        let layers = stage.bucket.keys("layers/").into_iter();
+        let layers = stage.bucket.keys(layout::LAYERS).into_iter();
         let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
         assert!(stored_bytes < 10_000_000, "{stored_bytes}");
     });
@@ -556,7 +558,7 @@ fn expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages() {
         stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
         stage.export(0).await.unwrap();
         stage.sim.sleep(seconds(700)).await;
-        let layers = stage.bucket.keys("layers/").into_iter();
+        let layers = stage.bucket.keys(layout::LAYERS).into_iter();
         let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
         assert!(stored_bytes < 4_500_000, "{stored_bytes}");
     });
@@ -614,7 +616,8 @@ fn a_database_that_cannot_shed_its_replies_is_woken_ever_less_often() {
     play_seeds(1, 1, Config { memory_bytes: 4 << 30, ..sleepy() }, async |stage| {
         expire_replies_while_memory_is_short(&stage, 2400).await;
         assert!(stage.stored_bytes() > 15_000_000);
-        let (record, searches) = (stage.audit.record(&name(0)), stage.bucket.keys(keys::SEARCHES));
+        let (record, searches) =
+            (stage.audit.record(&name(0)), stage.bucket.keys(layout::SEARCHES));
         let epoch = record.unwrap().epoch;
         assert!(epoch.0 <= 4 && searches.len() <= 2, "{epoch:?}, {searches:?}");
     });
@@ -856,7 +859,7 @@ fn a_nodes_own_retry_of_a_deletion_whose_key_was_lost_ends_in_doubt() {
                 true => delete_and_begin_again(&stage, via).await,
                 false => stage.sim.sleep(seconds(1)).await,
             };
-            let ended = retry_across_damage(&stage, "entities/", delete, replace).await;
+            let ended = retry_across_damage(&stage, layout::RECORDS, delete, replace).await;
             let is_unknown = matches!(ended, Err(Unanswered::Failed(Failure::OutcomeUnknown(_))));
             assert!(is_unknown, "{key:?}, {is_replaced}: {ended:?}");
         });

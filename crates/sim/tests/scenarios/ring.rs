@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use roost_format::Ring;
 use roost_format::bundle::{Index, Label};
+use roost_layout as layout;
 use roost_node::{Account, Config, Failure, Inspector};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
@@ -47,7 +48,7 @@ fn a_spell_of_lost_replies_holds_up_no_commit_when_the_ring_comes_round() {
 fn a_log_that_has_filled_its_ring_goes_on_once_a_pack_is_published() {
     play(1, Config { ring: Ring::of(40), ..config() }, async |stage| {
         stage.keep_writing(2, seconds(10), Manner::DOGGED).await;
-        let stall = stage.bucket.inject(None, BucketFault::StallUnder("packs/"));
+        let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::PACKS));
         let end_the_stall = async {
             stage.sim.sleep(seconds(40)).await;
             drop(stall);
@@ -64,7 +65,7 @@ fn a_log_that_has_filled_its_ring_goes_on_once_a_pack_is_published() {
 fn damage_to_a_segment_that_was_packed_long_ago_stops_nothing() {
     play(2, config(), async |stage| {
         stage.write_all(4, Manner::DOGGED).await;
-        let old = stage.bucket.keys("log/");
+        let old = stage.bucket.keys(layout::LOG);
         stage.keep_writing(4, seconds(10), Manner::DOGGED).await;
         assert_eq!(stage.times(Moment::CellReused), 0);
         old.iter().for_each(|key| stage.bucket.tamper(key, |_| Some(b"nonsense".to_vec())));
@@ -83,7 +84,7 @@ fn a_write_that_ran_after_the_last_segment_stays_out_of_the_packs() {
         stage.write(0, ROW).await;
         let owner = stage.owner(0);
         let host = stage.host(owner).unwrap();
-        let _no_log = stage.bucket.inject(Some(owner), BucketFault::StallUnder("log/"));
+        let _no_log = stage.bucket.inject(Some(owner), BucketFault::StallUnder(layout::LOG));
         let paused = (host.freeze(None), host.stop_clock());
         stage.sim.sleep(stage.config.lease * 2).await;
         drop(paused);
@@ -99,7 +100,7 @@ fn a_write_that_ran_after_the_last_segment_stays_out_of_the_packs() {
 
 /// The keys of the only log's segments, oldest first.
 fn segments(stage: &Stage) -> Vec<String> {
-    let mut keys = stage.bucket.keys("log/");
+    let mut keys = stage.bucket.keys(layout::LOG);
     keys.sort_by_key(|key| match Label::of(&stage.bucket.bytes(key)) {
         Ok(Label::Segment(_, slot)) => slot,
         other => panic!("{other:?}"),
@@ -135,7 +136,8 @@ fn a_damaged_label_of_the_last_round_stops_nothing_when_its_owner_dies() {
 fn a_logs_last_segments_are_missed_until_they_are_put_back() {
     play(1, Config { ring: Ring::of(64), ..config() }, async |stage| {
         go_round(&stage).await;
-        let _no_pack = stage.bucket.inject(Some(stage.owner(0)), BucketFault::StallUnder("packs/"));
+        let _no_pack =
+            stage.bucket.inject(Some(stage.owner(0)), BucketFault::StallUnder(layout::PACKS));
         stage.write(0, ROW).await;
         let mut backups = Vec::new();
         let remove_from_the_commit_on = || {
@@ -147,7 +149,7 @@ fn a_logs_last_segments_are_missed_until_they_are_put_back() {
             }
         };
         replace_the_node(&stage, remove_from_the_commit_on).await;
-        expect_damage(&stage, "log/").await;
+        expect_damage(&stage, layout::LOG).await;
         for (key, backup) in backups {
             stage.bucket.tamper(&key, |_| Some(backup));
         }
@@ -184,7 +186,7 @@ fn a_logs_last_segments_are_missed_before_it_has_gone_round() {
 #[test]
 fn a_cell_whose_only_write_failed_is_not_missed() {
     play(1, Config { ring: Ring::of(40), ..config() }, async |stage| {
-        let refused = BucketFault::Errors(Requests::Under("log/"), Refuser::Policy);
+        let refused = BucketFault::Errors(Requests::Under(layout::LOG), Refuser::Policy);
         let refused = stage.bucket.inject(None, refused);
         stage.sim.sleep(seconds(2)).await;
         drop(refused);
@@ -221,7 +223,7 @@ fn nor_are_they_when_a_renewal_is_under_way_as_it_shuts_down() {
     play(1, Config { ring: Ring::of(64), ..config() }, async |stage| {
         go_round(&stage).await;
         stage.write(0, ROW).await;
-        let (owner, term) = (stage.owner(0), stage.bucket.keys("terms/").remove(0));
+        let (owner, term) = (stage.owner(0), stage.bucket.keys(layout::TERMS).remove(0));
         // The bucket has the renewal, and its reply is on the way back.
         let before = stage.bucket.bytes(&term);
         while stage.bucket.bytes(&term) == before {
@@ -256,7 +258,7 @@ fn a_database_that_a_loss_stops_for_good_can_be_saved_from_the_bucket() {
         go_round(&stage).await;
         stage.write(0, ROW).await;
         replace_the_node(&stage, || remove_the_oldest_segments(&stage)).await;
-        expect_damage(&stage, "log/").await;
+        expect_damage(&stage, layout::LOG).await;
         let export = |inspector: Inspector| async move {
             assert!(inspector.state(&name(0)).await.is_err());
             let state = inspector.state_however_old(&name(0)).await.unwrap().unwrap();

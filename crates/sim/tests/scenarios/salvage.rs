@@ -8,6 +8,7 @@ use futures::{TryStreamExt, stream};
 use roost_format::{
     Quota, Sender, Slot, Stored, TermId, TermRecord, TermState, TokenId, bundle, keys,
 };
+use roost_layout as layout;
 use roost_node::{
     Account, Admitted, Caller, Config, Description, Edit, Failure, KeyStamp, Node, Request,
 };
@@ -91,14 +92,14 @@ async fn fill(stage: &Stage) -> Bytes {
 
 #[test]
 fn a_database_is_deleted_or_restored_whichever_of_its_objects_is_damaged() {
-    for kind in ["layers/", "packs/", "terms/", "entities/"] {
+    for kind in [layout::LAYERS, layout::PACKS, layout::TERMS, layout::RECORDS] {
         for (harm, is_restored) in
             [(FLIP_FIRST, true), (REMOVE, true), (FLIP_FIRST, false), (REMOVE, false)]
         {
             play(1, sliced(), move |stage| async move {
                 let backup = fill(&stage).await;
                 let (before, old_layers) =
-                    (stage.describe().await.unwrap(), stage.bucket.keys("layers/"));
+                    (stage.describe().await.unwrap(), stage.bucket.keys(layout::LAYERS));
                 let harm_all = || {
                     stage.bucket.keys(kind).iter().for_each(|key| stage.bucket.tamper(key, harm))
                 };
@@ -122,7 +123,11 @@ fn a_database_is_deleted_or_restored_whichever_of_its_objects_is_damaged() {
                 }
                 stage
                     .until(|| {
-                        stage.bucket.keys("layers/").iter().all(|key| !old_layers.contains(key))
+                        stage
+                            .bucket
+                            .keys(layout::LAYERS)
+                            .iter()
+                            .all(|key| !old_layers.contains(key))
                     })
                     .await;
                 stage.sim.sleep(seconds(400)).await;
@@ -136,7 +141,7 @@ fn a_database_is_deleted_or_restored_whichever_of_its_objects_is_damaged() {
 fn an_import_that_is_refused_leaves_the_damage_to_be_repaired() {
     play(1, sliced(), async |stage| {
         let backup = fill(&stage).await;
-        let pack = stage.bucket.keys("packs/").remove(0);
+        let pack = stage.bucket.keys(layout::PACKS).remove(0);
         let intact = stage.bucket.bytes(&pack);
         replace_the_node(&stage, || stage.bucket.tamper(&pack, FLIP_FIRST)).await;
         let prefix = "e".parse().unwrap();
@@ -165,7 +170,7 @@ fn a_repeat_does_not_replace_a_damaged_database_again() {
 
 #[test]
 fn an_object_that_the_bucket_denies_but_lists_is_not_given_up() {
-    for kind in ["layers/", "packs/", "entities/"] {
+    for kind in [layout::LAYERS, layout::PACKS, layout::RECORDS] {
         play(1, config(), move |stage| async move {
             fill(&stage).await;
             let lying = stage.bucket.inject(None, BucketFault::DeniesKeys(kind));
@@ -206,7 +211,7 @@ fn a_database_whose_record_is_damaged_is_not_deleted_behind_its_owners_back() {
 async fn delete_behind_an_unlisted_owner(stage: &Stage, later: Duration) {
     stage.run(0, &["CREATE TABLE t (x)"]).await;
     let owner = stage.owner(0);
-    stage.bucket.tamper(&stage.bucket.keys(keys::MEMBERS)[0], REMOVE);
+    stage.bucket.tamper(&stage.bucket.keys(layout::MEMBERS)[0], REMOVE);
     stage.sim.sleep(later).await;
     stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
     let newcomer = Machine(1);
@@ -232,7 +237,7 @@ fn nor_behind_that_of_an_owner_whose_entry_among_the_members_was_removed() {
 fn nor_before_that_owner_has_missed_its_entry() {
     play(1, config(), async |stage| {
         let owner = Some(stage.running()[0]);
-        let not_yet = stage.bucket.inject(owner, BucketFault::StallUnder(keys::MEMBERS));
+        let not_yet = stage.bucket.inject(owner, BucketFault::StallUnder(layout::MEMBERS));
         // It cannot begin another term until the stall is over.
         let relent = async {
             stage.sim.sleep(seconds(20)).await;
@@ -248,7 +253,7 @@ async fn delete_behind_a_frozen_unlisted_owner(stage: &Stage, harm: Harm) {
     let (owner, term) = (stage.owner(0), stage.audit.record(&name(0)).unwrap().owner.unwrap());
     let frozen = stage.host(owner).unwrap().freeze(None);
     stage.sim.sleep(seconds(1)).await;
-    let _slow_to_learn = stage.bucket.inject(Some(owner), BucketFault::StallUnder(keys::TERMS));
+    let _slow_to_learn = stage.bucket.inject(Some(owner), BucketFault::StallUnder(layout::TERMS));
     stage.bucket.tamper(&keys::member(term), REMOVE);
     stage.bucket.tamper(&keys::term(term), harm);
     stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
@@ -294,7 +299,7 @@ fn nor_if_its_terms_record_is_removed_too() {
 fn the_search_for_an_owner_ends_among_many_terms_and_disturbs_none_that_is_swept_or_never_joined() {
     play(1, config(), async |stage| {
         stage.write(0, ROW).await;
-        let model = TermRecord::decode(&stage.bucket.bytes(&stage.bucket.keys(keys::TERMS)[0]));
+        let model = TermRecord::decode(&stage.bucket.bytes(&stage.bucket.keys(layout::TERMS)[0]));
         let add = |term, state| {
             let mut record = TermRecord { state, ..model.clone().unwrap() };
             record.member.term = term;
@@ -327,7 +332,7 @@ fn a_term_claims_nothing_before_its_first_segment_has_landed() {
         stage.sim.sleep(seconds(10)).await;
         stage.crash(machine);
         let before = record();
-        let _stalled = stage.bucket.inject(None, BucketFault::StallUnder(keys::LOGS));
+        let _stalled = stage.bucket.inject(None, BucketFault::StallUnder(layout::LOG));
         stage.start(machine);
         stage.sim.sleep(seconds(2)).await;
         let describe = async |node: Node| node.describe(&own()).await;
@@ -345,7 +350,7 @@ fn an_owner_whose_terms_record_is_lost_is_fenced_before_its_database_is_deleted(
             stage.run(0, &["CREATE TABLE t (x)"]).await;
             let (owner, record) = (stage.owner(0), stage.audit.record(&name(0)).unwrap());
             // It will be slow to learn of the loss, and its log can give it a new read lease first.
-            let _stalled = stage.bucket.inject(Some(owner), BucketFault::StallUnder("terms/"));
+            let _stalled = stage.bucket.inject(Some(owner), BucketFault::StallUnder(layout::TERMS));
             let frozen = stage.host(owner).unwrap().freeze(None);
             stage.bucket.tamper(&keys::term(record.owner.unwrap()), REMOVE);
             if is_record_lost_too {
@@ -369,12 +374,12 @@ fn a_database_that_has_lost_a_segment_is_deleted_and_stays_so_when_that_is_put_b
     for harm in [FLIP_LABEL_AND_INDEX, REMOVE] {
         play(1, config(), move |stage| async move {
             stage.write_all(2, Manner::DOGGED).await;
-            let carriers = stage.bucket.keys("log/");
+            let carriers = stage.bucket.keys(layout::LOG);
             let intact = Vec::from_iter(carriers.iter().map(|key| stage.bucket.bytes(key)));
             stage.sim.sleep(seconds(1)).await;
             let harm_all = || carriers.iter().for_each(|key| stage.bucket.tamper(key, harm));
             replace_the_node(&stage, harm_all).await;
-            expect_damage(&stage, "log/").await;
+            expect_damage(&stage, layout::LOG).await;
             stage.delete(0).await.unwrap();
             carriers.iter().zip(intact).for_each(|(key, bytes)| stage.bucket.restore(key, bytes));
             stage.sim.sleep(seconds(100)).await;
@@ -402,7 +407,7 @@ fn a_fork_does_not_replace_a_damaged_database() {
 
 #[test]
 fn imports_that_race_for_a_damaged_database_leave_one_of_them_whole() {
-    for kind in ["layers/", "entities/"] {
+    for kind in [layout::LAYERS, layout::RECORDS] {
         play(1, sliced(), move |stage| async move {
             let first = fill(&stage).await;
             let second = stage.export(0).await.unwrap();
@@ -429,7 +434,7 @@ fn a_term_that_was_fenced_without_its_record_loses_nothing_once_that_is_put_back
         play(1, config(), move |stage| async move {
             stage.sim.sleep(seconds(life)).await;
             stage.keep_writing(2, seconds(5), Manner::DOGGED).await;
-            let term = stage.bucket.keys("terms/").remove(0);
+            let term = stage.bucket.keys(layout::TERMS).remove(0);
             let mut intact = Vec::new();
             let remove = || {
                 intact = stage.bucket.bytes(&term);
@@ -449,13 +454,13 @@ fn a_term_that_was_fenced_without_its_record_loses_nothing_once_that_is_put_back
 fn fencing_a_full_log_without_its_record_costs_other_databases_nothing() {
     play(1, config(), async |stage| {
         stage.write_all(2, Manner::DOGGED).await;
-        let stall = stage.bucket.inject(None, BucketFault::StallUnder("packs/"));
+        let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::PACKS));
         let room = || stage.metric(stage.owner(0), "roost_ring_free_slots");
         while room() > 8.0 {
             stage.write_all(2, Manner::DOGGED).await;
         }
         stage.until(|| room() == 0.0).await;
-        let term = stage.bucket.keys("terms/").remove(0);
+        let term = stage.bucket.keys(layout::TERMS).remove(0);
         let mut intact = Vec::new();
         let remove = || {
             intact = stage.bucket.bytes(&term);
@@ -472,7 +477,7 @@ fn fencing_a_full_log_without_its_record_costs_other_databases_nothing() {
 
 #[test]
 fn epoch_and_txid_never_go_back_whatever_the_clocks_say() {
-    for kind in ["entities/", "terms/"] {
+    for kind in [layout::RECORDS, layout::TERMS] {
         play(1, config(), move |stage| async move {
             let backup = fill(&stage).await;
             for key in ["a", "b", "c", "d", "e", "f"] {
@@ -480,7 +485,9 @@ fn epoch_and_txid_never_go_back_whatever_the_clocks_say() {
                 stage.run(0, &["DROP TABLE more"]).await;
                 let before = stage.describe().await.unwrap();
                 let lost = match kind {
-                    "terms/" => keys::term(stage.audit.record(&name(0)).unwrap().owner.unwrap()),
+                    layout::TERMS => {
+                        keys::term(stage.audit.record(&name(0)).unwrap().owner.unwrap())
+                    }
                     _ => keys::database(&name(0)),
                 };
                 replace_the_node(&stage, || stage.bucket.tamper(&lost, REMOVE)).await;
@@ -516,10 +523,22 @@ fn epoch_and_txid_do_not_go_back_when_the_marker_is_lost_with_the_record() {
 
 #[test]
 fn a_database_under_a_quota_is_restored_and_deleted_though_several_objects_are_damaged() {
-    static ALL: [&str; 7] =
-        ["layers/", "packs/", "overflow/", "log/", "terms/", "entities/", "births/"];
-    let some: [&[&str]; 5] =
-        [&["overflow/"], &["entities/", "births/"], &["terms/", "births/"], &ALL[..4], &ALL];
+    static ALL: [&str; 7] = [
+        layout::LAYERS,
+        layout::PACKS,
+        layout::OVERFLOW,
+        layout::LOG,
+        layout::TERMS,
+        layout::RECORDS,
+        layout::MARKERS,
+    ];
+    let some: [&[&str]; 5] = [
+        &[layout::OVERFLOW],
+        &[layout::RECORDS, layout::MARKERS],
+        &[layout::TERMS, layout::MARKERS],
+        &ALL[..4],
+        &ALL,
+    ];
     for (kinds, harm) in some.into_iter().flat_map(|it| [(it, FLIP_FIRST), (it, REMOVE)]) {
         play(1, sliced(), move |stage| async move {
             let prefix = "e".parse().unwrap();
@@ -587,29 +606,29 @@ async fn import_and_lose(stage: &Stage, kind: &str) -> Bytes {
 #[test]
 fn a_deletion_that_waits_for_the_marker_spares_a_damaged_database_once_its_token_is_revoked() {
     play(1, config(), async |stage| {
-        import_and_lose(&stage, "entities/").await;
+        import_and_lose(&stage, layout::RECORDS).await;
         let (via, token) = (stage.running()[0], TokenId([1; 8]));
         let pauses = stage.node(via).unwrap().pauses();
         let admitted = Some(Admitted { signer: None, is_suspendable: true, pauses });
         let thief = Caller { sender: Sender::Token(token), admitted, ..Caller::ANY_WRITER };
         let delete = async move |node: Node| node.delete(&own(), thief, Some("k")).await;
         let revoke = async {
-            while stage.bucket.keys("jumps/").is_empty() {
+            while stage.bucket.keys(layout::JUMPS).is_empty() {
                 stage.sim.sleep(ROUND_TRIP / 10).await;
             }
-            let _stall = stage.bucket.inject(None, BucketFault::StallUnder("births/"));
+            let _stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::MARKERS));
             stage.edit(via, Edit::Revoke(token, None)).await;
             stage.sim.sleep(seconds(10)).await;
         };
         _ = join(stage.call(via, delete), revoke).await;
-        assert!(stage.bucket.keys("entities/").is_empty(), "the revoked token deleted it");
+        assert!(stage.bucket.keys(layout::RECORDS).is_empty(), "the revoked token deleted it");
         stage.delete(0).await.unwrap();
     });
 }
 
 #[test]
 fn a_repeat_of_an_import_whose_key_was_lost_does_not_undo_a_restore() {
-    for kind in ["entities/", "layers/"] {
+    for kind in [layout::RECORDS, layout::LAYERS] {
         play(1, config(), move |stage| async move {
             let file = import_and_lose(&stage, kind).await;
             stage.import(own(), "restore", &file).await.unwrap();
@@ -623,7 +642,7 @@ fn a_repeat_of_an_import_whose_key_was_lost_does_not_undo_a_restore() {
 
 #[test]
 fn a_repeat_of_an_import_whose_key_was_lost_does_not_replace_the_damaged_database() {
-    for kind in ["entities/", "layers/"] {
+    for kind in [layout::RECORDS, layout::LAYERS] {
         play(1, config(), move |stage| async move {
             let file = import_and_lose(&stage, kind).await;
             _ = stage.import_once(own(), "first".into(), &file).await;
@@ -643,7 +662,7 @@ fn nor_does_a_repeat_of_a_deletion_that_replaced_it_before() {
             replace_the_node(&stage, harm).await;
             assert_eq!(stage.call(stage.running()[0], delete).await.is_err(), is_repeat);
         }
-        expect_damage(&stage, "entities/").await;
+        expect_damage(&stage, layout::RECORDS).await;
         stage.sim.sleep(seconds(1200)).await;
         stage.call(stage.running()[0], delete).await.unwrap();
     });
@@ -651,7 +670,9 @@ fn nor_does_a_repeat_of_a_deletion_that_replaced_it_before() {
 
 #[test]
 fn nor_does_one_whose_marker_was_lost_too() {
-    for (kind, harm) in [("entities/", FLIP_FIRST), ("layers/", FLIP_FIRST), ("layers/", REMOVE)] {
+    for (kind, harm) in
+        [(layout::RECORDS, FLIP_FIRST), (layout::LAYERS, FLIP_FIRST), (layout::LAYERS, REMOVE)]
+    {
         play(1, config(), move |stage| async move {
             let file = import_and_lose(&stage, kind).await;
             stage.bucket.tamper(&keys::creation_marker(&name(0)), harm);
@@ -785,13 +806,13 @@ fn an_import_that_is_not_found_after_its_504_never_applies() {
             stage.sim.sleep(seconds(57)).await;
             _ = send.send(file.clone());
             for _ in 0..4 {
-                stall("layers/", 9).await;
+                stall(layout::LAYERS, 9).await;
                 stage.sim.sleep(3 * ROUND_TRIP).await;
             }
         };
         let hold_up_the_owner = async {
             stage.sim.sleep(seconds(59)).await;
-            stall(keys::CREATION_MARKERS, 52).await;
+            stall(layout::MARKERS, 52).await;
         };
         futures::join!(import_and_write, hold_up_layers, hold_up_the_owner);
         stage.sim.sleep(seconds(10)).await;
@@ -802,10 +823,10 @@ fn an_import_that_is_not_found_after_its_504_never_applies() {
 #[test]
 fn a_slow_restore_is_told_the_stamp_when_the_marker_is_lost_too() {
     play(1, config(), async |stage| {
-        let file = import_and_lose(&stage, "entities/").await;
+        let file = import_and_lose(&stage, layout::RECORDS).await;
         stage
             .bucket
-            .keys("births/")
+            .keys(layout::MARKERS)
             .iter()
             .for_each(|key| stage.bucket.tamper(key, |_| Some(vec![1; 40])));
         let (send, sent) = futures::channel::oneshot::channel();
@@ -824,7 +845,7 @@ fn a_slow_restore_is_told_the_stamp_when_the_marker_is_lost_too() {
 #[test]
 fn a_slow_import_is_told_the_stamp_once_keys_have_been_lost() {
     play(1, config(), async |stage| {
-        let file = import_and_lose(&stage, "entities/").await;
+        let file = import_and_lose(&stage, layout::RECORDS).await;
         stage.import(own(), "restore", &file).await.unwrap();
         let told = stage.import_slowly("first", &file, 200).await;
         assert!(KeyStamp::named_in(&told).is_some(), "{told}");
@@ -848,9 +869,9 @@ fn the_note_of_a_slow_imports_key_lasts_as_long_as_its_record_would_have() {
 #[test]
 fn a_marker_that_the_bucket_denies_for_a_while_lets_no_repeat_through() {
     play(1, config(), async |stage| {
-        let file = import_and_lose(&stage, "layers/").await;
-        expect_damage(&stage, "layers/").await;
-        let lying = stage.bucket.inject(None, BucketFault::DeniesKeys("births/"));
+        let file = import_and_lose(&stage, layout::LAYERS).await;
+        expect_damage(&stage, layout::LAYERS).await;
+        let lying = stage.bucket.inject(None, BucketFault::DeniesKeys(layout::MARKERS));
         let heal = async {
             stage.sim.sleep(seconds(10)).await;
             drop(lying);
@@ -865,7 +886,7 @@ fn a_marker_that_the_bucket_denies_for_a_while_lets_no_repeat_through() {
 fn a_database_whose_terms_record_is_lost_can_be_deleted_however_long_a_lease_is() {
     play(1, Config { lease: seconds(60), ..config() }, async |stage| {
         stage.write(0, ROW).await;
-        let term = stage.bucket.keys(keys::TERMS).remove(0);
+        let term = stage.bucket.keys(layout::TERMS).remove(0);
         replace_the_node(&stage, || stage.bucket.tamper(&term, REMOVE)).await;
         stage.delete(0).await.unwrap();
     });
@@ -877,7 +898,7 @@ fn a_term_that_was_fenced_without_its_record_is_soon_sealed_once_that_is_put_bac
     play(1, config(), async |stage| {
         stage.run(0, &["CREATE TABLE t (x)"]).await;
         stage.write(1, ROW).await;
-        let key = stage.bucket.keys(keys::TERMS).remove(0);
+        let key = stage.bucket.keys(layout::TERMS).remove(0);
         let intact = stage.bucket.bytes(&key);
         replace_the_node(&stage, || stage.bucket.tamper(&key, REMOVE)).await;
         stage.delete(0).await.unwrap();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use roost_layout as layout;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::{Hang, StallUnder, StopsHalfway, Swallows};
@@ -20,7 +21,7 @@ async fn kill_with_a_long_tail(stage: &Stage) {
     stage.write_all(DATABASES, Manner::DOGGED).await;
     let owner = stage.owner(0);
     // For everyone, or the owner would hand over to a peer that does better.
-    let _no_packs = stage.bucket.inject(None, StallUnder("packs/"));
+    let _no_packs = stage.bucket.inject(None, StallUnder(layout::PACKS));
     for _ in 0..80 {
         stage.write(0, Effect::Blob { bytes: 55_000 }).await;
     }
@@ -57,7 +58,7 @@ fn a_seal_whose_reads_stop_halfway_ends_in_time() {
         play(nodes, config(), async |stage| {
             kill_with_a_long_tail(&stage).await;
             let (fault, reached) =
-                (StopsHalfway(Requests::Under("log/")), "bucket: a reply stopped halfway");
+                (StopsHalfway(Requests::Under(layout::LOG)), "bucket: a reply stopped halfway");
             let wait = wait_after_a_blip(&stage, fault, reached, ROW, ROUND_TRIP * 5).await;
             assert!(wait < seconds(13), "{wait:?}");
             stage.read_back(DATABASES).await;
@@ -108,7 +109,7 @@ fn a_sealer_whose_bytes_move_slowly_is_left_alone() {
         let sealed = stage.until(|| stage.times(Moment::SealFinished) > 0);
         let mut requests = stage.bucket.requests_during(sealed).await;
         requests.retain(|request| {
-            request.key.starts_with("packs/") && !request.key.ends_with("~trial")
+            layout::selects(layout::PACKS, &request.key) && !request.key.ends_with("~trial")
         });
         requests.retain(|request| request.bytes > 1 << 20);
         assert!(requests.iter().all(|request| request.from == requests[0].from), "{requests:?}");
@@ -197,7 +198,7 @@ fn a_successor_whose_route_swallows_only_a_very_large_claim_hands_over_in_time()
         play(3, config(), move |stage| async move {
             stage.write(0, ROW).await;
             let owner = stage.owner(0);
-            let _no_checkpoint = stage.bucket.inject(Some(owner), StallUnder("layers/"));
+            let _no_checkpoint = stage.bucket.inject(Some(owner), StallUnder(layout::LAYERS));
             stage.write(0, Effect::Blob { bytes: 4_500_000 }).await;
             stage.crash(owner);
             let fault = Hang(Requests::WritesOver { bytes });

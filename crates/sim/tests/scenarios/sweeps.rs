@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_format::keys;
+use roost_layout as layout;
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::world::{BucketFault, Machine, Verb};
@@ -10,7 +10,7 @@ use roost_sim::world::{BucketFault, Machine, Verb};
 use crate::stage::{Stage, config, play, seconds};
 
 fn listed(stage: &Stage) -> usize {
-    stage.bucket.keys(keys::MEMBERS).len()
+    stage.bucket.keys(layout::MEMBERS).len()
 }
 
 /// Leaves one more dead term.
@@ -26,7 +26,7 @@ fn a_term_that_never_served_is_not_listed_for_long_however_late_its_mark_lands()
         let (begun, newcomer) = (stage.audit.next(Moment::TermBegun), Machine(2));
         stage.start(newcomer);
         begun.await;
-        let held = stage.bucket.inject(Some(newcomer), BucketFault::StallUnder("members/"));
+        let held = stage.bucket.inject(Some(newcomer), BucketFault::StallUnder(layout::MEMBERS));
         stage.sim.sleep(seconds(1)).await;
         stage.crash(newcomer);
         stage.sim.sleep(seconds(100)).await;
@@ -58,7 +58,7 @@ fn every_node_reads_every_open_terms_record_in_as_many_rounds_as_there_are_nodes
     play(NODES, config(), async |stage| {
         let rounds = stage.sim.sleep(seconds(8 * NODES as u64));
         let mut reads = stage.bucket.requests_during(rounds).await;
-        reads.retain(|read| read.verb == Verb::Get && read.key.starts_with("terms/"));
+        reads.retain(|read| read.verb == Verb::Get && layout::selects(layout::TERMS, &read.key));
         let pairs: BTreeSet<_> = reads.iter().map(|read| (read.from, &read.key)).collect();
         assert_eq!(pairs.len(), NODES * NODES);
     });
@@ -79,7 +79,7 @@ fn a_node_that_was_alone_gives_up_the_sweeps_that_fall_to_newcomers() {
         let requests = stage.bucket.requests_during(stage.sim.sleep(seconds(60))).await;
         let mut sweepers = BTreeMap::new();
         for delete in requests.iter().filter(|request| request.verb == Verb::Delete) {
-            let term = delete.key.split('/').nth(1).unwrap().to_owned();
+            let term = layout::folder_of(&delete.key).unwrap().to_owned();
             assert_eq!(*sweepers.entry(term).or_insert(delete.from), delete.from);
         }
         assert!(sweepers.len() > DEAD / 2, "{}", sweepers.len());

@@ -9,6 +9,7 @@ use futures::future::{join, join_all};
 use futures::stream;
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, PolicyRecord, Quota, Sender, Stored as _, Tenant, TokenId, keys};
+use roost_layout as layout;
 use roost_node::{Account, Admitted, Caller, Config, Edit, Failure, Node, Request, Signer, Stored};
 use roost_protocol::quota::charge;
 use roost_protocol::rules::{MAX_RULES, edited};
@@ -410,7 +411,7 @@ fn so_can_that_of_one_whose_database_is_being_exported() {
 
 #[test]
 fn a_damaged_ledger_stops_no_deletion() {
-    for prefix in ["entities/", "terms/"] {
+    for prefix in [layout::RECORDS, layout::TERMS] {
         play(1, config(), move |stage| async move {
             stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
             stage.sql(0, &[CREATE]).await.unwrap();
@@ -531,8 +532,9 @@ fn a_recount_that_waits_spares_a_damaged_ledger_once_its_token_is_revoked() {
             stage.bucket.tamper(&key, FLIP_FIRST);
             let damaged = stage.bucket.bytes(&key);
 
-            let stalled =
-                &*[keys::database(&name(0)), key.clone(), "births/".into()][wait].clone().leak();
+            let stalled = &*[keys::database(&name(0)), key.clone(), layout::MARKERS.into()][wait]
+                .clone()
+                .leak();
             let stall = stage.bucket.inject(None, BucketFault::StallUnder(stalled));
             let thief = stage.operator(1, Machine(0));
             let recount = async move |node: Node| node.recount(&tenant(), None, thief, None).await;
@@ -782,7 +784,7 @@ fn an_edit_through_a_node_that_started_from_an_older_policy_is_not_undone_by_its
         let stall = stage.bucket.inject(Some(knowing), BucketFault::StallUnder(keys::POLICY));
         stage.bucket.restore(keys::POLICY, older);
         // Only the peer is to know better.
-        stage.bucket.keys(keys::RULES).iter().for_each(|key| stage.bucket.tamper(key, |_| None));
+        stage.bucket.keys(layout::RULES).iter().for_each(|key| stage.bucket.tamper(key, |_| None));
         stage.grow(1).await;
         stage.edit(newcomer, Edit::Suspend(tenant())).await;
         drop(stall);
@@ -831,7 +833,7 @@ fn an_older_policy_that_is_put_back_while_no_node_runs_undoes_no_edit() {
         }
         assert!(stage.node(Machine(0)).unwrap().in_force().rules.suspended.iter().eq([&tenant()]));
         stage.until(|| stage.bucket.bytes(keys::POLICY) != older).await;
-        assert_eq!(stage.bucket.keys("rules/").len(), 1);
+        assert_eq!(stage.bucket.keys(layout::RULES).len(), 1);
     });
 }
 
@@ -877,7 +879,7 @@ fn a_node_that_joins_just_after_an_edit_does_not_go_by_the_rules_that_it_started
         let joiner = Machine(1);
         stage.crash(joiner);
         stage.sim.sleep(seconds(30)).await;
-        let stall = stage.bucket.inject(Some(joiner), BucketFault::StallUnder(keys::TERMS));
+        let stall = stage.bucket.inject(Some(joiner), BucketFault::StallUnder(layout::TERMS));
         stage.start(joiner);
         stage.sim.sleep(seconds(1)).await;
         let is_ready = || stage.node(joiner).is_some_and(|node| node.is_ready());
@@ -916,7 +918,7 @@ fn a_node_whose_listings_hang_still_follows_the_rules() {
 fn edits_that_race_and_land_late_are_all_kept_by_the_copies_alone() {
     crate::stage::play_seeds(30, 3, config(), async |stage| {
         let older = stage.bucket.bytes(keys::POLICY);
-        let late = [keys::POLICY, keys::RULES]
+        let late = [keys::POLICY, layout::RULES]
             .map(|prefix| stage.bucket.inject(None, BucketFault::LateWrites(prefix)));
         let edit = async |number: usize| {
             let edit = Edit::Suspend(name(number).into());
@@ -1062,14 +1064,14 @@ fn imports_that_a_quota_refuses_leave_no_layers_and_stop_no_other_tenant() {
     play(1, Config { max_gc_intents: 16, ..config() }, async |stage| {
         stage.write(0, Effect::Blob { bytes: 200_000 }).await;
         let file = stage.export(0).await.unwrap();
-        let layers = stage.bucket.keys("layers/");
+        let layers = stage.bucket.keys(layout::LAYERS);
         stage.edit(Machine(0), quota(Some(Stored { databases: 0, bytes: 0 }), None)).await;
         for database in 1..20 {
             let account = Account { tenant: tenant(), database: name(database) };
             stage.import(account, "refused", &file).await.unwrap_err();
         }
         stage.sim.sleep(seconds(5)).await;
-        assert_eq!(stage.bucket.keys("layers/"), layers);
+        assert_eq!(stage.bucket.keys(layout::LAYERS), layers);
         stage.import(Account::own(&"calm".parse().unwrap()), "calm", &file).await.unwrap();
         stage.delete(0).await.unwrap();
     });
@@ -1431,7 +1433,9 @@ fn few_of_one_tokens_listings_and_records_are_read_at_once_and_they_hold_up_noth
         };
         let meanwhile = async {
             let sent = stage.bucket.requests_during(stage.sim.sleep(ROUND_TRIP / 2)).await;
-            assert!(sent.iter().filter(|it| it.key.starts_with(keys::DATABASES)).count() <= 4);
+            assert!(
+                sent.iter().filter(|it| layout::selects(layout::RECORDS, &it.key)).count() <= 4
+            );
             let others = join(inspect(2, true), stage.edit_as(1, via, revoke(3)));
             assert!(stage.timed(others).await.1 < seconds(2));
         };

@@ -3,6 +3,7 @@
 use std::process::Stdio;
 
 use roost_host::{CloudBucket, Handles};
+use roost_layout as layout;
 use roost_node::world::{Bucket, Condition, Put, Runtime};
 use serde_json::Value;
 use tokio::io::AsyncWriteExt;
@@ -95,8 +96,11 @@ impl Fleet {
 pub struct Objects(pub CloudBucket);
 
 impl Objects {
-    pub async fn keys(&self, prefix: &str) -> Vec<String> {
-        self.0.list(Runtime::Log, prefix, None).await.unwrap()
+    /// The keys that a [selector](roost_layout::selects) picks out.
+    pub async fn keys(&self, selector: &str) -> Vec<String> {
+        let mut keys = self.0.list(Runtime::Log, layout::prefix_of(selector), None).await.unwrap();
+        keys.retain(|key| layout::selects(selector, key));
+        keys
     }
 
     pub async fn get(&self, key: &str) -> Option<Vec<u8>> {

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use roost_layout as layout;
+
 use super::{BucketRequest, Verb};
 
 /// What fits in one packet.
 const SMALL_WRITE_BYTES: usize = 1400;
 
+/// A prefix, here and in [`Requests`], may be any [selector](roost_layout::selects).
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum BucketFault {
     /// Requests are held, and take effect when it ends.
@@ -91,8 +94,8 @@ impl Requests {
             Self::LargeWrites => *bytes > SMALL_WRITE_BYTES,
             Self::WritesOver { bytes: most } => *bytes > most,
             Self::Deletes => *verb == Verb::Delete,
-            Self::Under(prefix) => key.starts_with(prefix),
-            Self::WritesUnder(prefix) => *verb == Verb::Put && key.starts_with(prefix),
+            Self::Under(prefix) => layout::selects(prefix, key),
+            Self::WritesUnder(prefix) => *verb == Verb::Put && layout::selects(prefix, key),
         }
     }
 }

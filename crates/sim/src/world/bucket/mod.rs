@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_format::bundle::Label;
+use roost_layout as layout;
 use roost_node::world::{self, Condition, HangUp, Object, Progress, Version};
 
 pub use self::fault::{BucketFault, Refuser, Requests};
@@ -133,8 +134,11 @@ impl Bucket {
         self.0.recording.lock().take().unwrap_or_default()
     }
 
-    pub fn keys(&self, prefix: &str) -> Vec<String> {
-        self.0.list(prefix, None, usize::MAX)
+    /// The keys that a [selector](roost_layout::selects) picks out.
+    pub fn keys(&self, selector: &str) -> Vec<String> {
+        let mut keys = self.0.list(layout::prefix_of(selector), None, usize::MAX);
+        keys.retain(|key| layout::selects(selector, key));
+        keys
     }
 
     pub fn bytes(&self, key: &str) -> Vec<u8> {
@@ -363,7 +367,7 @@ impl Shared {
         sim.sleep(way_there).await;
         self.transfer((from, Direction::Up), bytes, &mut hang_up, &Progress::default()).await?;
         let stalls = |fault| match fault {
-            BucketFault::StallUnder(prefix) => key.starts_with(prefix),
+            BucketFault::StallUnder(at) => layout::selects(at, key),
             _ => fault == BucketFault::Stall,
         };
         self.hold_while(from, stalls).await;
@@ -383,7 +387,8 @@ impl Shared {
             }
             return Err(refuser.into());
         }
-        let denies = |fault| matches!(fault, BucketFault::DeniesKeys(at) if key.starts_with(at));
+        let denies =
+            |fault| matches!(fault, BucketFault::DeniesKeys(at) if layout::selects(at, key));
         if verb == Verb::Get && self.has_fault(from, denies) {
             return Err(Mishap::Store(404, "NoSuchKey"));
         }
@@ -399,7 +404,7 @@ impl Shared {
             return Err(Mishap::Store(409, "ConditionalRequestConflict"));
         }
         let is_aimed_at =
-            |fault| matches!(fault, BucketFault::LateWrites(at) if key.starts_with(at));
+            |fault| matches!(fault, BucketFault::LateWrites(at) if layout::selects(at, key));
         let late = if self.has_fault(from, is_aimed_at) { 0.5 } else { climate.late_writes };
         if matches!(verb, Verb::Put | Verb::Delete) && dice.chance(late) {
             let longest_s = dice.pick(&[2.0, 60.0, 60.0, 300.0]);

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use futures::FutureExt;
 use roost_host::outcome::{self, Origin, Request, Verdict};
+use roost_layout as layout;
 use roost_node::world::{
     self, BoxFuture, BucketError, Condition, Line, Object, Progress, Put, Runtime, Version,
 };
@@ -99,12 +100,6 @@ fn with_a_bit_flipped(bytes: &[u8], place: usize) -> Bytes {
     flipped.into()
 }
 
-/// Whether it is an overflow object, or a later part of a layer.
-fn may_begin_with_any_bytes(key: &str) -> bool {
-    let is_later_part = || key.rsplit('/').next().is_some_and(|last| last.contains('.'));
-    key.starts_with("overflow/") || key.starts_with("layers/") && is_later_part()
-}
-
 // A stranger's page is never `Done`. Where it would be, it is believed, as the real host would.
 impl world::Bucket for Port {
     fn download(
@@ -117,16 +112,19 @@ impl world::Bucket for Port {
         let (from, wanted) = (self.machine, key.to_owned());
         let is_url_new = self.bypasses_caches.load(Ordering::Relaxed);
         let sent = self.send(Verb::Get, key, 0, progress, move |bucket| {
-            let cuts = |it| matches!(it, BucketFault::CutsObjects(at) if wanted.starts_with(at));
+            let cuts =
+                |it| matches!(it, BucketFault::CutsObjects(at) if layout::selects(at, &wanted));
             // The worst that a client's bytes can do to an object that begins with them.
-            if range.is_none() && may_begin_with_any_bytes(&wanted) {
+            if range.is_none() && layout::may_begin_with_any_bytes(&wanted) {
                 bucket.get(&wanted, None)?;
                 return Err(Mishap::Stranger(Origin::Endpoint, 200));
             }
             let is_cut = range.is_none() && bucket.has_fault(from, cuts);
             let caches = |it| match it {
-                BucketFault::CachesBadCopies(at) => wanted.starts_with(at),
-                BucketFault::CachesBadCopiesByUrl(at) => wanted.starts_with(at) && !is_url_new,
+                BucketFault::CachesBadCopies(at) => layout::selects(at, &wanted),
+                BucketFault::CachesBadCopiesByUrl(at) => {
+                    layout::selects(at, &wanted) && !is_url_new
+                }
                 _ => false,
             };
             let mut found = if bucket.has_fault(from, caches) {
@@ -137,7 +135,8 @@ impl world::Bucket for Port {
                 bucket.get(&wanted, range)?
             };
             found.bytes.truncate(found.bytes.len() / if is_cut { 2 } else { 1 });
-            let garbles = |it| matches!(it, BucketFault::Garbles(at) if wanted.starts_with(at));
+            let garbles =
+                |it| matches!(it, BucketFault::Garbles(at) if layout::selects(at, &wanted));
             if bucket.has_fault(from, garbles) {
                 found.bytes = with_a_bit_flipped(&found.bytes, found.bytes.len() / 2);
             }

@@ -1,0 +1,84 @@
+//! Looking into objects, and changing them at known places.
+
+use bytes::Bytes;
+use roost_format::bundle::{self, Displaced, Index};
+use roost_format::{DatabaseName, DatabaseRecord, LogRecord, Stored};
+
+use crate::keys::{LOG, PACKS, RECORDS, kind_of, selects};
+
+/// Past the kind and the version of an object's first envelope, and under its checksum.
+const IN_FIRST_ENVELOPE: usize = 9;
+/// Within an envelope.
+const VERSION_AT: usize = 4;
+
+pub fn flip(mut bytes: Vec<u8>, place: usize) -> Vec<u8> {
+    bytes[place] ^= 1;
+    bytes
+}
+
+/// Harms what a reader decodes first: a record, a layer's index, or a segment's or a pack's label.
+pub fn flip_head(bytes: Vec<u8>) -> Vec<u8> {
+    flip(bytes, IN_FIRST_ENVELOPE)
+}
+
+/// Harms both parts of a segment that say which slot it is of.
+pub fn flip_label_and_index(bytes: Vec<u8>) -> Vec<u8> {
+    let index = bundle::index_place(&bytes).expect("it is an intact segment");
+    flip(flip_head(bytes), index.start)
+}
+
+/// Harms the database's last commit in a segment or a pack, if it has one there.
+pub fn flip_commit_of(database: &DatabaseName, bytes: Vec<u8>) -> Vec<u8> {
+    let index = Index::decode(&bytes).expect("its index is intact");
+    match index.runs.iter().find(|(run, _)| run.name == *database) {
+        Some((_, place)) => flip(bytes, place.end as usize - 1),
+        None => bytes,
+    }
+}
+
+/// The object at `key` with `step` added to its format version, and its checksum mended.
+pub fn shift_version(key: &str, mut bytes: Vec<u8>, step: i8) -> Vec<u8> {
+    let label = 1..1 + usize::from(bytes[0]);
+    let envelope = if selects(LOG, key) { label } else { 0..bytes.len() };
+    let (covered, checksum) =
+        bytes[envelope].split_last_chunk_mut::<4>().expect("it has a checksum");
+    covered[VERSION_AT] = covered[VERSION_AT].wrapping_add_signed(step);
+    *checksum = crc32fast::hash(covered).to_le_bytes();
+    bytes
+}
+
+/// The commits of a segment or a pack, and the pointers to those that have overflowed.
+pub fn records_in(index: &Index, bundle: &Bytes) -> impl Iterator<Item = LogRecord> {
+    index.runs.iter().flat_map(|(run, place)| {
+        let records = run.records(bundle.slice(place.start as usize..place.end as usize));
+        records.expect("a node writes intact bundles")
+    })
+}
+
+/// The pages, changes and replies in a database's record, a segment or a pack, unpacked. Any other
+/// object is returned as it is stored, which for a layer or an overflow object is still compressed.
+pub fn unpacked(key: &str, stored: Bytes) -> Vec<Bytes> {
+    const INTACT: &str = "the object is intact";
+    match kind_of(key) {
+        Some(RECORDS) => {
+            let DatabaseRecord { pages, idempotency_records, .. } =
+                Stored::decode(&stored).expect(INTACT);
+            let pages = pages.iter().map(|(_, page)| page.unpack().expect(INTACT));
+            let records =
+                idempotency_records.iter().flat_map(|block| block.unpack().expect(INTACT));
+            pages
+                .map(|page| Bytes::copy_from_slice(&*page))
+                .chain(records.map(|it| it.reply))
+                .collect()
+        }
+        Some(LOG) if Displaced::by(&stored).is_ok() => vec![stored],
+        Some(LOG | PACKS) => {
+            let index = Index::decode(&stored).expect(INTACT);
+            let inline = records_in(&index, &stored)
+                .filter(|record| record.overflow().is_none() && !record.is_blank());
+            let commits = inline.map(|record| record.commit().expect(INTACT));
+            commits.flat_map(|commit| [commit.changes, commit.idempotency_record.reply]).collect()
+        }
+        _ => vec![stored],
+    }
+}
