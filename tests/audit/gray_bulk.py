@@ -5,6 +5,7 @@ import re
 from asyncio import gather, sleep
 from urllib.parse import quote
 
+import layout
 from clients import Request, append, plain
 from fleet import free_ports
 from gray_clients import DATABASES
@@ -63,9 +64,9 @@ for count, size, mb_s in BULK:
 async def copy_bucket(fleet, prefix):
     signed = {"authorization": "AWS4-HMAC-SHA256 Credential=copier/x"}
     http, keys = Http(*fleet.bucket_http.address, signed), []
-    for top in ("fleet", "entities/", "births/", "layers/", "terms/", "members/", "packs/", "overflow/", "log/"):
-        _, _, listing = await http.send("GET", f"/audit?list-type=2&prefix={top}")
-        keys += re.findall("<Key>(.*?)</Key>", listing.decode())
+    for kind in (layout.FLEET, layout.RECORDS, layout.MARKERS, layout.LAYERS, layout.TERMS, layout.MEMBERS, layout.PACKS, layout.OVERFLOW, layout.LOG):
+        _, _, listing = await http.send("GET", f"/audit?list-type=2&prefix={layout.prefix_of(kind)}")
+        keys += [key for key in re.findall("<Key>(.*?)</Key>", listing.decode()) if layout.selects(kind, key)]
 
     async def copy(key):
         status, _, body = await http.send("GET", f"/audit/{quote(key)}")

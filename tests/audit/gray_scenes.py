@@ -5,6 +5,7 @@ import signal
 import time
 from asyncio import gather, sleep
 
+import layout
 import meddler as m
 from faults import LONG_S, Faults, after
 from gray_checks import AFTERMATH_S
@@ -92,7 +93,7 @@ ROUTES = {
     "writes-hang-past-64-kb": lambda rng: (m.swallow, dict(verbs="PUT", size=64 << 10)),
     "writes-refused-past-300-kb": lambda rng: (answer(413), dict(verbs="PUT", size=300_000)),
     "writes-hang-past-1-mb": lambda rng: (m.swallow, dict(verbs="PUT", size=1 << 20)),
-    "claims-unanswered": lambda rng: (m.swallow_success, dict(verbs="PUT", keys="entities")),
+    "claims-unanswered": lambda rng: (m.swallow_success, dict(verbs="PUT", keys=layout.RECORDS)),
     "connections-forgotten": lambda rng: (m.forget_connections(), {}),
     "connections-lost-70-percent": lambda rng: (m.lose_connections(rng, 0.7), {}),
     "narrow-60-kb": lambda rng: (m.narrow(60e3), {}),
@@ -120,7 +121,7 @@ ROUTES = {
     "narrow-200-kb": lambda rng: (m.narrow(200e3), {}),
 } | {
     f"{prefix}-denied": lambda rng, prefix=prefix: (answer(403, DENIED), dict(keys=prefix))
-    for prefix in ("entities", "births", "layers", "packs", "terms", "log", "overflow", "members")
+    for prefix in (layout.RECORDS, layout.MARKERS, layout.LAYERS, layout.PACKS, layout.TERMS, layout.LOG, layout.OVERFLOW, layout.MEMBERS)
 }
 
 
@@ -178,7 +179,7 @@ for route in """noise reads-404 a-page-with-200 nothing-with-200 static-text-wit
     reads-cut-with-no-length writes-412 writes-twice""".split():
     add(f"bursts-{route}", in_bursts(route), size=4)
 for route in ("reads-404", "static-text-with-200", "reads-cut-and-mended", "reads-garbled"):
-    for prefix in ("log", "packs", "entities"):
+    for prefix in (layout.LOG, layout.PACKS, layout.RECORDS):
         add(f"seal-{prefix}-{route}", during_a_seal(route, prefix))
 for stopped_s, running_s in [(2, 0.03), (1.2, 0.01), (0.9, 0.002), (0.3, 0.001), (3, 1), (4, 2)]:
     add(f"stutter-{stopped_s}-{running_s}", lambda f, a, *_, times=(stopped_s, running_s): f.stutter(a, *times))
@@ -194,7 +195,7 @@ async def deletes_are_denied_for_minutes(faults, a, *others):
 
 @scene
 async def a_sick_node_for_minutes(faults, a, *_):
-    await faults.meddle([a], answer(403, DENIED), 150, verbs="PUT", keys="entities")
+    await faults.meddle([a], answer(403, DENIED), 150, verbs="PUT", keys=layout.RECORDS)
 
 
 @scene(size=4)
@@ -246,7 +247,7 @@ async def a_slow_route_while_nobody_may_delete(faults, a, *others):
 @scene
 async def a_slow_route_while_nobody_may_write_packs(faults, a, *others):
     """No seal can end without packs, so P5's clock stands while they are denied. All else must hold."""
-    denial = faults.meddle([a, *others], answer(403, DENIED), LASTING_S + 5, verbs="PUT", keys="packs")
+    denial = faults.meddle([a, *others], answer(403, DENIED), LASTING_S + 5, verbs="PUT", keys=layout.PACKS)
     await gather(denial, after(5, on_route("slow-by-5-s", 1)(faults, a)))
 
 
@@ -279,7 +280,7 @@ async def one_of_two_nodes_is_sick(faults, a, _):
 @scene
 async def the_sick_nodes_change_places(faults, *nodes):
     for node in nodes:
-        await faults.meddle([node], answer(403, DENIED), 12, keys="entities")
+        await faults.meddle([node], answer(403, DENIED), 12, keys=layout.RECORDS)
     await sleep(10)
 
 

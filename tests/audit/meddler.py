@@ -14,6 +14,8 @@ from dataclasses import dataclass
 from typing import Callable
 from urllib.parse import unquote
 
+import layout
+
 CHUNK = 16 << 10
 PAGE = b"<html><head><title>Gateway</title></head><body>This request was not passed on.</body></html>"
 
@@ -73,7 +75,7 @@ class Upstream:
 
 @dataclass(eq=False)
 class Rule:
-    """Which requests get a meddling. `keys` is a pattern for their start, and `size` the least that they send."""
+    """Which requests get a meddling. `keys` is the kind of their objects, and `size` the least that they send."""
 
     meddling: Callable
     callers: list
@@ -84,7 +86,7 @@ class Rule:
     hits: int = 0
 
     def matches(self, x):
-        is_alike = x.verb in self.verbs and x.size >= self.size and re.match(self.keys, x.key)
+        is_alike = x.verb in self.verbs and x.size >= self.size and layout.selects(self.keys, x.key)
         return x.caller in self.callers and is_alike and self.when()
 
 

@@ -1,6 +1,6 @@
 """Leaves a report of crashes in a node's directory, so that no build with deliberate crashes is needed. Needs a C compiler."""
+import layout
 from fleet import *
-import zlib
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -26,4 +26,4 @@ def kill_with_report(fleet):
     version = b"\x02"  # The fleet's own record may bear a later one.
     crash = lambda n: bytes([n, 2]) + b"n0" + bytes([1, 1, 0, 127, 0, 0, 1, 0, 0, 2]) + b"db" + bytes([0, n, n, 0])
     report = b"crsh" + version + b"\x02" + crash(1) + crash(2)
-    Path(file).write_bytes(report + zlib.crc32(report).to_bytes(4, "little"))
+    Path(file).write_bytes(layout.with_checksum(report))

@@ -4,6 +4,7 @@ a write to the table that was deleted, and that write is in no later read. Its r
 It breaks P1 and P3.
 """
 import re, signal
+import layout
 from fleet import *
 
 
@@ -14,7 +15,7 @@ def bucket(method, path):
 
 
 def hold_terms(method, path):
-    if "/terms/" in path:
+    if layout.is_request_for(layout.TERMS, path):
         is_flowing.wait()
 
 

@@ -1,0 +1,1 @@
+../repro/layout.py
