@@ -32,6 +32,10 @@ In short, scaled-down runs on three nodes, peers exchanged 0.13 KB a request in 
 
 The lab runs `roost serve --FLAG=VALUE --help` once for each optional flag. A table of versions would need upkeep, and a search of the help text would miss a hidden flag.
 
+Flags were not enough. On `9353c57` every request got `DAMAGED`, since the lab had seeded in a later format. Using each build's whole lab would compare two generators and two buckets as well,
+and an old lab refuses new fields. So `--seeder` has the old lab do only the seeding, from a file that holds nothing but the databases.
+That works with the lab of `d96828e8`. `9353c57` then opened its databases, but has no `roost_owner()`, on which the check rests, so that build still needs its own lab.
+
 ## The disk for `steady`, shortened
 
 At `--scale 0.1` on `d96828e8`, a few seconds before the load's end, the bucket held 1.3 GB and the nodes 0.95 GB. The 23 GB in the docs is ten times that, and was not measured at full scale.

@@ -4,6 +4,7 @@ mod apart;
 mod options;
 mod progress;
 mod run;
+mod seeder;
 mod steps;
 
 use std::process::ExitCode;

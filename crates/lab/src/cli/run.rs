@@ -1,7 +1,7 @@
 //! A whole run: start a fleet, seed it, apply load and faults, read back, check, report.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::options::{ReportArgs, WorkloadArgs, remove_if_there};
 use super::progress::{Step, apply_load};
+use super::seeder::seed_with;
 use super::steps::{self, HEAD_START};
 use crate::faults::Injector;
 use crate::fleet::{BUCKET_NAME, Fleet, Paths};
@@ -37,6 +38,9 @@ pub struct Args {
     /// The node's executable [default: roost, beside this one]
     #[arg(long, value_name = "FILE")]
     roost: Option<PathBuf>,
+    /// Seed with this roost-lab, for a node of another stored format [default: this one]
+    #[arg(long, value_name = "FILE")]
+    seeder: Option<PathBuf>,
     /// Where the bucket and the nodes keep their data until the run ends [default: the report's directory]
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
@@ -69,10 +73,11 @@ pub fn run(args: Args) -> Result<bool> {
     let fleet = Arc::new(runtime.block_on(Fleet::prepare(&workload, paths))?);
     let names = fleet.names();
     conditions.extend(fleet.describe());
+    conditions.extend(args.seeder.iter().map(|lab| format!("Seeded by {}.", lab.display())));
 
     let troubles = Troubles::default();
     let run = Run { workload: &workload, fleet, troubles: &troubles, runtime: &runtime };
-    run.start()?;
+    run.start(args.seeder.as_deref())?;
     let mut record = run.load_and_faults()?;
     // What the clients saw is worth a report even if the read-back fails.
     troubles.note(run.read_back(&mut record).context("reading back"));
@@ -125,12 +130,16 @@ impl Args {
 }
 
 impl Run<'_> {
-    fn start(&self) -> Result<()> {
+    fn start(&self, seeder: Option<&Path>) -> Result<()> {
         let destination = seed::Destination {
             url: format!("s3://{BUCKET_NAME}"),
             endpoint: Some(format!("http://{}", self.fleet.bucket_address())),
         };
-        steps::seed_bucket(self.workload, &self.fleet.names(), load::Part::WHOLE, &destination)?;
+        let (workload, names) = (self.workload, self.fleet.names());
+        match seeder {
+            Some(lab) => seed_with(lab, workload, &destination)?,
+            None => steps::seed_bucket(workload, &names, load::Part::WHOLE, &destination)?,
+        }
         let step = Step::uncounted("Start");
         if let Err(error) = self.runtime.block_on(self.fleet.start()) {
             // A bucket that has run out of descriptors may be the cause, and not the nodes.
