@@ -40,6 +40,7 @@ When you add a file, add its line here.
 ## SQL and clients
 
 - [sql-on-coroutines](sql-on-coroutines.md): SQLite runs on coroutines, so that a missing page blocks no thread.
+- [dropped-state](dropped-state.md): A statement fails if its own close drops its effect, and when foreign keys' actions fire.
 - [connections](connections.md): A SQLite connection serves one database, and ends by freeing its memory.
 - [hostile-sql](hostile-sql.md): Keeping one database's SQL from hurting its neighbours.
 - [fuel](fuel.md): SQLite is patched to count its work, so that any statement can be paused and stopped.

@@ -55,6 +55,7 @@ const PATCHES: &[&str] = &[
     "patches/external-content.patch",
     "patches/forced-merge.patch",
     "patches/refused-row.patch",
+    "patches/key-actions.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -15,7 +15,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
-| [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed for `DROP TABLE`; open for a `DELETE` or `REPLACE` on a later stream) |
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) |
 | [idle_sockets_fill_the_node](idle_sockets_fill_the_node.md) | broken promise (P6) | The idle WebSockets of twenty tenants got another refused (fixed; open for a tenant whose sockets take most of its share, on a node that sockets have filled) |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; a reply that the damage destroyed cannot be given again) |
@@ -99,8 +98,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [fleet_version_not_raised](fleet_version_not_raised.md) | availability, in a mixed fleet or after a rollback | An earlier build started on a bucket that held objects which it could not read |
 | [follower_stalls](follower_stalls.md) | security | While listings hung, a node stopped reading the rules |
 | [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet got a sender held in another |
+| [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, with no pragma or after one that had been forgotten |
 | [foreign_object](foreign_object.md) | hang | A stray key stopped a first start, or made `verify` loop |
 | [forged_internal_tables](forged_internal_tables.md) | wrong answer | An import took any table that had one of SQLite's own names |
+| [forgotten_state](forgotten_state.md) | lost data | A `BEGIN`, a TEMP table or a setting succeeded although the same pipeline's close dropped it |
 | [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
 | [format_version](format_version.md) | wrong answer | A node on an older build's bucket was ready, and called every database damaged |
 | [frozen_socket](frozen_socket.md) | lost data | A keyed request that waited in a frozen node was applied again |

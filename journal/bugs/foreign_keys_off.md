@@ -1,6 +1,6 @@
 # foreign_keys_off: a rebuild of a table deleted every child row, after a pragma that had been forgotten
 
-**Status:** fixed for `DROP TABLE`; open for a `DELETE` or `REPLACE` on a later stream. **Kind:** lost data. **Found by** the review of `b536d18`.
+**Status:** fixed by [the last fix](#the-last-fix), which names what is left. The sections before it describe mechanisms that have been removed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** Python's `libsql` sent `PRAGMA foreign_keys=OFF` and closed its stream in one pipeline, and was told OK. The DROP on its next stream cascaded.
 
@@ -38,3 +38,14 @@ The one case that a node can recognise, a pragma with no statement after it, alr
 **The proof, checked again.** It stands as a proof that every fix breaks a promise, since `guarantees.md` says that no SQL changes the answers of another stream. That the refusal of a `DROP` breaks it too makes that refusal a debt, and gives no room for another.
 Refusing the first stream instead, whenever it has written nothing, would keep that promise, but would refuse SQL that stock SQLite runs, and would not help a client that did write there.
 One remark above is too strong. The two tests are not the same byte for byte, since one begins with a script, and a server could pass both by telling them apart by that. Without the script they are the same, and the promise still wants the cascade.
+
+## The last fix
+
+Alembic sends no pragma at all, since stock SQLite starts with foreign keys off, so neither earlier fix saved its rows (`rebuild_cascades.py`). And refusing the lone `OFF` stopped `drizzle-kit push`.
+Now `DROP TABLE` ignores children unless its own stream said `ON`, the lone `OFF` is accepted, and after an unused one the caller's cascades are refused.
+The proof above stands: this breaks D24, which gives way because a refusal is better than a loss. [dropped-state](../dropped-state.md#foreign-keys) has the options.
+
+**Tests.** `foreign_keys.rs` in the engine and in the simulator, where the expected failure now passes; `rebuild_cascades.py`; Alembic and `drizzle-kit push` in `tests/clients`.
+
+**What is left.** A `DELETE` on a later stream still cascades if the `OFF`'s own stream wrote, which is what a dump does; after an `ON` from another client with the same subject;
+and once the record has expired, which takes ten minutes awake with no request from that caller. The last needs a place in the database's record, and so a new format.

@@ -47,7 +47,7 @@ TRICKS = {
         ["CREATE TABLE p(k PRIMARY KEY)", "INSERT INTO p VALUES (1)",
          "CREATE TABLE c(k REFERENCES p ON DELETE SET NULL, x AS (iif(k, 0, zeroblob(8000000))) STORED)",
          "INSERT INTO c VALUES (1)"],
-        ["DROP TABLE p"],
+        ["PRAGMA foreign_keys = ON", "DROP TABLE p"],
     ),
     "by a rollback to a savepoint": ([], ["SAVEPOINT s", LARGE, "RELEASE s", "BEGIN", "ROLLBACK"]),
 }  # fmt: skip

@@ -1,14 +1,17 @@
 // The stock JavaScript client, and an ORM on top of it, against a real fleet.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
+import { promisify } from "node:util";
 
 import { createClient } from "@libsql/client";
 import { openHttp, openWs } from "@libsql/hrana-client";
 import { eq } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/libsql";
 import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
+import Database from "libsql";
 
 import { startFleet } from "./fleet.js";
 import { checkEndpoints } from "./node_modules/@libsql/hrana-client/lib-esm/http/client.js";
@@ -79,18 +82,63 @@ testBoth("scripts, migrations and read transactions work", async (scheme) => {
   await assert.rejects(db.batch([insert("b")], "read"), { code: /^SQLITE_READONLY/ });
 });
 
-testBoth("a table is rebuilt with foreign keys off, or not at all", async (scheme) => {
+testBoth("a table that is rebuilt keeps its children", async (scheme) => {
   const [db] = await database(scheme);
   await db.batch([insert("a"), "CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE)", "INSERT INTO tags VALUES (1)"]);
   const rebuild = ["CREATE TABLE new (id INTEGER PRIMARY KEY, body)", "INSERT INTO new SELECT * FROM notes", "DROP TABLE notes", "ALTER TABLE new RENAME TO notes"];
-  const oneByOne = async () => {
-    for (const sql of ["PRAGMA foreign_keys = OFF", ...rebuild]) await db.execute(sql);
-  };
-  // On a socket it depends on timing whether the pragma is refused, or the statement after it.
-  for (let round = 0; round < 20; round++) await assert.rejects(oneByOne(), { code: "PRAGMA_WITHOUT_EFFECT" });
+  await db.batch(rebuild);
+  for (const sql of ["PRAGMA foreign_keys = OFF", ...rebuild]) await db.execute(sql);
+  await assert.rejects(db.execute("DELETE FROM notes"), { code: "PRAGMA_WITHOUT_EFFECT", message: /foreign_keys = ON/ });
   await db.migrate(rebuild);
   await db.executeMultiple(["PRAGMA foreign_keys = OFF", ...rebuild].join(";"));
   assert.equal((await db.execute("SELECT * FROM tags")).rows.length, 1);
+  await db.execute("DELETE FROM notes");
+  assert.equal((await db.execute("SELECT * FROM tags")).rows.length, 0);
+});
+
+testBoth("a statement fails if the client's close drops its effect", async (scheme) => {
+  const [db] = await database(scheme);
+  const dropped = { code: "STATEMENT_WITHOUT_EFFECT" };
+  const lone = ["BEGIN", "BEGIN IMMEDIATE", "SAVEPOINT s", "CREATE TEMP TABLE notes (x)", "PRAGMA query_only = ON"];
+  // Other tasks that share the client are not refused in their place.
+  await Promise.all(lone.flatMap((sql) => [assert.rejects(db.execute(sql), dropped), notes(db)]));
+  await assert.rejects(db.executeMultiple("BEGIN; INSERT INTO notes (body) VALUES ('a')"), dropped);
+  await db.batch(["CREATE TEMP TABLE s AS SELECT 'b'", "INSERT INTO notes (body) SELECT * FROM s"]);
+  // On a socket the batch is answered before its close is sent, so the DELETE is refused.
+  await assert.rejects(db.batch(["CREATE TEMP TABLE notes (x)"]).then(() => db.execute("DELETE FROM notes")), dropped);
+  const transaction = await db.transaction("write");
+  await transaction.executeMultiple("DELETE FROM notes");
+  transaction.close();
+  assert.deepEqual(await notes(db), ["b"]);
+});
+
+test("npm's libsql commits all of a transaction or none", async () => {
+  const { name, 0: other } = await database("http");
+  const db = new Database(shared.url(name));
+  const sql = "INSERT INTO notes (body) VALUES (?)";
+  // The client closes the stream after each run of a statement that was prepared outside a transaction.
+  const early = db.prepare(sql);
+  assert.throws(db.transaction(() => ["a", "b"].map((body) => early.run(body))), /prepared before the BEGIN/);
+  assert.equal(db.inTransaction, false);
+  db.transaction(() => ["c", "d"].map((body) => db.prepare(sql).run(body)))();
+  assert.deepEqual(await notes(other), ["c", "d"]);
+});
+
+test("drizzle-kit push rebuilds a table and keeps its children", async () => {
+  const url = shared.url(randomUUID());
+  const push = (env) => promisify(execFile)(
+    "node_modules/.bin/drizzle-kit",
+    ["push", "--dialect=sqlite", "--schema=pushed_schema.js", `--url=${url}`],
+    { cwd: new URL(".", import.meta.url), env: { ...process.env, ...env } },
+  );
+  const db = connect({ url });
+  await push({});
+  await db.batch(["INSERT INTO users VALUES (1, 'ann')", "INSERT INTO posts VALUES (1)"]);
+  await push({ DEFAULT_NAME: "nobody" });
+  assert.equal((await db.execute("INSERT INTO users (id) VALUES (2) RETURNING name")).rows[0].name, "nobody");
+  assert.equal((await db.execute("SELECT * FROM posts")).rows.length, 1);
+  await db.execute("DELETE FROM users");
+  assert.equal((await db.execute("SELECT * FROM posts")).rows.length, 0);
 });
 
 testBoth("the pragmas that libraries set by habit are accepted", async (scheme) => {

@@ -90,13 +90,33 @@ def test_a_write_that_fails_at_its_commit_returns_no_row(fleet, name):
         db.execute("INSERT INTO tags VALUES (7) RETURNING note").fetchone()
 
 
-def test_foreign_keys_are_turned_off_for_a_script_and_not_in_vain(clients):
+def test_foreign_keys_are_off_for_a_script_and_a_lone_off_loses_no_child(clients):
     db = clients[0]
-    db.cursor().executescript("CREATE TABLE tags (note REFERENCES notes)")
-    with pytest.raises(ValueError, match="PRAGMA_WITHOUT_EFFECT"):
-        db.execute("PRAGMA foreign_keys = OFF")
+    db.cursor().executescript("CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE)")
     db.cursor().executescript("PRAGMA foreign_keys = OFF; INSERT INTO tags VALUES (7)")
+    db.execute("PRAGMA foreign_keys = OFF")
+    db.execute("INSERT INTO notes VALUES (7, 'a')")
+    with pytest.raises(ValueError, match="PRAGMA_WITHOUT_EFFECT"):
+        db.execute("DELETE FROM notes")
+    db.commit()
     assert db.execute("SELECT note FROM tags").fetchall() == [(7,)]
+    db.execute("PRAGMA foreign_keys = ON")
+    db.execute("DELETE FROM notes")
+    assert db.execute("SELECT note FROM tags").fetchall() == []
+
+
+def test_a_rollback_works_after_a_failed_commit(clients):
+    db = clients[0]
+    db.execute("CREATE TABLE tags (note REFERENCES notes DEFERRABLE INITIALLY DEFERRED)")
+    db.execute(INSERT, ("a",))
+    db.commit()
+    db.execute("INSERT INTO tags VALUES (7)")
+    with pytest.raises(ValueError, match="FOREIGN KEY.*rolled back"):
+        db.commit()
+    assert not db.in_transaction
+    db.execute("DELETE FROM notes")
+    db.rollback()
+    assert notes(db) == ["a"]
 
 
 def test_the_pragmas_that_libraries_ask_about_are_answered(clients):

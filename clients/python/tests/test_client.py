@@ -30,6 +30,15 @@ def test_a_batch_that_fails_applies_nothing(db: roost.Database) -> None:
     assert counted.rows == [(3,)]
 
 
+def test_a_statement_whose_effect_would_not_outlast_its_request_fails(db: roost.Database) -> None:
+    for sql in "BEGIN", "SAVEPOINT s", "CREATE TEMP TABLE t(n)", "PRAGMA query_only = ON":
+        with pytest.raises(roost.SqlError, match="STATEMENT_WITHOUT_EFFECT"):
+            db.execute(sql)
+    with pytest.raises(roost.SqlError, match="STATEMENT_WITHOUT_EFFECT"):
+        db.batch(["INSERT INTO t VALUES (1)", "CREATE TEMP TABLE t(n)"])
+    assert db.execute("SELECT n FROM t").rows == []
+
+
 def test_a_transaction_commits_at_its_end_and_outlives_an_sql_error(db: roost.Database) -> None:
     with db.transaction() as transaction:
         transaction.execute("INSERT INTO t VALUES (1)")

@@ -62,12 +62,12 @@ function record({ key, owner, txid, awake_s, inline_pages, inline_idempotency_re
 }
 
 async function send(name, work) {
-  const requests = [work, { type: "get_autocommit" }, { type: "close" }];
+  const requests = [work, { type: "close" }];
   // A browser sends even a POST again, unasked, if a connection that it has used before breaks.
   const key = keyStamp + crypto.getRandomValues(new Uint32Array(4)).join("-");
   const { results } = await request(`/db/${name}/v3/pipeline`, { method: "POST", key, body: JSON.stringify({ requests }) });
-  const [{ response, error }, autocommit] = results;
-  return { result: response?.result, error, leftOpen: autocommit.response?.is_autocommit === false };
+  const [{ response, error }] = results;
+  return { result: response?.result, error };
 }
 
 async function execute(name, sql) {
@@ -116,14 +116,13 @@ function failure({ status, code, message }) {
 
 async function run(name) {
   const began = performance.now();
-  const { result, error, leftOpen } = await execute(name, $("sql").value).catch((error) => ({
+  const { result, error } = await execute(name, $("sql").value).catch((error) => ({
     error: { message: failure(error) },
   }));
   if (name !== opened) return;
   if (error) return say("bad", error.message);
   if (result?.cols.length) showRows(result);
-  if (leftOpen) say("warn", "The transaction was not committed, so it was rolled back.");
-  else say("faint", `${summary(result)} · ${wait(performance.now() - began)}`);
+  say("faint", `${summary(result)} · ${wait(performance.now() - began)}`);
   showDetails(name);
 }
 

@@ -252,10 +252,15 @@ impl Request {
         Some((Step { stream: stream.0, sequence }, issued))
     }
 
-    /// Says that its caller has left foreign keys off on some stream, and may take them to be off on
-    /// this one. A DROP TABLE that would cascade then fails, unless the request sets them first.
+    /// Says that its caller has turned foreign keys off on a stream that then wrote nothing, and so may
+    /// take them to be off on this one. A statement then fails if a foreign key's action would change
+    /// a row, unless its stream has turned them on.
     pub fn expect_foreign_keys_off(&mut self) {
         self.expects_keys_off = true;
+    }
+
+    pub fn expects_foreign_keys_off(&self) -> bool {
+        self.expects_keys_off
     }
 
     /// Sets the date that the baton in its reply will bear.

@@ -7,6 +7,7 @@ mod reply;
 mod request;
 pub mod socket;
 mod text;
+mod unkept;
 mod value;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ pub use request::{
     Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest, skim_baton,
     with_finite_floats,
 };
+pub use unkept::{Place, StreamState, Unkept};
 pub use value::{Value, ValueRef};
 
 /// Where a request was posted, which decides the shape of its body and of its reply.

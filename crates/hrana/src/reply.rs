@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::value::{Unsendable, write_integer, write_json, write_utf8};
-use crate::{Endpoint, ValueRef};
+use crate::{Endpoint, Unkept, ValueRef};
 
 /// A message can quote its statement, and a short request can run a long stored statement often.
 const MAX_MESSAGE_BYTES: usize = 1024;
@@ -30,22 +30,6 @@ impl Error {
         Self { code, message: message.into() }
     }
 
-    /// For a `PRAGMA foreign_keys = OFF` whose stream closed with no statement after it.
-    pub fn foreign_keys_stay_on() -> Self {
-        let message = "foreign keys are still on: PRAGMA foreign_keys = OFF lasts only as long as \
-            its stream, and the client closed that before any other statement; send the pragma \
-            in one script with the statements that need it, before any BEGIN";
-        Self::new("PRAGMA_WITHOUT_EFFECT", message)
-    }
-
-    /// For a DROP TABLE that such a pragma did not reach.
-    pub fn drop_would_cascade() -> Self {
-        let message = "not executed, since this DROP TABLE would cascade to other tables: PRAGMA \
-            foreign_keys = OFF has no effect in a transaction or on another stream; send it in one \
-            script with the DROP, before any BEGIN, or send PRAGMA foreign_keys = ON to let it cascade";
-        Self::new("PRAGMA_WITHOUT_EFFECT", message)
-    }
-
     fn write(&self, out: &mut Vec<u8>) {
         out.extend(br#"{"message":"#);
         write_json(out, &self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)]);
@@ -62,8 +46,9 @@ impl Error {
 pub enum Notice {
     /// A statement failed in such a way that none which was sent behind it may run.
     Halted,
-    /// The last statement turned them off, which is in vain if the stream is closed next.
-    ForeignKeysOff,
+    /// From an owner of another release.
+    #[serde(other)]
+    Unknown,
 }
 
 /// The reply has outgrown its limit.
@@ -125,6 +110,7 @@ pub struct Description<'a> {
 pub struct Reply {
     out: Vec<u8>,
     notice: Option<Notice>,
+    unkept: Option<Unkept>,
     is_cursor: bool,
     bounds: Bounds,
 }
@@ -136,7 +122,13 @@ impl Reply {
         if !is_cursor {
             out.extend(br#"{"results":["#);
         }
-        Self { out, notice: None, is_cursor, bounds: Bounds { max_bytes, finite_floats: false } }
+        Self {
+            out,
+            notice: None,
+            unkept: None,
+            is_cursor,
+            bounds: Bounds { max_bytes, finite_floats: false },
+        }
     }
 
     /// See [`Pipeline::finite_floats`](crate::Pipeline::finite_floats).
@@ -230,6 +222,10 @@ impl Reply {
         self.notice = Some(notice);
     }
 
+    pub fn add_unkept(&mut self, unkept: Option<Unkept>) {
+        self.unkept = unkept;
+    }
+
     /// `baton` is `None` if the stream is closed.
     pub fn finish(self, baton: Option<&str>) -> Vec<u8> {
         let write_baton = |out: &mut Vec<u8>| {
@@ -238,6 +234,10 @@ impl Reply {
             if let (Some(notice), Some(_)) = (self.notice, baton) {
                 out.extend(br#","notice":"#);
                 write_json(out, &notice);
+            }
+            if let (Some(unkept), Some(_)) = (self.unkept, baton) {
+                out.extend(br#","unkept":"#);
+                write_json(out, &unkept);
             }
             out.extend(br#","base_url":null}"#);
         };
@@ -319,11 +319,7 @@ impl BatchReply<'_> {
             separate(self.out);
             self.out.extend(b"null");
         } else if let Some(error) = error {
-            self.out.extend(br#"{"type":"step_error","step":"#);
-            write_integer(self.out, self.step);
-            self.out.extend(br#","error":"#);
-            error.write(self.out);
-            self.out.extend(b"}\n");
+            write_step_error(self.out, self.step, error);
         }
     }
 
@@ -433,6 +429,15 @@ impl Rows<'_> {
         }
         Ok(())
     }
+}
+
+/// A line of a cursor.
+pub(crate) fn write_step_error(out: &mut Vec<u8>, step: usize, error: &Error) {
+    out.extend(br#"{"type":"step_error","step":"#);
+    write_integer(out, step);
+    out.extend(br#","error":"#);
+    error.write(out);
+    out.extend(b"}\n");
 }
 
 fn check_size(out: &[u8], max_bytes: usize) -> Result<(), TooLarge> {

@@ -22,6 +22,12 @@ pub const SQLITE_ABANDONED: c_int = -1;
 /// What the authorizer is told, while a statement is parsed, if its own text names `optimize()` or
 /// `pragma_optimize`. Its answer is ignored.
 pub const SQLITE_NAMES_OPTIMIZER: c_int = 100;
+/// What the authorizer is asked while the DROP of a table that has children is compiled. Unless it
+/// answers `SQLITE_OK`, the table is dropped as if foreign keys were off.
+pub const SQLITE_DROP_PARENT: c_int = 110;
+/// What the authorizer is asked while a statement runs, whenever a foreign key's action has changed
+/// rows. Unless it answers `SQLITE_OK`, the statement is undone and fails with `SQLITE_AUTH`.
+pub const SQLITE_KEY_ACTION: c_int = 111;
 
 /// Where a guarded call was entered.
 #[repr(C)]

@@ -100,6 +100,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         let (mut drain_began, mut grace) = (pin!(draining.cancelled()), pin!(sleep(DRAIN_GRACE)));
         let (mut is_draining, mut rule_changes) = (false, self.work.rule_changes());
         let mut deficits = self.work.deficits();
+        let echo = self.work.echo.clone();
         loop {
             if self.frames >= FRAMES_IN_A_TURN {
                 self.frames = 0;
@@ -124,6 +125,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             tokio::select! {
                 moved = self.wire.transfer() => moved.or(Err(Ending::Broken))?,
                 () = self.work.end_call() => {}
+                ping = echo.next_ping() => self.wire.send(&ping),
                 _ = looks.tick(), if holds_much => self.check_hoarding()?,
                 Ok(()) = deficits.changed() => self.give_way()?,
                 _ = pings.tick() => self.tick()?,
@@ -169,7 +171,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             match frame {
                 Frame::Text(text) => self.handle_message(&text)?,
                 Frame::Ping(payload) => self.wire.send(&Frame::Pong(payload)),
-                Frame::Pong(_) => {}
+                Frame::Pong(payload) => self.work.echo.handle_pong(&payload),
                 Frame::Close(farewell) => return Err(Ending::Theirs(farewell)),
             }
         }

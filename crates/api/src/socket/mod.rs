@@ -1,6 +1,7 @@
 //! Hrana over WebSocket: the opening handshake. [`roost_hrana::socket`] has the protocol.
 
 mod conversation;
+mod echo;
 mod wire;
 mod work;
 

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_format::{DatabaseName, Tenant};
-use roost_hrana::socket::{Call, Session, StreamId, time_to_see_a_close};
+use roost_hrana::socket::{Call, Session, StreamId, has_unkept};
 use roost_node::{Account, Caller, Failure, Request, baton_holds_connection};
 use roost_protocol::scheduler::memory::{Holder, Use};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
 
+use super::echo::Echo;
 use crate::body;
 use crate::connections::Connection;
 use crate::handler::Handler;
@@ -25,6 +25,7 @@ pub struct Work<'a> {
     /// From the latest hello, once there has been one.
     pub token: Option<Option<String>>,
     pub session: Session,
+    pub echo: Echo,
     /// Each is a task, since SQL runs in its caller's and streams should run side by side.
     calls: JoinSet<Ended>,
     /// Only a baton's own caller can close its stream, and a hello may since have named another.
@@ -35,6 +36,8 @@ struct Ended {
     stream: StreamId,
     holder: (Caller, Tenant),
     outcome: Result<Bytes, Failure>,
+    /// Any close that the client sent together with the call has been read.
+    is_caught_up: bool,
 }
 
 impl<'a> Work<'a> {
@@ -44,8 +47,8 @@ impl<'a> Work<'a> {
         strict: bool,
         connection: Arc<Connection>,
     ) -> Self {
-        let (session, calls, holders) = Default::default();
-        Self { handler, name, strict, connection, token: None, session, calls, holders }
+        let (session, echo, calls, holders) = Default::default();
+        Self { handler, name, strict, connection, token: None, session, echo, calls, holders }
     }
 
     pub fn memory_of(&self, tenant: Tenant) -> Holder {
@@ -83,7 +86,8 @@ impl<'a> Work<'a> {
     }
 
     pub fn begin_calls(&mut self) {
-        while let Some(Call { stream, endpoint, body, is_release }) = self.session.poll_call() {
+        while let Some(call) = self.session.poll_call() {
+            let Call { stream, endpoint, body, is_release, may_precede_close } = call;
             let holder = is_release.then(|| self.holders.remove(&stream)).flatten();
             // Nothing that has happened since, such as a pause, keeps it from letting go.
             let holder =
@@ -103,6 +107,7 @@ impl<'a> Work<'a> {
                         idempotency_key: None,
                         strict,
                     };
+                    let echo = self.echo.clone();
                     self.calls.spawn(async move {
                         let _body = memory.charge(Use::Requests, request.body.len());
                         // Letting go of a transaction is never refused.
@@ -113,10 +118,10 @@ impl<'a> Work<'a> {
                             Err(refusal) => Err(refusal),
                         };
                         let outcome = reply.and_then(|reply| body::hold(&memory, reply));
-                        if let Some(time) = outcome.as_deref().ok().and_then(time_to_see_a_close) {
-                            sleep(time).await;
-                        }
-                        Ended { stream, holder: (caller, tenant), outcome }
+                        let is_caught_up = may_precede_close
+                            && outcome.as_deref().is_ok_and(has_unkept)
+                            && echo.round_trip().await;
+                        Ended { stream, holder: (caller, tenant), outcome, is_caught_up }
                     });
                 }
                 Err(denied) => {
@@ -129,9 +134,14 @@ impl<'a> Work<'a> {
     /// Never returns if there is none.
     pub async fn end_call(&mut self) {
         // A task is cancelled only when the runtime stops.
-        let Some(Ok(Ended { stream, holder, outcome })) = self.calls.join_next().await else {
+        let Some(Ok(Ended { stream, holder, outcome, is_caught_up })) =
+            self.calls.join_next().await
+        else {
             return std::future::pending().await;
         };
+        if is_caught_up {
+            self.session.rule_out_early_close(stream);
+        }
         if outcome.is_ok() {
             self.holders.remove(&stream);
         }

@@ -45,13 +45,5 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let mut stream = Stream::new(&client, &args.db);
     let ran = stream.run_and_close(&statements, &args.arg).await?;
     ran.results.iter().try_for_each(|rows| rows.show(output))?;
-    match ran.error {
-        Some(error) => Err(error),
-        None if stream.is_in_transaction() => Err(left_open()),
-        None => Ok(()),
-    }
-}
-
-fn left_open() -> Error {
-    Error::failed("a transaction was left open, and has been rolled back; end it with COMMIT")
+    ran.error.map_or(Ok(()), Err)
 }

@@ -9,8 +9,8 @@ use rustyline::{Config, DefaultEditor};
 use tokio::time::Instant;
 
 use super::rows::{Rows, Value};
+use super::split;
 use super::stream::Stream;
-use super::{left_open, split};
 use crate::client::Connection;
 use crate::error::{Error, Exit, Result};
 use crate::output::{Output, count, one_line};
@@ -84,7 +84,8 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     };
     let was_open = shell.stream.is_in_transaction();
     shell.stream.close().await;
-    ended.and(if was_open { Err(left_open()) } else { Ok(()) })
+    let left_open = "a transaction was left open, and has been rolled back; end it with COMMIT";
+    ended.and(if was_open { Err(Error::failed(left_open)) } else { Ok(()) })
 }
 
 impl Shell<'_> {

@@ -61,7 +61,6 @@ impl<'a> Stream<'a> {
         self.baton.is_some()
     }
 
-    /// After a close: whether one was rolled back.
     pub fn is_in_transaction(&self) -> bool {
         self.is_in_transaction
     }
@@ -71,8 +70,7 @@ impl<'a> Stream<'a> {
     }
 
     pub async fn run_and_close(&mut self, statements: &[&str], args: &[String]) -> Result<Ran> {
-        let ending = ["get_autocommit", "close"].map(|kind| json!({"type": kind}));
-        self.send([batch(statements, args)].into_iter().chain(ending).collect()).await
+        self.send(vec![batch(statements, args), json!({"type": "close"})]).await
     }
 
     /// Only an open transaction holds anything on a node.

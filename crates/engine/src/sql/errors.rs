@@ -7,6 +7,7 @@ use crate::Limits;
 use crate::vfs::{Connection, SqliteError, codes};
 
 pub const PARSE_ERROR: &str = "SQL_PARSE_ERROR";
+pub const KEYS_ARE_ON: &str = "PRAGMA_WITHOUT_EFFECT";
 
 /// Whether a constraint of the client's has failed, as it has for `OR ROLLBACK` and `RAISE(ROLLBACK)`.
 pub fn is_constraint(error: &SqliteError) -> bool {
@@ -39,6 +40,13 @@ fn explain_sqlite(connection: &Connection, mut error: SqliteError) -> Error {
     // The compiler is stopped by a failed allocation.
     if error.code() == codes::SQLITE_NOMEM && context.pace.is_overdue(&context.view) {
         error.extended_code = codes::SQLITE_INTERRUPT;
+    }
+    if error.code() == codes::SQLITE_AUTH && context.sandbox.asked.key_action_refused {
+        let message = "not executed, since a foreign key's action would change rows after this \
+            caller's PRAGMA foreign_keys = OFF, which has no effect on another stream or inside a \
+            transaction; send PRAGMA foreign_keys = ON to allow the action, or to avoid it send \
+            OFF in one script with this statement, before any BEGIN";
+        return Error::new(KEYS_ARE_ON, message);
     }
     let denial = context.sandbox.denial.take();
     let limits = &context.view.shared().engine.limits;

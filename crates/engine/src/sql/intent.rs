@@ -27,9 +27,9 @@ pub fn intent(connection: &Connection, sql: &str) -> Intent {
     match (compiled, kind) {
         (Err(error), _) if is_syntax_error(&error) => Intent::Harmless,
         (Err(error), _) if may_leave_a_trace(&error) => Intent::Write,
-        (_, Kind::Commit | Kind::Savepoint { opens: false }) => Intent::Commit,
+        _ if kind == Kind::Commit || kind.ends_savepoint() => Intent::Commit,
         (_, Kind::Rollback) => Intent::Rollback,
-        (Ok(None), _) | (_, Kind::Begin { .. } | Kind::Savepoint { .. }) => Intent::Harmless,
+        (Ok(None), _) | (_, Kind::Begin { .. } | Kind::Savepoint(_)) => Intent::Harmless,
         _ if !optimizes && is_query(connection, sql) => Intent::Harmless,
         _ => Intent::Write,
     }

@@ -10,10 +10,7 @@ pub enum Kind {
     Pragma,
     /// A query, or anything under EXPLAIN.
     Other,
-    /// SAVEPOINT, RELEASE or ROLLBACK TO.
-    Savepoint {
-        opens: bool,
-    },
+    Savepoint(SavepointOp),
     Delete,
     /// INSERT or UPDATE.
     Change,
@@ -27,14 +24,26 @@ pub enum Kind {
     Rollback,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SavepointOp {
+    RollBack,
+    Release,
+    Open,
+}
+
 impl Kind {
+    /// RELEASE or ROLLBACK TO.
+    pub fn ends_savepoint(self) -> bool {
+        matches!(self, Self::Savepoint(SavepointOp::Release | SavepointOp::RollBack))
+    }
+
     pub fn ends_transaction(self) -> bool {
         matches!(self, Self::Commit | Self::Rollback)
     }
 
     /// In autocommit.
     pub fn begins_transaction(self) -> bool {
-        matches!(self, Self::Begin { .. } | Self::Savepoint { opens: true })
+        matches!(self, Self::Begin { .. } | Self::Savepoint(SavepointOp::Open))
     }
 
     pub fn controls_transaction(self) -> bool {

@@ -10,20 +10,25 @@ mod schema;
 mod settings;
 mod statement;
 mod transaction;
+mod usage;
 
 pub use connect::connect;
-pub use errors::{PARSE_ERROR, explain, is_constraint, out_of_memory, out_of_time};
+pub use errors::{KEYS_ARE_ON, PARSE_ERROR, explain, is_constraint, out_of_memory, out_of_time};
 pub use intent::{Intent, intent};
-pub use kind::{Kind, would_begin};
+pub use kind::{Kind, SavepointOp, would_begin};
 pub use pace::Pace;
-pub use sandbox::{Action, Leaves, Verdict};
-pub use schema::{check_schema_opens, check_schema_size, forget_empty_temp, refresh_schema};
-pub use settings::{ChangeCounts, Flags, Settings};
+pub use sandbox::{Action, KeyActions, Leaves, Verdict};
+pub use schema::{
+    check_schema_opens, check_schema_size, forget_empty_temp, has_temp_trigger, is_temp_empty,
+    refresh_schema, temp_hides_a_name,
+};
+pub use settings::{ChangeCounts, Flags, KeysPragma, Setting, Settings};
 pub use statement::{
     Failure, NO_STATEMENT, bind, check_text, compile, compile_afresh, compile_first,
     parameter_name, run, run_own, with_own,
 };
 pub use transaction::Transaction;
+pub use usage::{Ran, Usage};
 
 use roost_format::TxId;
 use roost_protocol::scheduler::memory::Charge;
@@ -92,6 +97,7 @@ impl Context {
 
     pub fn begin_request(&mut self) {
         self.pace = Pace::new(&self.view);
+        self.sandbox.temp_names.clear();
     }
 
     pub fn begin_statement(&mut self) {

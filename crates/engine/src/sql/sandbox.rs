@@ -7,9 +7,12 @@
 //!
 //! SQLite does not ask about everything, so the process's safety does not rest on this. Our
 //! [build of it](roost_sqlite) has no file, pointer, extension or shared setting for SQL to reach.
+use std::ffi::{CStr, c_int};
+
 use roost_breaks::broken;
 
-use super::{Kind, settings};
+use super::usage::TempNames;
+use super::{Kind, Setting, Usage, settings};
 use crate::blame::Reach;
 
 /// These take an argument, yet only read, or change only the database's own pages.
@@ -81,6 +84,17 @@ pub enum Verdict {
     Deny,
 }
 
+/// Which statements may fire the actions of foreign keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum KeyActions {
+    All,
+    /// DROP TABLE ignores the table's children, as it would with foreign keys off.
+    #[default]
+    NotForDrop,
+    /// The same, and any other statement fails if an action changes a row.
+    Refused,
+}
+
 /// What is run in place of a pragma whose own answer would be about the connection.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum StandIn {
@@ -97,12 +111,9 @@ pub(super) struct Asked {
     /// It is such a one, and was compiled as if it did nothing.
     pub sets_flag: bool,
     pub stand_in: Option<StandIn>,
-    /// Whether it wants them on, if it sets them.
-    pub foreign_keys: Option<bool>,
-    /// It drops a table, and a foreign key's action would change the rows of another.
-    pub drop_cascades: bool,
-    /// SQLite is compiling that DROP again as it runs, since the schema changed while it waited.
-    drops_again: bool,
+    pub usage: Usage,
+    /// It was stopped as it ran, for [`KeyActions::Refused`].
+    pub key_action_refused: bool,
     /// It may commit new statistics, or a merged search index, although SQLite calls it a read.
     pub optimizes: bool,
     /// Its own text shows that, so it counts as a write whatever the schema is.
@@ -132,10 +143,8 @@ pub struct Sandbox {
     /// SQL, or that same statement again.
     pub(super) compiling: bool,
     pub(super) asked: Asked,
-    /// By the statement that is being compiled.
-    dropped_table: Option<String>,
-    /// The statement must fail if [it would cascade](Self::latest_drop_cascades) by then.
-    pub refuses_cascade: bool,
+    /// Set before each statement.
+    pub key_actions: KeyActions,
     /// Only BEGIN, COMMIT and ROLLBACK may be compiled, so that nothing else takes effect by being compiled.
     pub only_controls: bool,
     /// The request has a connection that its stream kept, which no other copy of it can get.
@@ -151,6 +160,7 @@ pub struct Sandbox {
     pub may_have_added_statistics: bool,
     pub may_have_changed_statistics: bool,
     used_temp: bool,
+    pub(super) temp_names: TempNames,
     pub made_temp_search_table: bool,
     tainted: bool,
 }
@@ -184,7 +194,7 @@ impl Sandbox {
     }
 
     pub fn forget_asked(&mut self) {
-        (self.asked, self.dropped_table) = (Asked::default(), None);
+        self.asked = Asked::default();
     }
 
     pub fn note_named_optimizer(&mut self) {
@@ -213,15 +223,15 @@ impl Sandbox {
         self.asked.writes = true;
     }
 
-    pub fn note_drop(&mut self, table: &str) {
-        self.asked.drops_again =
-            self.dropped_table.replace(table.to_owned()).is_some_and(|it| it == table);
+    /// For a DROP TABLE that would first delete the table's rows, and so reach their children.
+    pub fn judge_parent_drop(&self) -> Verdict {
+        if self.key_actions == KeyActions::All { Verdict::Allow } else { Verdict::Ignore }
     }
 
-    /// A DROP fires no trigger, so only a foreign key takes it to another table that is not SQLite's own.
-    pub fn note_change(&mut self, table: &str) {
-        self.asked.drop_cascades |= (self.dropped_table.as_ref())
-            .is_some_and(|dropped| dropped != table && !table.starts_with("sqlite_"));
+    /// For a foreign key's action that has just changed a row.
+    pub fn judge_key_action(&mut self) -> Verdict {
+        self.asked.key_action_refused = self.key_actions == KeyActions::Refused;
+        if self.asked.key_action_refused { Verdict::Deny } else { Verdict::Allow }
     }
 
     /// Of the statement that was compiled last, as far as SQLite got with it.
@@ -230,16 +240,21 @@ impl Sandbox {
     }
 
     /// The same.
-    pub fn latest_foreign_keys(&self) -> Option<bool> {
-        self.asked.foreign_keys
+    pub fn latest_usage(&self) -> Usage {
+        self.asked.usage
     }
 
-    /// The same.
-    pub fn latest_drop_cascades(&self) -> bool {
-        self.asked.drop_cascades
+    /// Updates [`Self::latest_usage`], unless the engine's own SQL is running.
+    pub fn note_usage(&mut self, code: c_int, texts: [Option<&CStr>; 3], is_indirect: bool) {
+        if !self.trusted {
+            let usage = &mut self.asked.usage;
+            usage.note(code, texts.map(Option::unwrap_or_default), &mut self.temp_names);
+            usage.is_indirect |= is_indirect;
+            usage.may_read_temp |= is_indirect && self.used_temp;
+        }
     }
 
-    /// The same.
+    /// Of the statement that was compiled last.
     pub fn latest_optimizes(&self) -> bool {
         self.asked.optimizes
     }
@@ -271,9 +286,6 @@ impl Sandbox {
             self.tainted |= kind == Kind::Pragma;
             return Verdict::Deny;
         }
-        if self.refuses_cascade && self.asked.drops_again && self.asked.drop_cascades {
-            return Verdict::Deny;
-        }
         match action {
             // VACUUM attaches a nameless scratch database when it runs.
             Action::Attach { file: Some("") } if !self.compiling => self.allow_and_taint(),
@@ -288,6 +300,7 @@ impl Sandbox {
             Action::Other(_, Leaves::Anything) => self.allow_and_taint(),
             Action::Other(_, Leaves::TempObject) => {
                 self.used_temp = true;
+                self.asked.usage.adds_to_temp = true;
                 Verdict::Allow
             }
         }
@@ -318,9 +331,10 @@ impl Sandbox {
             }
             _ if HARMLESS_PRAGMAS.contains(&name) => self.allow_and_taint(),
             _ if HABIT_PRAGMAS.contains(&name) => Verdict::Ignore,
-            _ if settings::is_flag(name) => {
+            _ if let Some(setting) = Setting::named(name) => {
+                self.asked.usage.sets = Some(setting);
                 if name == "foreign_keys" {
-                    self.asked.foreign_keys = value.map(settings::is_on);
+                    self.asked.usage.foreign_keys = value.map(settings::is_on);
                 }
                 if self.compiling {
                     self.asked.sets_flag = true;

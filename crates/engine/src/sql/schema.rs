@@ -54,16 +54,45 @@ pub fn refresh_schema(connection: &Connection) -> Result<(), SqliteError> {
 
 /// A stream whose TEMP objects have all been dropped or rolled back has nothing to lose with its connection.
 pub fn forget_empty_temp(connection: &Connection) {
+    let used_temp = connection.context().sandbox.used_temp();
+    if used_temp && connection.is_autocommit() && matches!(is_temp_empty(connection), Ok(true)) {
+        connection.context().sandbox.handle_temp_emptied();
+    }
+}
+
+pub fn is_temp_empty(connection: &Connection) -> Result<bool, SqliteError> {
     let contents = [
         "SELECT count(*) FROM temp.sqlite_schema",
         "PRAGMA temp.user_version",
         "PRAGMA temp.application_id",
     ];
-    let is_nothing = |sql| matches!(run_own(connection, sql), Ok(Some(0)));
-    let used_temp = connection.context().sandbox.used_temp();
-    if used_temp && connection.is_autocommit() && contents.into_iter().all(is_nothing) {
-        connection.context().sandbox.handle_temp_emptied();
-    }
+    contents
+        .iter()
+        .try_fold(true, |is_empty, sql| Ok(is_empty && run_own(connection, sql)? == Some(0)))
+}
+
+pub fn has_temp_trigger(connection: &Connection) -> Result<bool, SqliteError> {
+    Ok(run_own(connection, "SELECT 1 FROM temp.sqlite_schema WHERE type = 'trigger'")?.is_some())
+}
+
+/// Whether a TEMP table or view has the name of a permanent one.
+///
+/// It asks the compiler about each name. A query of `main.sqlite_schema` would give an open
+/// transaction its snapshot before the client's first read does.
+pub fn temp_hides_a_name(connection: &Connection) -> Result<bool, SqliteError> {
+    const PROBES: &str = "SELECT format('CREATE TABLE main.\"%w\"(x)', name) \
+        FROM temp.sqlite_schema WHERE type IN ('table', 'view') AND substr(name, 1, 7) != 'sqlite_'";
+    with_own(connection, PROBES, |mut probes| {
+        while probes.step()? {
+            let Some(ValueRef::Text(probe)) = probes.row().next() else { continue };
+            match connection.compile(&String::from_utf8_lossy(probe)) {
+                Err(error) if may_leave_a_trace(&error) => return Err(error),
+                Err(error) if error.message.ends_with("already exists") => return Ok(true),
+                _ => {}
+            }
+        }
+        Ok(false)
+    })
 }
 
 /// Of the schema that the connection has parsed. Counting it takes time in proportion.

@@ -3,9 +3,9 @@
 use roost_format::TxId;
 use serde::{Deserialize, Serialize};
 
-use super::run_own;
 use super::schema::read_header;
 use super::statement::with_own;
+use super::{Kind, Ran, run_own};
 use crate::pages::ChangeCounter;
 use crate::vfs::{Connection, SqliteError};
 
@@ -16,33 +16,71 @@ struct Flag {
     pragma: &'static str,
     query: &'static str,
     default: bool,
+    /// Whether it can change the result of a statement. `None` if it changes that of none.
+    applies_to: Option<fn(Ran) -> bool>,
+}
+
+macro_rules! flag {
+    ($pragma:literal, $default:literal, $applies_to:expr) => {
+        Flag {
+            pragma: $pragma,
+            query: concat!("PRAGMA ", $pragma),
+            default: $default,
+            applies_to: $applies_to,
+        }
+    };
 }
 
 /// The pragmas that a stream may set. Batons refer to them by position, so only append.
 const FLAGS: [Flag; 10] = [
-    Flag { pragma: "defer_foreign_keys", query: "PRAGMA defer_foreign_keys", default: false },
-    // On, as in libSQL's server.
-    Flag { pragma: "foreign_keys", query: "PRAGMA foreign_keys", default: true },
-    Flag { pragma: "recursive_triggers", query: "PRAGMA recursive_triggers", default: false },
-    Flag { pragma: "query_only", query: "PRAGMA query_only", default: false },
-    Flag { pragma: "legacy_alter_table", query: "PRAGMA legacy_alter_table", default: false },
-    Flag { pragma: "automatic_index", query: "PRAGMA automatic_index", default: true },
-    Flag { pragma: "trusted_schema", query: "PRAGMA trusted_schema", default: true },
-    Flag { pragma: "case_sensitive_like", query: "SELECT 'a' NOT LIKE 'A'", default: false },
+    flag!("defer_foreign_keys", false, Some(|ran| ran.writes)),
+    // On, as in libSQL's server. Migration tools send OFF on a stream of its own, so that is
+    // accepted, and `stream::foreign_keys` prevents the harm.
+    flag!("foreign_keys", true, None),
+    flag!("recursive_triggers", false, Some(changes_rows)),
+    flag!("query_only", false, Some(|ran| ran.writes || ran.usage.reads_a_table)),
+    flag!("legacy_alter_table", false, Some(|ran| ran.usage.alters_a_table)),
+    flag!("automatic_index", true, None),
+    flag!("trusted_schema", true, None),
     Flag {
-        pragma: "ignore_check_constraints",
-        query: "PRAGMA ignore_check_constraints",
-        default: false,
+        query: "SELECT 'a' NOT LIKE 'A'",
+        ..flag!("case_sensitive_like", false, Some(|ran| ran.usage.calls_like))
     },
-    Flag {
-        pragma: "reverse_unordered_selects",
-        query: "PRAGMA reverse_unordered_selects",
-        default: false,
-    },
+    flag!(
+        "ignore_check_constraints",
+        false,
+        Some(|ran| changes_rows(ran) || ran.usage.alters_a_table)
+    ),
+    flag!("reverse_unordered_selects", false, Some(|ran| ran.usage.reads_a_table)),
 ];
 
-pub fn is_flag(pragma: &str) -> bool {
-    FLAGS.iter().any(|flag| flag.pragma == pragma)
+fn changes_rows(ran: Ran) -> bool {
+    ran.writes && matches!(ran.kind, Kind::Delete | Kind::Change)
+}
+
+/// One of [`FLAGS`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Setting(usize);
+
+impl Setting {
+    pub(super) fn named(pragma: &str) -> Option<Self> {
+        FLAGS.iter().position(|flag| flag.pragma == pragma).map(Self)
+    }
+
+    pub fn changes_results(self) -> bool {
+        FLAGS[self.0].applies_to.is_some()
+    }
+
+    /// Whether it could have changed the statement's result.
+    pub fn applies_to(self, ran: Ran) -> bool {
+        FLAGS[self.0].applies_to.is_some_and(|applies_to| applies_to(ran))
+    }
+
+    /// Whether it differs from a new stream's.
+    pub fn is_changed(self, connection: &Connection) -> Result<bool, SqliteError> {
+        let Flag { query, default, .. } = FLAGS[self.0];
+        Ok((run_own(connection, query)? == Some(1)) != default)
+    }
 }
 
 /// Of a flag's value. In a transaction SQLite ignores `foreign_keys`, and so cannot be asked what it was set to.
@@ -66,12 +104,25 @@ impl Flags {
     }
 
     fn read(connection: &Connection) -> Result<Self, SqliteError> {
-        FLAGS.iter().enumerate().try_fold(Self(0), |flags, (index, flag)| {
-            let on = run_own(connection, flag.query)? == Some(1);
-            Ok(Self(flags.0 | u32::from(on != flag.default) << index))
+        (0..FLAGS.len()).try_fold(Self(0), |flags, index| {
+            Ok(Self(flags.0 | u32::from(Setting(index).is_changed(connection)?) << index))
         })
     }
 }
+
+/// A stream's latest `PRAGMA foreign_keys`, even if SQLite ignored it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeysPragma {
+    Unsaid = 0,
+    On = 1,
+    Off = 2,
+    /// It made its caller [expect them off](crate::Request::expect_foreign_keys_off), and the stream
+    /// has not written since.
+    UnusedOff = 3,
+}
+
+/// A baton has its [`KeysPragma`] in the top two bits of its flags, which older releases ignore.
+const KEYS_PRAGMA_SHIFT: u32 = u32::BITS - 2;
 
 /// SQL's `changes()` and `total_changes()`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,13 +178,22 @@ impl Settings {
     }
 
     pub(super) fn flags(&self) -> Flags {
-        self.flags
+        Flags(self.flags.0 & ((1 << KEYS_PRAGMA_SHIFT) - 1))
+    }
+
+    pub fn keys_pragma(&self) -> KeysPragma {
+        use KeysPragma::{Off, On, Unsaid, UnusedOff};
+        [Unsaid, On, Off, UnusedOff][(self.flags.0 >> KEYS_PRAGMA_SHIFT) as usize]
+    }
+
+    pub fn with_keys_pragma(self, pragma: KeysPragma) -> Self {
+        Self { flags: Flags(self.flags().0 | (pragma as u32) << KEYS_PRAGMA_SHIFT), ..self }
     }
 
     /// The connection is new, or has these flags already. Turning a flag back would not undo all
     /// that it did: after `case_sensitive_like`, for one, no index may use LIKE.
     pub(super) fn apply(&self, connection: &Connection) -> Result<(), SqliteError> {
-        let present = std::mem::replace(&mut connection.context().flags, self.flags);
+        let present = std::mem::replace(&mut connection.context().flags, self.flags());
         for (index, flag) in FLAGS.iter().enumerate() {
             if self.flags.is_changed(index) != present.is_changed(index) {
                 let on = flag.default != self.flags.is_changed(index);

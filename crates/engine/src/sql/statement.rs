@@ -72,7 +72,7 @@ pub fn compile<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c
     let mut statement = compile_afresh(connection, sql)?;
     let asked = connection.context().sandbox.asked;
     let is_rare = asked.optimizes || matches!(statement.kind(), Kind::Unknown | Kind::Schema);
-    if !asked.pragma && !is_rare && !statement.is_explain() {
+    if !asked.pragma && !asked.usage.touches_temp() && !is_rare && !statement.is_explain() {
         statement.cache_as(sql);
     }
     Ok(statement)

@@ -4,10 +4,11 @@ use std::fmt;
 
 use bytes::Bytes;
 use roost_format::{Changes, TxId};
-use roost_hrana::Reply;
+use roost_hrana::{Place, Reply, Unkept};
 use roost_protocol::scheduler::memory::Use;
 
 use super::baton::{Baton, Hold};
+use super::foreign_keys::ForeignKeys;
 use super::runner::{Runner, Status, Trace, check_reply_size};
 use super::table::Answer;
 use super::ticket::{Destination, Ticket};
@@ -28,7 +29,8 @@ pub struct Executed {
     /// Present if the request committed, or tried to write in a transaction that has ended. The
     /// reply is true only once this is published.
     pub write: Option<Write>,
-    /// Whether its client wants foreign keys on, if a pragma has said.
+    /// Whether its caller now takes foreign keys to be on for new streams, if the request has said.
+    /// See [`Request::expect_foreign_keys_off`].
     pub foreign_keys: Option<bool>,
 }
 
@@ -131,7 +133,7 @@ pub fn run(
     holds.iter().try_for_each(|holds| suspect.check(holds))?;
     let may_share = holds.as_ref().is_none_or(|holds| !holds.isolates(&suspect.evidence()));
     let mut may_step_aside = held.is_none() && turn.is_none();
-    let mut overran = Vec::new();
+    let (mut overran, mut refused) = (Vec::new(), None);
     loop {
         let is_fresh = held.is_none();
         let status = match request.baton.hold {
@@ -162,8 +164,9 @@ pub fn run(
         let mut baton = request.baton.clone();
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
         reply.set_finite_floats(request.finite_floats);
-        let mut runner = Runner::new(&connection, status, lost_temp, is_fresh, &overran);
-        runner.expects_keys_off = request.expects_keys_off;
+        let keys = ForeignKeys::new(baton.settings.keys_pragma(), request.expects_keys_off);
+        let mut runner = Runner::new(&connection, status, lost_temp, is_fresh, &overran, keys);
+        runner.refused = refused;
         if let (Hold::Connection { stream, .. }, true) = (request.baton.hold, is_fresh) {
             runner.was_reclaimed = ticket.shared.state.lock().streams.was_reclaimed(stream);
         }
@@ -178,7 +181,12 @@ pub fn run(
             overran.push(trace.place);
             continue;
         }
-        if !trace.overtaken {
+        if let Some(unkept) = trace.unkept {
+            // Nothing behind a statement that fails may commit, so this run's commits go with its
+            // connection. If the stream had kept that, no statement can be run again.
+            let place = if is_fresh { unkept.place } else { Place::default() };
+            refused = Some(Unkept { place, ..unkept });
+        } else if !trace.overtaken {
             return finish(ticket, request.caller, connection, trace, baton, reply).map(Some);
         }
         // Nothing can overtake a run that has the turn from its start.
@@ -216,7 +224,7 @@ fn finish(
     let settings = settings.or(Err(ExecuteError::Busy))?;
 
     baton.sequence = baton.sequence.wrapping_add(1);
-    baton.settings = settings;
+    baton.settings = settings.with_keys_pragma(trace.foreign_keys.pragma());
     let destination = destination(&ticket, &connection, trace, baton.sequence, &reply)?;
     let shared = &ticket.shared;
     baton.hold = match destination {
@@ -243,7 +251,7 @@ fn finish(
         finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
         None
     };
-    Ok(Executed { reply, saw, write, foreign_keys: trace.foreign_keys })
+    Ok(Executed { reply, saw, write, foreign_keys: trace.foreign_keys.news() })
 }
 
 fn keeps_temp(connection: &Connection, trace: Trace) -> bool {

@@ -5,6 +5,8 @@
 
 mod baton;
 mod finish;
+mod foreign_keys;
+mod leftovers;
 mod runner;
 mod table;
 mod ticket;

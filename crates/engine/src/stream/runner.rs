@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use roost_breaks::broken;
 use roost_hrana::{
-    Batch, Description, Effect, Error, NamedArg, Notice, Reply, Rows, Sql, Statement,
-    StreamRequest, Value,
+    Batch, Description, Effect, Error, NamedArg, Notice, Place, Reply, Rows, Sql, Statement,
+    StreamRequest, StreamState, Unkept, Value,
 };
 
-use crate::sql::{self, Failure, Intent, Kind, Transaction};
+use super::foreign_keys::ForeignKeys;
+use super::leftovers::{Leftovers, Origin};
+use crate::sql::{self, Failure, Intent, Kind, Ran, Transaction};
 use crate::vfs::{self, Connection, codes};
 use crate::{BadRequest, ExecuteError};
 
@@ -21,14 +23,6 @@ pub enum Status {
     /// Every statement fails until the client ends the transaction that it believes is open.
     LostTransaction,
     Closed,
-}
-
-/// Where a statement is in its pipeline.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Place {
-    request: usize,
-    /// In a batch or a sequence.
-    step: usize,
 }
 
 /// What a pipeline did, apart from its commits.
@@ -45,8 +39,10 @@ pub struct Trace {
     /// A copy of the request could commit: a statement wrote or was meant to, and its transaction
     /// has ended, or might have in that copy.
     pub tried_to_write: bool,
-    /// Whether the client wants foreign keys on, if a pragma has said.
-    pub foreign_keys: Option<bool>,
+    pub foreign_keys: ForeignKeys,
+    /// The close dropped the effect of a statement that the reply calls a success. The run must be
+    /// given up, and redone with this as [`Runner::refused`].
+    pub unkept: Option<Unkept>,
     /// Another writer came between a transaction's read and its write, and the run was cut short.
     pub overtaken: bool,
     /// How far the run got.
@@ -61,9 +57,10 @@ pub struct Runner<'a> {
     overran: &'a [Place],
     /// The stream was ended for its memory.
     pub was_reclaimed: bool,
-    /// See [`Request::expect_foreign_keys_off`](crate::Request::expect_foreign_keys_off).
-    pub expects_keys_off: bool,
+    /// An earlier run found that this statement comes to nothing. It fails, as do all behind it.
+    pub refused: Option<Unkept>,
     trace: Trace,
+    leftovers: Leftovers,
     /// Its transaction was lost before the request came.
     came_lost: bool,
     wrote_in_transaction: bool,
@@ -82,8 +79,6 @@ pub struct Runner<'a> {
     halted: Option<Error>,
     /// It was halted by a failed BEGIN and has refused nothing yet, so another BEGIN can take that one's place.
     may_begin_again: bool,
-    /// The latest statement turned foreign keys off.
-    turned_keys_off: bool,
     /// No statement comes between the present one, or the present script, and the stream's close.
     is_last: bool,
 }
@@ -95,6 +90,7 @@ impl<'a> Runner<'a> {
         lost_temp: bool,
         is_fresh: bool,
         overran: &'a [Place],
+        foreign_keys: ForeignKeys,
     ) -> Self {
         // That a transaction is lost is a claim about the database, and so must pass the gate.
         let touched_data = status == Status::LostTransaction;
@@ -105,7 +101,8 @@ impl<'a> Runner<'a> {
             ended_transaction: false,
             touched_data,
             tried_to_write: false,
-            foreign_keys: None,
+            foreign_keys,
+            unkept: None,
             overtaken: false,
             place: Place::default(),
         };
@@ -114,8 +111,9 @@ impl<'a> Runner<'a> {
             is_fresh,
             overran,
             was_reclaimed: false,
-            expects_keys_off: false,
+            refused: None,
             trace,
+            leftovers: Leftovers::default(),
             came_lost: status == Status::LostTransaction,
             wrote_in_transaction: false,
             may_have_diverged: false,
@@ -124,7 +122,6 @@ impl<'a> Runner<'a> {
             is_conditional: false,
             halted: None,
             may_begin_again: false,
-            turned_keys_off: false,
             is_last: false,
         }
     }
@@ -135,7 +132,8 @@ impl<'a> Runner<'a> {
         stored: &mut BTreeMap<i32, String>,
         reply: &mut Reply,
     ) -> Trace {
-        let last = last_before_close(requests);
+        let close = requests.iter().position(|request| matches!(request, StreamRequest::Close));
+        let last = close.and_then(|close| requests[..close].iter().rposition(has_statements));
         for (index, request) in requests.iter().enumerate() {
             if !self.may_go_on(reply.bytes()) {
                 break;
@@ -169,7 +167,12 @@ impl<'a> Runner<'a> {
                     stored.remove(id);
                     reply.plain("close_sql", Ok(()));
                 }
-                StreamRequest::GetAutocommit => reply.autocommit(self.is_autocommit()),
+                StreamRequest::GetAutocommit => {
+                    // Clients ask just before they close, and keep the answer for their next stream.
+                    let is_closing = close.is_some() && last < Some(index);
+                    reply
+                        .autocommit(is_closing || self.refusal().is_some() || self.is_autocommit());
+                }
                 StreamRequest::Close => {
                     self.close();
                     reply.plain("close", Ok(()));
@@ -178,8 +181,9 @@ impl<'a> Runner<'a> {
         }
         if self.halted.is_some() {
             reply.add_notice(Notice::Halted);
-        } else if self.turned_keys_off {
-            reply.add_notice(Notice::ForeignKeysOff);
+        }
+        if self.trace.status == Status::Open {
+            reply.add_unkept(self.unkept());
         }
         self.trace
     }
@@ -247,7 +251,7 @@ impl<'a> Runner<'a> {
             }
         }
         let effect = outcome?;
-        self.check_keys_stay_off().map(|()| effect)
+        self.check_kept(self.trace.place).map(|()| effect)
     }
 
     fn sequence(&mut self, script: &str) -> Result<(), Error> {
@@ -282,27 +286,35 @@ impl<'a> Runner<'a> {
             self.trace.place.step += 1;
             self.is_conditional = !self.is_autocommit();
         }
-        self.check_keys_stay_off()
+        self.check_kept(Place { step: 0, ..self.trace.place })
     }
 
-    /// Some clients give each statement outside a transaction a stream of its own. Told that foreign
-    /// keys were off, a migration would go on to drop a table, and so delete all its children's rows.
-    fn check_keys_stay_off(&mut self) -> Result<(), Error> {
-        if self.is_last && std::mem::take(&mut self.turned_keys_off) {
-            return Err(Error::foreign_keys_stay_on());
+    /// Fails the statement or script that began at `start`, if the close is next and will drop its
+    /// effect. Most such failures are found here, which saves a second run and keeps the pipeline's
+    /// earlier results.
+    fn check_kept(&mut self, start: Place) -> Result<(), Error> {
+        match self.is_last.then(|| self.unkept()).flatten() {
+            Some(Unkept { state, place, has_committed: false }) if place >= start => {
+                self.leftovers = Leftovers::default();
+                Err(state.dropped())
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 
-    /// The same harm, when the pragma was in a transaction, or on an earlier stream that went on.
-    fn check_drop(&mut self) -> Result<(), Error> {
-        let is_unforeseen = self.trace.foreign_keys.map_or(self.expects_keys_off, |are_on| !are_on);
-        self.connection.context().sandbox.refuses_cascade = is_unforeseen;
-        if is_unforeseen && self.connection.context().sandbox.latest_drop_cascades() {
-            self.trace.touched_data = true;
-            return Err(Error::drop_would_cascade());
+    /// The first statement that would come to nothing if the stream were closed now.
+    fn unkept(&self) -> Option<Unkept> {
+        let is_given_up = self.connection.context().view.failure().is_some();
+        if is_given_up || self.trace.overtaken || self.refused.is_some() {
+            return None;
         }
-        Ok(())
+        self.connection.context().trail.blame_request();
+        self.leftovers.first(self.connection).inspect_err(|_| self.fail(ExecuteError::Busy)).ok()?
+    }
+
+    /// Why the present statement must fail, if it is [refused](Self::refused).
+    fn refusal(&self) -> Option<StreamState> {
+        self.refused.filter(|it| it.place <= self.trace.place).map(|it| it.state)
     }
 
     /// It works in a lost transaction too, since some clients describe a ROLLBACK before they send it.
@@ -350,6 +362,7 @@ impl<'a> Runner<'a> {
 
     fn close(&mut self) {
         self.connection.context().trail.blame_request();
+        self.trace.unkept = self.unkept();
         if !self.connection.is_autocommit() {
             self.own("ROLLBACK");
         }
@@ -365,8 +378,12 @@ impl<'a> Runner<'a> {
         named_args: &[NamedArg],
         out: Option<(&mut Rows<'_>, bool)>,
     ) -> Result<Effect, Error> {
+        if let Some(state) = self.refusal() {
+            return Err(state.dropped());
+        }
         self.begin_statement()?;
-        let (connection, status) = (self.connection, self.trace.status);
+        self.connection.context().sandbox.key_actions = self.trace.foreign_keys.actions();
+        let status = self.trace.status;
         let (was_autocommit, is_halting) = (self.is_autocommit(), self.is_halting());
         // Neither a full reply nor a lost transaction may keep a client from ending its transaction.
         let room = out.as_ref().map_or(Ok(()), |(rows, _)| rows.check_size());
@@ -386,24 +403,26 @@ impl<'a> Runner<'a> {
         let outcome = match room {
             Err(too_large) if !kind.ends_transaction() => Err(too_large.into()),
             _ => (self.check_status(status, kind, compiled.is_ok()))
-                .and_then(|()| self.check_drop())
                 .and_then(|()| self.run_compiled(compiled, kind, args, named_args, out)),
-        };
-        // The sandbox may have refused a DROP that SQLite compiled again.
-        let outcome = match outcome {
-            Err(error) if error.code == "SQLITE_AUTH" => self.check_drop().and(Err(error)),
-            outcome => outcome,
         };
         if let (Err(error), true) = (&outcome, was_autocommit && kind.begins_transaction()) {
             self.halt_behind_begin(error);
         }
-        let foreign_keys = (connection.context().sandbox.latest_foreign_keys())
-            .filter(|_| outcome.is_ok() && kind == Kind::Pragma);
-        self.turned_keys_off =
-            foreign_keys.is_some() && was_autocommit && !connection.enforces_foreign_keys();
-        self.trace.foreign_keys = foreign_keys.or(self.trace.foreign_keys);
         self.end_stray_read();
-        outcome
+        outcome.map_err(|error| self.mention_close(error, kind))
+    }
+
+    /// Adds what the client's closing of streams has to do with the error of a stream's last statement.
+    fn mention_close(&self, mut error: Error, kind: Kind) -> Error {
+        if self.is_last && !self.connection.is_autocommit() {
+            // In SQLite the transaction would go on, even after a failed COMMIT.
+            error.message += "; the client closed its stream, so the transaction was rolled back";
+        } else if self.is_last && kind.ends_transaction() && error.code == "SQLITE_ERROR" {
+            // npm's `libsql` reports its ROLLBACK's error in place of the one that caused it.
+            error.message += "; if one was begun, an error or the close of its stream has ended it. \
+                Some clients close it when they run a statement that was prepared before the BEGIN";
+        }
+        error
     }
 
     /// A rollback keeps its snapshot if a virtual table has a blob open then, as an R-tree does once
@@ -460,6 +479,8 @@ impl<'a> Runner<'a> {
         let optimizes = connection.context().sandbox.latest_optimizes();
         let mut writes = kind.may_write() || optimizes;
         let has_compiled = compiled.is_ok();
+        let has_columns = compiled.as_ref().is_ok_and(|it| it.columns().next().is_some());
+        let origin = Origin::now(connection, self.trace.place);
         let outcome = compiled.and_then(|mut statement| {
             let is_readonly = statement.is_readonly();
             if !is_readonly {
@@ -495,9 +516,17 @@ impl<'a> Runner<'a> {
             writes &= has_compiled || error.code != "SQLITE_ERROR";
             error
         });
+        if outcome.is_ok() {
+            let usage = connection.context().sandbox.latest_usage();
+            let ran = Ran { kind, writes, has_columns, usage };
+            self.leftovers.handle_success(connection, origin, ran);
+            self.trace.foreign_keys.handle_success(ran);
+        } else {
+            self.leftovers.handle_failure(self.trace.place, kind);
+        }
         self.wrote_in_transaction |= writes && connection.context().view.may_write();
         if self.may_have_diverged && !connection.context().view.caller_is_read_only {
-            let may_commit = kind == Kind::Savepoint { opens: false } && self.wrote_in_transaction;
+            let may_commit = kind.ends_savepoint() && self.wrote_in_transaction;
             self.trace.tried_to_write |= writes || may_commit;
         }
         self.may_have_diverged |= self.is_conditional && kind.begins_transaction();
@@ -538,13 +567,13 @@ impl<'a> Runner<'a> {
         let is_as_asked = match (transaction, &outcome) {
             (Transaction::None, _) => is_autocommit || outcome.is_ok() && kind.begins_transaction(),
             (Transaction::Open, Ok(_)) if is_autocommit => {
-                matches!(kind, Kind::Commit | Kind::Savepoint { opens: false })
+                kind == Kind::Commit || kind.ends_savepoint()
             }
             (Transaction::Open, Ok(_)) => true,
             (Transaction::Open, Err(failure)) => {
                 // SQLite undoes nothing for a read that is stopped. Yet FTS4's `optimize()` writes,
                 // and a savepoint may have been rolled back in part.
-                let changes = wrote_as_a_read || matches!(kind, Kind::Savepoint { .. });
+                let changes = wrote_as_a_read || matches!(kind, Kind::Savepoint(_));
                 let is_torn = changes && failure.may_leave_a_trace();
                 !is_autocommit && !is_torn && kind != Kind::Rollback
             }
@@ -626,7 +655,7 @@ impl<'a> Runner<'a> {
             "SQLITE_ERROR" | "SQLITE_CONSTRAINT" | "RESPONSE_TOO_LARGE" => true,
             // Compiling a view or connecting a virtual table can end so.
             "SQLITE_NOMEM" | "SQLITE_INTERRUPT" | "SQLITE_CORRUPT" => true,
-            "PRAGMA_WITHOUT_EFFECT" => true,
+            sql::KEYS_ARE_ON | StreamState::ERROR_CODE => true,
             "TRANSACTION_LOST" => !self.came_lost,
             "STREAM_EXPIRED" => false,
             _ => self.halted.is_some(),
@@ -773,11 +802,9 @@ pub fn check_reply_size(connection: &Connection, bytes: usize) -> Result<(), Exe
     Err(error)
 }
 
-/// The last request with statements, if the pipeline closes its stream.
-fn last_before_close(requests: &[StreamRequest]) -> Option<usize> {
-    use StreamRequest::{Batch, Close, Execute, Sequence};
-    let close = requests.iter().position(|request| matches!(request, Close))?;
-    requests[..close].iter().rposition(|it| matches!(it, Execute(_) | Batch(_) | Sequence(_)))
+fn has_statements(request: &StreamRequest) -> bool {
+    use StreamRequest::{Batch, Execute, Sequence};
+    matches!(request, Execute(_) | Batch(_) | Sequence(_))
 }
 
 fn text<'a>(sql: &'a Sql, stored: &'a BTreeMap<i32, String>) -> Result<&'a str, Error> {

@@ -131,14 +131,6 @@ impl Connection {
         unsafe { ffi::sqlite3_get_autocommit(self.db) != 0 }
     }
 
-    pub fn enforces_foreign_keys(&self) -> bool {
-        let (leave_as_it_is, mut is_on): (c_int, c_int) = (-1, 0);
-        let option = ffi::SQLITE_DBCONFIG_ENABLE_FKEY;
-        // SAFETY: the connection is open, and the option is given the arguments that SQLite documents.
-        unsafe { ffi::sqlite3_db_config(self.db, option, leave_as_it_is, &raw mut is_on) };
-        is_on != 0
-    }
-
     pub fn has_vector_table(&self) -> bool {
         // SAFETY: the connection is open, and the name is a string.
         unsafe { roost_sqlite::sqlite3_module_in_use(self.db, hooks::VECTOR_MODULE.as_ptr()) != 0 }

@@ -5,10 +5,12 @@ use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::{iter, ptr, slice};
 
-use roost_sqlite::{SQLITE_NAMES_OPTIMIZER, SQLITE_PROGRESS_ABANDON};
+use roost_sqlite::{
+    SQLITE_DROP_PARENT, SQLITE_KEY_ACTION, SQLITE_NAMES_OPTIMIZER, SQLITE_PROGRESS_ABANDON,
+};
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use crate::sql::{Action, Context, Kind, Leaves, Pace, Verdict};
+use crate::sql::{Action, Context, Kind, Leaves, Pace, SavepointOp, Verdict};
 
 pub const VECTOR_MODULE: &CStr = c"vec0";
 /// For a callback that is given the connection, and needs its context too.
@@ -104,10 +106,24 @@ unsafe extern "C" fn authorize(
         unsafe { with_context(data, |context| context.sandbox.note_named_optimizer()) };
         return ffi::SQLITE_OK;
     }
+    if matches!(code, SQLITE_DROP_PARENT | SQLITE_KEY_ACTION) {
+        let judge = |Context { sandbox, .. }: &mut Context| match code {
+            SQLITE_DROP_PARENT => sandbox.judge_parent_drop(),
+            _ => sandbox.judge_key_action(),
+        };
+        // SAFETY: SQLite passes back the data that it was given.
+        return code_of(unsafe { with_context(data, judge) });
+    }
     if !view_or_trigger.is_null() {
         // SAFETY: SQLite passes back the data that it was given.
         unsafe { with_context(data, |context| context.sandbox.handle_indirect()) };
     }
+    // SAFETY: each is null or a string that lasts for this call.
+    let texts =
+        [first, second, schema].map(|it| (!it.is_null()).then(|| unsafe { CStr::from_ptr(it) }));
+    let is_indirect = !view_or_trigger.is_null();
+    // SAFETY: SQLite passes back the data that it was given.
+    unsafe { with_context(data, |context| context.sandbox.note_usage(code, texts, is_indirect)) };
     let optimizer = match code {
         ffi::SQLITE_PRAGMA => Some((first, c"optimize")),
         ffi::SQLITE_READ => Some((first, c"pragma_optimize")),
@@ -129,10 +145,7 @@ unsafe extern "C" fn authorize(
     if matches!(code, ffi::SQLITE_READ | ffi::SQLITE_RECURSIVE) {
         return ffi::SQLITE_OK;
     }
-    let [first, second, schema] = [first, second, schema].map(|text| {
-        // SAFETY: each is null or a string that lasts for this call.
-        (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy())
-    });
+    let [first, second, schema] = texts.map(|text| text.map(CStr::to_string_lossy));
     let is_vectors =
         |module: &str| module.as_bytes().eq_ignore_ascii_case(VECTOR_MODULE.to_bytes());
     if code == ffi::SQLITE_CREATE_VTABLE && second.as_deref().is_some_and(is_vectors) {
@@ -155,9 +168,11 @@ unsafe extern "C" fn authorize(
             Action::Pragma { schema, name: first.as_deref().unwrap_or(""), value }
         }
         ffi::SQLITE_FUNCTION | ffi::SQLITE_SELECT => plain(Kind::Other),
-        ffi::SQLITE_SAVEPOINT => {
-            plain(Kind::Savepoint { opens: first.as_deref() == Some("BEGIN") })
-        }
+        ffi::SQLITE_SAVEPOINT => plain(Kind::Savepoint(match first.as_deref() {
+            Some("BEGIN") => SavepointOp::Open,
+            Some("RELEASE") => SavepointOp::Release,
+            _ => SavepointOp::RollBack,
+        })),
         // Creating anything inserts a row into its schema's catalogue.
         ffi::SQLITE_INSERT if schema.as_deref() == Some("temp") => {
             Action::Other(Kind::Change, Leaves::TempObject)
@@ -186,15 +201,14 @@ unsafe extern "C" fn authorize(
         if changes_statistics {
             sandbox.note_statistics(code == ffi::SQLITE_DELETE);
         }
-        match (code, first.as_deref()) {
-            (ffi::SQLITE_DROP_TABLE, Some(table)) => sandbox.note_drop(table),
-            (ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE, Some(table)) => sandbox.note_change(table),
-            _ => {}
-        }
         sandbox.judge(action)
     };
     // SAFETY: SQLite passes back the data that it was given.
-    match unsafe { with_context(data, judge) } {
+    code_of(unsafe { with_context(data, judge) })
+}
+
+fn code_of(verdict: Verdict) -> c_int {
+    match verdict {
         Verdict::Allow => ffi::SQLITE_OK,
         Verdict::Ignore => ffi::SQLITE_IGNORE,
         Verdict::Deny => ffi::SQLITE_DENY,

@@ -7,17 +7,15 @@ use std::time::Duration;
 use futures::future::{join, select};
 use roost_engine::{ExecuteError, Limits};
 use roost_format::PAGE_BYTES;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::sleep;
 
-use crate::harness::{TestDatabase, describe, execute, offload, outcome};
+use crate::harness::{TestDatabase, describe, execute, outcome};
 use crate::socket::Socket;
 
 const LOST: &str = "TRANSACTION_LOST";
 const EXPIRED: &str = "STREAM_EXPIRED";
 const CLOSED: &str = "STREAM_CLOSED";
-const NO_EFFECT: &str = "PRAGMA_WITHOUT_EFFECT";
-const KEYS_OFF: &str = "PRAGMA foreign_keys = OFF";
 const SUM: &str = "SELECT sum(x) FROM t";
 
 /// With `t` as in [`TestDatabase::with_table`], and what `setup` makes.
@@ -378,75 +376,6 @@ async fn nothing_runs_behind_a_script_that_lost_its_transaction_before_the_next_
 }
 
 #[tokio::test(start_paused = true)]
-async fn foreign_keys_cannot_be_turned_off_for_a_stream_that_closes_at_once() {
-    let db = TestDatabase::with_table().await;
-    let script = |sql: &str| json!({"type": "sequence", "sql": sql});
-    let batch = |sql: &[&str]| {
-        let steps = Vec::from_iter(sql.iter().map(|sql| json!({"stmt": {"sql": sql}})));
-        json!({"type": "batch", "batch": {"steps": steps}})
-    };
-    for (mut requests, is_refused) in [
-        (vec![execute(KEYS_OFF)], true),
-        (vec![describe(KEYS_OFF), execute("pragma main.FOREIGN_KEYS(0)")], true),
-        (vec![batch(&[SUM, KEYS_OFF]), json!({"type": "get_autocommit"})], true),
-        (vec![script("PRAGMA foreign_keys = no; -- rebuild")], true),
-        (vec![execute("PRAGMA foreign_keys = ON")], false),
-        (vec![execute("PRAGMA foreign_keys")], false),
-        (vec![execute("BEGIN"), execute(KEYS_OFF)], false),
-        (vec![execute(KEYS_OFF), execute(SUM)], false),
-        (vec![batch(&[KEYS_OFF, SUM])], false),
-        (vec![script("PRAGMA foreign_keys = OFF; SELECT 1;")], false),
-    ] {
-        requests.push(json!({"type": "close"}));
-        let results = Value::from(db.client().send(&requests).await).to_string();
-        assert_eq!(results.contains("\"code\""), is_refused, "{requests:?}: {results}");
-        assert_eq!(results.contains(NO_EFFECT), is_refused);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_socket_that_sees_the_close_too_late_refuses_the_next_stream() {
-    let db = TestDatabase::with_table().await;
-    let mut socket = Socket::new(&db);
-    assert_eq!(socket.all(&[KEYS_OFF], 1).await, [""]);
-    socket.reopen().await;
-    assert_eq!(socket.all(&["DROP TABLE t", "DROP TABLE t"], 1).await, [NO_EFFECT, CLOSED]);
-    for _ in 0..2 {
-        socket.reopen().await;
-        assert_eq!(socket.all(&[KEYS_OFF, SUM], 1).await, ["", "1"]);
-    }
-}
-
-/// The next stream may be that of another task which shares the client.
-#[tokio::test(start_paused = true)]
-async fn a_socket_that_sees_the_close_before_it_answers_refuses_the_pragma_itself() {
-    let db = TestDatabase::with_table().await;
-    let (ask, close) = (json!({"type": "get_autocommit"}), json!({"type": "close_stream"}));
-    for pragma in [execute(KEYS_OFF), json!({"type": "sequence", "sql": KEYS_OFF})] {
-        for meanwhile in [vec![close.clone()], vec![ask.clone(), close.clone()]] {
-            let mut socket = Socket::new(&db);
-            let answers = socket.send_during(&[pragma.clone(), ask.clone()], &meanwhile).await;
-            assert_eq!(answers[0]["error"]["code"], NO_EFFECT, "{pragma}, {meanwhile:?}");
-            socket.reopen().await;
-            assert_eq!(socket.all(&[SUM], 1).await, ["1"]);
-        }
-    }
-    let answers = Socket::new(&db).send_during(&[execute(KEYS_OFF)], &[execute(SUM), close]).await;
-    assert_eq!(Vec::from_iter(answers[..2].iter().map(outcome)), ["", "1"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_question_does_not_make_a_socket_forget_the_pragma() {
-    let db = TestDatabase::with_table().await;
-    for question in [json!({"type": "get_autocommit"}), describe(SUM)] {
-        let mut socket = Socket::new(&db);
-        socket.send(&[execute(KEYS_OFF), question], 1).await;
-        socket.reopen().await;
-        assert_eq!(socket.all(&["DROP TABLE t"], 1).await, [NO_EFFECT]);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_kept_connection_answers_by_the_latest_schema_until_it_has_a_snapshot() {
     for (holder, before) in [
         (&["BEGIN"][..], "SELECT 1"),
@@ -609,27 +538,6 @@ async fn each_transaction_of_a_stream_has_its_own_time() {
         sleep(transaction_idle / 2).await;
     }
     assert_eq!(client.sql("SELECT 1").await, LOST);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_drop_that_waits_behind_the_creation_of_a_child_does_not_cascade_to_it() {
-    for begin in ["SELECT 1", "BEGIN"] {
-        let db = TestDatabase::with_table().await;
-        let (mut other, mut client) = (db.client(), db.client());
-        let child = "CREATE TABLE child(x REFERENCES t(x) ON DELETE CASCADE)";
-        other.all_ok(&["BEGIN", child, "INSERT INTO child VALUES (1)"]).await;
-        client.all_ok(&[begin]).await;
-        let mut request = client.request(&[execute("DROP TABLE t"), execute("COMMIT")]);
-        request.expect_foreign_keys_off();
-        let commit = async {
-            sleep(Duration::from_secs(1)).await;
-            other.all_ok(&["COMMIT"]).await;
-        };
-        let (executed, ()) =
-            join(db.opened.execute(&request, db.new_key(), &offload), commit).await;
-        assert_eq!(outcome(&client.accept(executed.unwrap())[0]), NO_EFFECT, "{begin}");
-        assert_eq!(other.sql("SELECT count(*) FROM child").await, "1");
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -82,13 +82,13 @@ async fn a_pooled_connection_keeps_nothing_of_its_last_stream() {
         execute("CREATE TRIGGER temp.g AFTER INSERT ON t BEGIN SELECT 1; END"),
         execute("CREATE VIRTUAL TABLE temp.f USING fts5(a)"),
     ] {
-        let mut requests = vec![request.clone(), json!({"type": "close"})];
-        // As a stream's last statement it is refused.
-        if request == execute("PRAGMA foreign_keys = OFF") {
-            requests.insert(1, execute("SELECT 1"));
-        }
-        let results = db.client().send(&requests).await;
+        let mut client = db.client();
+        let results = client.send(std::slice::from_ref(&request)).await;
         assert_eq!(results[0]["type"], "ok", "{request}");
+        client.send(&[json!({"type": "close"})]).await;
+        assert_eq!(db.client().sql(probe).await, "0,0,0,1,0,1,0,0,0", "{request}");
+        // Sent with the close, most are refused, but only after they have run.
+        db.client().send(&[request.clone(), json!({"type": "close"})]).await;
         assert_eq!(db.client().sql(probe).await, "0,0,0,1,0,1,0,0,0", "{request}");
     }
 }

@@ -6,11 +6,10 @@
 mod answers;
 mod frames;
 mod message;
+mod retract;
 mod session;
 mod stream;
 mod writer;
-
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,14 +27,10 @@ pub const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
 /// One message, also once its stored SQL has been written out.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 
-/// How long a call's reply should be kept from its [`Session`], while the socket is read on.
-///
-/// A client that gives a pragma a stream of its own sends the close right behind it. If that is
-/// seen before the pragma is answered, the pragma itself can be refused.
-pub fn time_to_see_a_close(reply: &[u8]) -> Option<Duration> {
-    reply
-        .ends_with(br#""notice":"foreign_keys_off","base_url":null}"#)
-        .then_some(Duration::from_millis(250))
+/// Whether a pipeline's reply has an [`Unkept`](crate::Unkept), and so would be different after a close.
+pub fn has_unkept(reply: &[u8]) -> bool {
+    // No other field in that position is an object.
+    reply.ends_with(br#"},"base_url":null}"#)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -55,6 +50,10 @@ pub struct Call {
     pub body: Bytes,
     /// It only lets go of what its stream holds, so it needs no permission.
     pub is_release: bool,
+    /// It is its stream's first statement or script, alone. A client that gives each statement a stream
+    /// sends the close right behind it. So if the reply [`has_unkept`], the socket should be read to
+    /// its end before the [`Session`] gets the reply: see [`Session::rule_out_early_close`].
+    pub may_precede_close: bool,
 }
 
 /// Why a request has no result. Its code says whether it may have been executed.

@@ -8,7 +8,7 @@ use super::answers::Answers;
 use super::stream::{Job, Load, Progress, Stream, no_cursor};
 use super::writer::Writer;
 use super::{Call, CloseCode, CursorId, Farewell, Refusal, Request, RequestId, StreamId};
-use crate::Endpoint;
+use crate::{Endpoint, StreamState};
 
 const MAX_STREAMS: usize = 256;
 /// Several for each stream, so that writers who wait cannot keep out the COMMIT that they wait for.
@@ -31,9 +31,9 @@ pub struct Session {
     stored: BTreeMap<i32, String>,
     stored_bytes: usize,
     answers: Answers,
-    /// A stream turned foreign keys off, was answered, and was then closed. It is too late to refuse
-    /// the pragma, so the next stream that is opened is refused in its place.
-    has_unused_pragma: bool,
+    /// A stream was closed too late for the statement that left this state to be refused. The next
+    /// stream that is opened is refused in its place.
+    dropped: Option<StreamState>,
 }
 
 /// A stream, and what its client has asked of it so far, which the stream may not have reached yet.
@@ -69,7 +69,7 @@ impl Session {
                 Some(entry) => {
                     (entry.is_closing, entry.cursor) = (true, None);
                     self.push(stream, id, Job::Close);
-                    self.note_unused_pragma(stream);
+                    self.note_dropped_state(stream);
                 }
                 None => self.answers.plain(id, "close_stream"),
             },
@@ -126,12 +126,18 @@ impl Session {
     ) {
         self.change(stream, |stream, answers| stream.handle_outcome(outcome, holds, answers));
         self.stirred.insert(stream);
-        self.note_unused_pragma(stream);
+        self.note_dropped_state(stream);
     }
 
-    fn note_unused_pragma(&mut self, stream: StreamId) {
+    /// Says that the socket has been read as far as anything that the client sent together with the
+    /// stream's running call. A close that comes later is then a deliberate rollback.
+    pub fn rule_out_early_close(&mut self, stream: StreamId) {
+        self.change(stream, |stream, _| stream.rule_out_early_close());
+    }
+
+    fn note_dropped_state(&mut self, stream: StreamId) {
         let closing = self.streams.get_mut(&stream).filter(|entry| entry.is_closing);
-        self.has_unused_pragma |= closing.is_some_and(|entry| entry.stream.take_unused_pragma());
+        self.dropped = closing.and_then(|entry| entry.stream.take_unused()).or(self.dropped);
     }
 
     /// Forgets the cursors that have not been used since the last call.
@@ -181,10 +187,7 @@ impl Session {
             return Err(CloseCode::Protocol.because("that stream is open already"));
         }
         if self.streams.len() < MAX_STREAMS {
-            let entry = self.streams.entry(stream).or_default();
-            if std::mem::take(&mut self.has_unused_pragma) {
-                entry.stream.expect_keys_off();
-            }
+            self.streams.entry(stream).or_default().stream.lacks = self.dropped.take();
             self.answers.plain(id, "open_stream");
         } else {
             let message = format!("a socket may have {MAX_STREAMS} streams; close some");

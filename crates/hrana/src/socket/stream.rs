@@ -7,9 +7,9 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::answers::Answers;
-use super::{Call, Refusal, RequestId, StreamId};
+use super::{Call, Refusal, RequestId, StreamId, retract};
 use crate::value::write_json;
-use crate::{Endpoint, Error, Notice};
+use crate::{Endpoint, Error, Notice, StreamState, Unkept};
 
 /// Requests that are waiting go together, and so wait for the bucket once. They also share one
 /// pipeline's limits on time and size, so not too many may.
@@ -19,6 +19,7 @@ const MAX_PIPELINE_BYTES: usize = 1 << 20;
 const FETCH_BYTES: usize = 1 << 20;
 
 const CLOSE: &[u8] = br#"{"type":"close"}"#;
+const AUTOCOMMIT: &[u8] = br#"{"type":"get_autocommit","is_autocommit":true}"#;
 
 pub enum Job {
     /// With the JSON of a pipeline's request.
@@ -74,10 +75,13 @@ pub struct Stream {
     /// It runs no more SQL. Were it to go on after a call that failed or was halted, the statements
     /// that the client had sent behind a BEGIN would each commit by themselves.
     is_broken: bool,
-    /// Its latest statement turned foreign keys off.
-    turned_keys_off: bool,
-    /// Its client believes them off, so its first request is refused, and that breaks it.
-    expects_keys_off: bool,
+    /// How many it has begun.
+    jobs_with_statements: u64,
+    /// Its only request with statements was told that it had left this state, and its client may be
+    /// one that closes the stream and relies on the state all the same.
+    unused: Option<StreamState>,
+    /// Its client believes that it has this state. So its first request is refused, which breaks it.
+    pub lacks: Option<StreamState>,
     waiting: VecDeque<(RequestId, Job)>,
     waiting_bytes: usize,
     running: Option<Running>,
@@ -88,6 +92,8 @@ struct Running {
     endpoint: Endpoint,
     requests: Vec<RequestId>,
     bytes: usize,
+    /// See [`Call::may_precede_close`].
+    may_precede_close: bool,
 }
 
 /// A batch has run whole, and is durable, before its first entry is fetched.
@@ -107,6 +113,7 @@ pub enum Progress {
 struct Reply<'a> {
     baton: Option<String>,
     notice: Option<Notice>,
+    unkept: Option<Unkept>,
     #[serde(borrow, default)]
     results: Vec<Outcome<'a>>,
 }
@@ -120,16 +127,14 @@ struct Outcome<'a> {
 }
 
 impl Stream {
-    /// For the stream that follows one whose pragma was in vain.
-    pub fn expect_keys_off(&mut self) {
-        self.expects_keys_off = true;
+    /// The state that its client still believes in after closing it. It says so once.
+    pub fn take_unused(&mut self) -> Option<StreamState> {
+        let is_last = self.closes_before_any_statement();
+        self.unused.take_if(|_| is_last)
     }
 
-    /// Whether closing it leaves its client in the belief that foreign keys are off. It says so once.
-    pub fn take_unused_pragma(&mut self) -> bool {
-        self.running.is_none()
-            && !self.waiting.iter().any(|(_, job)| job.has_statements())
-            && std::mem::take(&mut self.turned_keys_off)
+    pub fn rule_out_early_close(&mut self) {
+        self.running.iter_mut().for_each(|running| running.may_precede_close = false);
     }
 
     fn closes_before_any_statement(&self) -> bool {
@@ -167,10 +172,8 @@ impl Stream {
                 Job::Run(_) | Job::OpenCursor(_) if self.is_broken => {
                     answers.refuse(request, &broken());
                 }
-                Job::Run(_) | Job::OpenCursor(_) if self.expects_keys_off => {
-                    let Error { code, message } = Error::foreign_keys_stay_on();
-                    answers
-                        .refuse(request, &Refusal::new(code, format!("not executed; {message}")));
+                Job::Run(_) | Job::OpenCursor(_) if let Some(state) = self.lacks => {
+                    answers.refuse(request, &dropped_earlier(state));
                     self.is_broken = true;
                 }
                 Job::Run(json) => return self.pipeline(id, request, json),
@@ -211,7 +214,6 @@ impl Stream {
             Ok((baton, notice)) => {
                 self.holds = baton.as_deref().is_some_and(holds);
                 self.is_broken |= baton.is_none() || notice == Some(Notice::Halted);
-                self.turned_keys_off |= notice == Some(Notice::ForeignKeysOff);
                 self.baton = baton;
             }
             Err(refusal) => {
@@ -241,7 +243,10 @@ impl Stream {
     fn pop(&mut self) -> Option<(RequestId, Job)> {
         let (request, job) = self.waiting.pop_front()?;
         self.waiting_bytes -= job.bytes();
-        self.turned_keys_off &= !job.has_statements();
+        if job.has_statements() {
+            self.jobs_with_statements += 1;
+            self.unused = None;
+        }
         Some((request, job))
     }
 
@@ -277,8 +282,11 @@ impl Stream {
         write_json(&mut head, &self.baton);
         let body = [&[&head[..], before], pieces, &[after]].concat().concat();
         let is_release = requests.is_empty();
-        self.running = Some(Running { endpoint, requests, bytes: body.len() });
-        Progress::Call(Call { stream, endpoint, body: body.into(), is_release })
+        // A batch is left out, since that is how the JavaScript client begins each transaction.
+        let may_precede_close = self.jobs_with_statements == 1
+            && ["execute", "sequence"].iter().any(|name| is_of_type(pieces[0], name));
+        self.running = Some(Running { endpoint, requests, bytes: body.len(), may_precede_close });
+        Progress::Call(Call { stream, endpoint, body: body.into(), is_release, may_precede_close })
     }
 
     /// Returns the reply's baton and notice; or nothing, with nothing answered, if it is not a reply.
@@ -290,34 +298,70 @@ impl Stream {
     ) -> Option<(Option<String>, Option<Notice>)> {
         if running.endpoint == Endpoint::Cursor {
             let head_bytes = reply.iter().position(|&byte| byte == b'\n')? + 1;
-            let Reply { baton, notice, .. } = serde_json::from_slice(&reply[..head_bytes]).ok()?;
-            self.cursor = Some(Cursor { lines: reply, fetched_bytes: head_bytes, was_used: true });
+            let Reply { baton, notice, unkept, .. } =
+                serde_json::from_slice(&reply[..head_bytes]).ok()?;
+            let lines = match self.must_retract(running, unkept) {
+                Some(Unkept { state, place, .. }) => {
+                    retract::cursor(&reply, place.step, &state.dropped())
+                }
+                None => reply,
+            };
+            self.cursor = Some(Cursor { lines, fetched_bytes: head_bytes, was_used: true });
             answers.plain(running.requests[0], "open_cursor");
             return Some((baton, notice));
         }
-        let Reply { baton, notice, results } = serde_json::from_slice(&reply).ok()?;
+        let Reply { baton, notice, unkept, results } = serde_json::from_slice(&reply).ok()?;
         let results = results.get(..running.requests.len())?.iter();
         let results = results.map(|result| result.response.map(Ok).or(result.error.map(Err)));
         let results = results.collect::<Option<Vec<_>>>()?;
-        // The close came during the call, so the pragma can still be refused, as the owner would have
-        // done. A batch's other steps have results that the client needs.
-        let mut refused = None;
-        if notice == Some(Notice::ForeignKeysOff) && self.closes_before_any_statement() {
-            let response = |index: usize| results[index].map_or("", RawValue::get).as_bytes();
-            let last = (0..results.len()).rfind(|&index| has_statements(response(index)));
-            refused = last.filter(|&last| !is_of_type(response(last), "batch"));
+        let retracted = self.must_retract(running, unkept);
+        // From here on, the responses describe a stream that its client has closed.
+        let mut first_stale = results.len();
+        if self.closes_before_any_statement() {
+            let is_question = |it: &&RawValue| !has_statements(it.get().as_bytes());
+            let questions =
+                results.iter().rev().take_while(|it| it.as_ref().is_ok_and(is_question));
+            first_stale = retracted.map_or(first_stale - questions.count(), |it| it.place.request);
         }
         for (index, (&request, result)) in running.requests.iter().zip(results).enumerate() {
-            match result {
-                _ if refused == Some(index) => {
-                    let Error { code, message } = Error::foreign_keys_stay_on();
-                    answers.refuse(request, &Refusal::new(code, message));
+            match (result.map(RawValue::get), retracted) {
+                (Err(error), _) => answers.error(request, error.get().as_bytes()),
+                (Ok(response), _) if index < first_stale => {
+                    answers.ok(request, &[response.as_bytes()])
                 }
-                Ok(response) => answers.ok(request, &[response.get().as_bytes()]),
-                Err(error) => answers.error(request, error.get().as_bytes()),
+                (Ok(response), _) if is_of_type(response.as_bytes(), "get_autocommit") => {
+                    answers.ok(request, &[AUTOCOMMIT]);
+                }
+                (Ok(response), Some(Unkept { state, place, .. }))
+                    if has_statements(response.as_bytes()) =>
+                {
+                    let first_step = if index == place.request { place.step } else { 0 };
+                    match retract::batch(response, first_step, &dropped(state)) {
+                        Some(response) => answers.ok(request, &[&response]),
+                        None => answers.refuse(request, &dropped(state)),
+                    }
+                }
+                (Ok(response), _) => answers.ok(request, &[response.as_bytes()]),
             }
         }
-        Some((baton, notice.filter(|_| refused.is_none())))
+        Some((baton, notice))
+    }
+
+    /// Returns `unkept` if the close came during the call, so that its statement can still be failed.
+    /// Otherwise remembers it, if the close could mislead the client's next stream.
+    fn must_retract(&mut self, running: &Running, unkept: Option<Unkept>) -> Option<Unkept> {
+        let (unkept, is_closed) = (unkept?, self.closes_before_any_statement());
+        if is_closed && !unkept.has_committed {
+            return Some(unkept);
+        }
+        let would_mislead = match unkept.state {
+            StreamState::Transaction => running.may_precede_close,
+            StreamState::Temp => false,
+            // The JavaScript client closes a batch's stream only once it has the answer.
+            StreamState::TempOverride | StreamState::Setting => self.jobs_with_statements == 1,
+        };
+        self.unused = (is_closed || would_mislead).then_some(unkept.state);
+        None
     }
 
     fn fetch(&mut self, request: RequestId, max_count: u32, answers: &mut Answers) {
@@ -338,6 +382,16 @@ impl Stream {
         let end: &[u8] = if is_done { br#"],"done":true}"# } else { br#"],"done":false}"# };
         answers.ok(request, &[br#"{"type":"fetch_cursor","entries":["#, &entries, end]);
     }
+}
+
+fn dropped(state: StreamState) -> Refusal {
+    let Error { code, message } = state.dropped();
+    Refusal::new(code, message)
+}
+
+fn dropped_earlier(state: StreamState) -> Refusal {
+    let Error { code, message } = state.dropped();
+    Refusal::new(code, format!("not executed, since on this socket's last stream {message}"))
 }
 
 fn broken() -> Refusal {

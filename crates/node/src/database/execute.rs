@@ -37,8 +37,9 @@ impl OpenDatabase {
         let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
         let executed = self.engine.execute_in(running, patience, request, key, offload).await?;
         let mut needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
-        if let Some(are_on) = executed.foreign_keys {
-            let remember = foreign_keys::remember(term, self, request, are_on, deadline);
+        if executed.foreign_keys.is_some() || request.expects_foreign_keys_off() {
+            let remember =
+                foreign_keys::remember(term, self, request, executed.foreign_keys, deadline);
             needs = needs.max(Box::pin(remember).await?);
         }
         let Some(write) = executed.write else {

@@ -1,9 +1,9 @@
-//! Remembering who has turned foreign keys off, and not on again.
+//! Remembers which callers take foreign keys to be off.
 //!
 //! The pragma lasts as long as its stream, but stock clients end streams unasked, and their users take
-//! it to last as long as the client. The DROP TABLE of a migration would then delete every child row.
-//! So a caller's latest setting is kept as an idempotency record, which outlasts a failover or a
-//! sleep, and while that says "off" the engine refuses such a DROP.
+//! it to last as long as the client. Their next DELETE would then cascade. So when the engine reports
+//! an unused `OFF`, we keep that as an idempotency record, which outlasts a failover or a sleep. Until
+//! the caller's `ON`, the engine refuses its statements whose actions would change rows.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::world::Instant;
 /// The record's reply is the setting, in JSON.
 const OFF: &[u8] = b"false";
 const ON: &[u8] = b"true";
-/// A caller that turns them off on every stream costs a commit only this often.
+/// A caller that keeps them off costs a commit only this often.
 const RENEWED_AFTER: Duration = Duration::from_secs(30);
 
 /// When the request's caller turned them off, if it has not turned them on since.
@@ -35,23 +35,25 @@ pub(super) async fn off_since(
     Ok(since.filter(|&since| !has_expired(since, database.age(term.tasks.now()))))
 }
 
-/// For a request that has set them. Returns the commit that its reply must wait for.
+/// Records what a request has said of them, and returns the commit that its reply must wait for.
+///
+/// A request that has said nothing renews its caller's `OFF`, since records expire after ten minutes.
 pub(super) async fn remember(
     term: &Term,
     database: &OpenDatabase,
     request: &Request,
-    are_on: bool,
+    are_on: Option<bool>,
     deadline: Instant,
 ) -> Result<Option<TxId>, Failure> {
     let Age(now) = database.age(term.tasks.now());
     let setting = match (are_on, off_since(term, database, request).await?) {
         _ if request.caller().read_only => return Ok(None),
-        (true, None) => return Ok(None),
-        (true, Some(_)) => ON,
-        (false, Some(Age(since))) if now.saturating_sub(since) < RENEWED_AFTER => {
-            return Ok(Some(database.engine.txid()));
+        (Some(true) | None, None) => return Ok(None),
+        (Some(true), Some(_)) => ON,
+        (_, Some(Age(since))) if now.saturating_sub(since) < RENEWED_AFTER => {
+            return Ok(are_on.map(|_| database.engine.txid()));
         }
-        (false, _) => OFF,
+        (Some(false) | None, _) => OFF,
     };
     let record = IdempotencyRecord::new(key(request), now.as_secs(), Bytes::from_static(setting));
     database.bind_key(term, record, (request.caller(), request.holder()), deadline).await.map(Some)

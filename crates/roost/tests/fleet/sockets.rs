@@ -1,7 +1,5 @@
 //! Hrana over WebSocket.
 
-use std::time::{Duration, Instant};
-
 use futures::{SinkExt, StreamExt};
 use rustix::process::Signal;
 use serde_json::json;
@@ -21,15 +19,21 @@ async fn with_notes(size: usize) -> Fleet {
     fleet
 }
 
-/// A busy machine can only make the wait longer.
+/// The client sends the close only once the node has the owner's reply, but before it answers the ping.
 #[tokio::test]
-async fn the_answer_to_turning_foreign_keys_off_waits_for_a_close() {
+async fn the_answer_to_a_lone_begin_waits_for_a_close_that_is_on_its_way() {
     let fleet = with_notes(1).await;
     let mut socket = Socket::open(fleet.address(0), "a").await;
-    let began = Instant::now();
-    socket.run(0, "PRAGMA foreign_keys = OFF").await.unwrap();
-    assert!(began.elapsed() >= Duration::from_millis(250));
-    assert_eq!(socket.run(0, "PRAGMA foreign_keys").await.unwrap(), ["0"]);
+    let begin = socket.send(execute(0, "BEGIN")).await;
+    socket.wire.flush().await.unwrap();
+    socket.send(json!({"type": "close_stream", "stream_id": 0})).await;
+    assert!(socket.wire.next().await.unwrap().unwrap().is_ping());
+    let begun = socket.response(begin).await;
+    // On a busy machine the node may stop waiting, and then refuses the next stream.
+    socket.ask(json!({"type": "open_stream", "stream_id": 2})).await.unwrap();
+    let next = socket.run(2, "SELECT 1").await;
+    assert!(begun.is_ok() != next.is_ok());
+    assert_eq!(begun.and(next).unwrap_err(), "STATEMENT_WITHOUT_EFFECT");
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! A client that turns foreign keys off on one stream, and drops a table on another.
+//! A client that turns foreign keys off on one stream, and drops a table or deletes a parent on another.
 
 use roost_node::{Caller, Request, Subject};
 
@@ -8,6 +8,7 @@ use crate::stage::{Stage, config, play, seconds, sleepy};
 const OFF: &str = "PRAGMA foreign_keys = OFF";
 const ON: &str = "PRAGMA foreign_keys = ON";
 const DROP: &str = "DROP TABLE parent";
+const DELETE: &str = "DELETE FROM parent";
 const NO_EFFECT: &str = "PRAGMA_WITHOUT_EFFECT";
 
 impl Stage {
@@ -24,21 +25,30 @@ impl Stage {
 }
 
 #[test]
-fn a_rebuild_keeps_children_if_another_statement_came_between_the_pragma_and_the_close() {
-    for (first_stream, action) in [
-        (&[OFF, "SELECT 1"][..], "CASCADE"),
-        (&[OFF, "CREATE TABLE new_parent(id)"], "SET NULL"),
-        // Some clients discard its refusal.
-        (&[OFF], "CASCADE"),
-    ] {
+fn a_drop_keeps_children_unless_its_own_stream_said_on() {
+    for earlier in [&["SELECT 1"][..], &[OFF], &[OFF, "CREATE TABLE new_parent(id)"], &[ON]] {
+        play(1, config(), move |stage| async move {
+            stage.make_family("CASCADE").await;
+            stage.must(earlier).await;
+            stage.must(&[DROP]).await;
+            assert_eq!(stage.rows().await, "1", "the children were deleted");
+        });
+    }
+}
+
+#[test]
+fn a_delete_on_a_later_stream_than_the_pragmas_keeps_children() {
+    for (first_stream, action) in [(&[OFF, "SELECT 1"][..], "CASCADE"), (&[OFF], "SET NULL")] {
         play(3, sleepy(), move |stage| async move {
             stage.make_family(action).await;
-            stage.is_told(first_stream).await;
+            stage.must(first_stream).await;
             stage.replace_the_owner(0).await;
-            assert_eq!(stage.is_told(&[DROP]).await, NO_EFFECT);
+            assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
             stage.until_asleep(0).await;
-            assert_eq!(stage.is_told(&["SELECT 1", "BEGIN", DROP, "COMMIT"]).await, NO_EFFECT);
-            stage.must(&[OFF, DROP]).await;
+            // A script that uses its own OFF does not settle the earlier one.
+            stage.must(&[OFF, "INSERT INTO parent VALUES (2)"]).await;
+            assert_eq!(stage.is_told(&["SELECT 1", "BEGIN", DELETE, "COMMIT"]).await, NO_EFFECT);
+            stage.must(&[OFF, DELETE]).await;
             assert_eq!(stage.rows().await, "1", "the children were deleted");
         });
     }
@@ -46,25 +56,29 @@ fn a_rebuild_keeps_children_if_another_statement_came_between_the_pragma_and_the
 
 /// SQLite ignores the pragma there, and clients put a transaction around every batch.
 #[test]
-fn a_rebuild_keeps_children_if_the_pragma_was_in_its_transaction() {
+fn children_are_kept_if_the_pragma_was_in_the_transaction() {
     for pragma in [OFF, "PRAGMA foreign_keys(0)", "PRAGMA foreign_keys = 'No'"] {
         play(1, config(), move |stage| async move {
             stage.make_family("CASCADE").await;
-            let rebuild = ["SELECT 1", "BEGIN", pragma, DROP, "COMMIT"];
-            assert_eq!(stage.is_told(&rebuild).await, NO_EFFECT);
-            stage.must(&["SELECT 1", "BEGIN", "PRAGMA foreign_keys = 1", DROP, "COMMIT"]).await;
+            let delete = ["SELECT 1", "BEGIN", pragma, DELETE, "COMMIT"];
+            assert_eq!(stage.is_told(&delete).await, NO_EFFECT);
+            stage.must(&["SELECT 1", "BEGIN", pragma, DROP, "COMMIT"]).await;
+            assert_eq!(stage.rows().await, "1", "the children were deleted");
         });
     }
 }
 
 #[test]
-fn a_drop_cascades_for_a_caller_that_has_not_left_foreign_keys_off() {
+fn actions_fire_for_a_caller_that_has_no_unused_off() {
     type Stream = &'static [&'static str];
-    let cases: [(&[Stream], Option<&str>, Stream); 4] = [
-        (&[&[OFF, ON]], None, &[DROP]),
-        (&[&[OFF, "SELECT 1"], &[ON]], None, &[DROP]),
-        (&[&[OFF, "SELECT 1"]], None, &[ON, DROP]),
-        (&[&[OFF, "SELECT 1"]], Some("another"), &[DROP]),
+    let cases: [(&[Stream], Option<&str>, Stream); 6] = [
+        (&[&[OFF, ON]], None, &[DELETE]),
+        (&[&[OFF], &[ON]], None, &[DELETE]),
+        (&[&[OFF]], None, &[ON, DELETE]),
+        (&[&[OFF]], None, &[ON, DROP]),
+        (&[&[OFF]], Some("another"), &[DELETE]),
+        // As a dump does.
+        (&[&[OFF, "BEGIN", "INSERT INTO parent VALUES (2)", "COMMIT"]], None, &[DELETE]),
     ];
     for (earlier, subject, last) in cases {
         play(1, config(), move |stage| async move {
@@ -73,48 +87,37 @@ fn a_drop_cascades_for_a_caller_that_has_not_left_foreign_keys_off() {
                 stage.must(statements).await;
             }
             let caller = Caller { subject: Subject::of(None, subject), ..Caller::ANY_WRITER };
-            let dropped = stage.send(&Request { caller, ..batch(None, NEW, last) }).await;
-            assert_eq!((told(&dropped), stage.rows().await), ("ok", "0".into()));
+            let deleted = stage.send(&Request { caller, ..batch(None, NEW, last) }).await;
+            assert_eq!((told(&deleted), stage.rows().await), ("ok", "0".into()));
         });
     }
 }
 
 #[test]
-fn a_script_that_leaves_foreign_keys_off_stops_no_other_work() {
+fn an_unused_off_costs_few_commits_and_outlasts_its_record() {
     play(1, config(), async |stage| {
         stage.make_family("CASCADE").await;
-        let tree = "CREATE TABLE tree(id PRIMARY KEY, up REFERENCES TREE ON DELETE CASCADE)";
-        stage.must(&[OFF, tree, "CREATE VIRTUAL TABLE search USING fts5(x)"]).await;
+        stage.must(&[OFF]).await;
         let before = stage.txid().await;
         stage.must(&[OFF, "SELECT 1"]).await;
         assert_eq!(stage.txid().await, before);
-        stage.must(&["DROP TABLE Tree", "DROP TABLE search", "DELETE FROM parent"]).await;
-        assert_eq!(stage.rows().await, "0");
-        stage.must(&["DROP TABLE t", DROP]).await;
+        for _ in 0..40 {
+            stage.sim.sleep(seconds(20)).await;
+            stage.must(&["SELECT * FROM parent"]).await;
+        }
+        assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
     });
 }
 
 #[test]
-fn no_copy_of_a_refused_drop_applies() {
+fn no_copy_of_a_refused_delete_applies() {
     play(1, config(), async |stage| {
         stage.make_family("CASCADE").await;
         stage.must(&[OFF, "SELECT 1"]).await;
         stage.sim.sleep(seconds(590)).await;
         for _copy in 0..2 {
-            assert_eq!(told(&stage.send(&batch(Some("k"), NEW, &[DROP])).await), NO_EFFECT);
+            assert_eq!(told(&stage.send(&batch(Some("k"), NEW, &[DELETE])).await), NO_EFFECT);
             stage.must(&[ON]).await;
         }
-    });
-}
-
-/// A known issue: such a DELETE is everyday work for a caller that once loaded a dump.
-#[test]
-#[should_panic(expected = "the children were deleted")]
-fn a_delete_on_a_later_stream_than_the_pragmas_keeps_children() {
-    play(1, config(), async |stage| {
-        stage.make_family("CASCADE").await;
-        stage.must(&[OFF, "SELECT 1"]).await;
-        stage.is_told(&["DELETE FROM parent"]).await;
-        assert_eq!(stage.rows().await, "1", "the children were deleted");
     });
 }

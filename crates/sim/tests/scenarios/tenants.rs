@@ -1039,7 +1039,7 @@ fn nor_does_it_bind_its_key_or_leave_a_note_of_foreign_keys() {
             let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
             stage.call(via, describe).await.unwrap().unwrap().txid
         };
-        let notes = ["PRAGMA foreign_keys = OFF", "INSERT INTO rows VALUES (1, 1)"];
+        let notes = ["INSERT INTO rows VALUES (1, 1)", "PRAGMA foreign_keys = OFF"];
         let is_too_large = ["INSERT INTO rows VALUES (1, zeroblob(3000000))"; 2];
         for (token, sql) in [(1, notes), (2, is_too_large)] {
             let begun = stage.request(via, statements(&Value::Null, &["BEGIN IMMEDIATE"])).await;

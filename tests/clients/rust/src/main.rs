@@ -15,6 +15,7 @@ async fn main() -> Result<()> {
     let connector = hyper::client::HttpConnector::new();
     let db = Builder::new_remote(url, token).connector(connector).build().await?.connect()?;
     values_come_back(&db).await?;
+    dropped_state_is_refused(&db).await?;
 
     let input = thread::spawn(|| stdin().lines().count());
     for n in (0..).take_while(|_| !input.is_finished()) {
@@ -42,6 +43,18 @@ async fn in_transaction(db: &Connection, body: &str) -> Result<()> {
     let transaction = db.transaction().await?;
     transaction.prepare(INSERT).await?.execute([body]).await?;
     transaction.commit().await
+}
+
+/// The client closes its stream after a lone SAVEPOINT, and after a statement prepared before a BEGIN.
+async fn dropped_state_is_refused(db: &Connection) -> Result<()> {
+    let savepoint = db.execute("SAVEPOINT s", ()).await.map(drop);
+    let insert = db.prepare(INSERT).await?;
+    db.execute("BEGIN", ()).await?;
+    for outcome in [savepoint, insert.run(["dropped"]).await] {
+        assert!(outcome.is_err_and(|error| error.to_string().contains("STATEMENT_WITHOUT_EFFECT")));
+    }
+    assert!(db.is_autocommit());
+    Ok(())
 }
 
 async fn values_come_back(db: &Connection) -> Result<()> {

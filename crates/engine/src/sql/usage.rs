@@ -1,0 +1,81 @@
+//! How one statement uses the state of its stream, as SQLite's authorizer tells it.
+
+use std::collections::BTreeSet;
+use std::ffi::{CStr, c_int};
+
+use rusqlite::ffi;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Kind, Setting};
+
+/// Hashes of the names of the TEMP objects that the present request has touched.
+pub(super) type TempNames = BTreeSet<u64>;
+
+/// Empty for a statement from the cache. That loses nothing, since a statement that touches a TEMP
+/// object is never cached, and a change of setting empties the cache.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// The setting that it assigns, whatever the value.
+    pub sets: Option<Setting>,
+    /// The value, if that setting is `foreign_keys`.
+    pub foreign_keys: Option<bool>,
+    pub reads_a_table: bool,
+    pub calls_like: bool,
+    /// It creates a TEMP object, or inserts into one.
+    pub adds_to_temp: bool,
+    pub creates_trigger: bool,
+    pub alters_a_table: bool,
+    /// It writes to `sqlite_schema`, or to another of SQLite's own tables.
+    pub changes_catalogue: bool,
+    /// Any view or trigger counts, since SQLite does not say which schema it is in.
+    pub may_read_temp: bool,
+    /// It goes through a view or a trigger.
+    pub is_indirect: bool,
+}
+
+impl Usage {
+    /// `texts` are the authorizer's two arguments and the schema.
+    pub(super) fn note(&mut self, code: c_int, texts: [&CStr; 3], temp_names: &mut TempNames) {
+        let [first, second, schema] = texts.map(CStr::to_bytes);
+        let name = || xxh3_64(&first.to_ascii_lowercase());
+        let is_temp = schema.eq_ignore_ascii_case(b"temp");
+        if is_temp {
+            temp_names.insert(name());
+        }
+        match code {
+            // Every change of schema reads the catalogue.
+            ffi::SQLITE_READ if self.changes_catalogue && first.starts_with(b"sqlite_") => {}
+            ffi::SQLITE_READ => {
+                self.reads_a_table = true;
+                // For a table that is only counted, SQLite gives no schema unless the query did.
+                self.may_read_temp |= is_temp || schema.is_empty() && temp_names.contains(&name());
+            }
+            ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {
+                self.changes_catalogue |= first.starts_with(b"sqlite_");
+            }
+            // ALTER TABLE has a LIKE of its own.
+            ffi::SQLITE_FUNCTION => self.calls_like |= second == b"like" && !self.alters_a_table,
+            ffi::SQLITE_ALTER_TABLE => self.alters_a_table = true,
+            // `CREATE TRIGGER temp.name` is announced as a permanent one.
+            ffi::SQLITE_CREATE_TRIGGER | ffi::SQLITE_CREATE_TEMP_TRIGGER => {
+                self.creates_trigger = true
+            }
+            _ => {}
+        }
+    }
+
+    pub fn touches_temp(self) -> bool {
+        self.adds_to_temp || self.may_read_temp
+    }
+}
+
+/// A statement that has run.
+#[derive(Clone, Copy, Debug)]
+pub struct Ran {
+    pub kind: Kind,
+    /// To the database or to TEMP, even if no row matched.
+    pub writes: bool,
+    /// It returns rows, or could have.
+    pub has_columns: bool,
+    pub usage: Usage,
+}

@@ -1,0 +1,159 @@
+//! Which statements of a pipeline would come to nothing if the stream were closed now.
+//!
+//! A statement leaves a [`Leftover`] when its effect lives in the stream: a transaction, a TEMP object or
+//! a setting. A later statement removes the leftover by using that state, or by ending it. If one
+//! remains at the close, its statement must fail: see [`Unkept`].
+//!
+//! Only the present pipeline counts. An earlier one's reply was true when it was sent, and a client
+//! that closes the stream afterwards has chosen to let go.
+
+use roost_hrana::{Place, StreamState, Unkept};
+
+use crate::pages::ChangeCounter;
+use crate::sql::{self, Kind, Ran, SavepointOp, Setting};
+use crate::vfs::{Connection, SqliteError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Leftover {
+    /// A transaction or a savepoint in which nothing has been read.
+    Opening,
+    /// A change that has been neither committed nor rolled back.
+    Uncommitted,
+    /// A TEMP table or view, or new rows in one, that nothing has read.
+    TempContent,
+    /// A TEMP trigger that has not fired.
+    TempTrigger,
+    /// A TEMP table or view, which counts if it hides a permanent one. Using it does not help: the
+    /// client's next `DELETE` for it would still empty the permanent table.
+    TempName,
+    /// A setting that has applied to no statement. It counts unless it is at its default.
+    Setting(Setting),
+}
+
+/// The moment just before a statement ran.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    place: Place,
+    commits: ChangeCounter,
+    was_autocommit: bool,
+}
+
+impl Origin {
+    pub fn now(connection: &Connection, place: Place) -> Self {
+        let commits = connection.context().view.own_changes();
+        Self { place, commits, was_autocommit: connection.is_autocommit() }
+    }
+}
+
+#[derive(Default)]
+pub struct Leftovers {
+    /// The earliest of each kind, in the order of their statements.
+    all: Vec<(Leftover, Origin)>,
+    /// This pipeline began the open transaction.
+    began: bool,
+    latest_savepoint: Place,
+}
+
+impl Leftovers {
+    pub fn handle_success(&mut self, connection: &Connection, origin: Origin, ran: Ran) {
+        self.follow_transaction(connection, origin, ran);
+        self.follow_temp(origin, ran);
+        self.remove(|left, _| matches!(left, Leftover::Setting(it) if it.applies_to(ran)));
+        if let Some(setting) = ran.usage.sets.filter(|it| it.changes_results()) {
+            self.add(Leftover::Setting(setting), origin);
+        }
+    }
+
+    /// Clients report a batch or a script by its first error, and take it to have failed as a whole. So
+    /// its earlier steps are left alone, or they would hide the cause. A failed COMMIT likewise tells
+    /// of its whole transaction.
+    pub fn handle_failure(&mut self, place: Place, kind: Kind) {
+        let commits = matches!(kind, Kind::Commit | Kind::Savepoint(SavepointOp::Release));
+        self.remove(|left, origin| match left {
+            _ if origin.request == place.request => true,
+            Leftover::Uncommitted => commits,
+            Leftover::TempName => false,
+            // The failure may be just what the state was for, as with `query_only`.
+            _ => true,
+        });
+    }
+
+    /// The earliest statement whose effect a close would drop.
+    pub fn first(&self, connection: &Connection) -> Result<Option<Unkept>, SqliteError> {
+        for &(left, Origin { place, commits, .. }) in &self.all {
+            let (exists, state) = match left {
+                Leftover::Opening | Leftover::Uncommitted => {
+                    (!connection.is_autocommit(), StreamState::Transaction)
+                }
+                Leftover::TempContent => (!sql::is_temp_empty(connection)?, StreamState::Temp),
+                Leftover::TempTrigger => {
+                    (sql::has_temp_trigger(connection)?, StreamState::TempOverride)
+                }
+                Leftover::TempName => {
+                    (sql::temp_hides_a_name(connection)?, StreamState::TempOverride)
+                }
+                Leftover::Setting(it) => (it.is_changed(connection)?, StreamState::Setting),
+            };
+            if exists {
+                let has_committed = connection.context().view.own_changes() != commits;
+                return Ok(Some(Unkept { state, place, has_committed }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn follow_transaction(&mut self, connection: &Connection, origin: Origin, ran: Ran) {
+        if origin.was_autocommit || connection.is_autocommit() {
+            self.remove(|left, _| matches!(left, Leftover::Opening | Leftover::Uncommitted));
+            self.began = !connection.is_autocommit();
+        }
+        match ran.kind {
+            _ if connection.is_autocommit() => {}
+            Kind::Begin { .. } => self.add(Leftover::Opening, origin),
+            Kind::Savepoint(SavepointOp::Open) => {
+                self.latest_savepoint = origin.place;
+                self.add(Leftover::Opening, origin);
+            }
+            // Its success would say that the writes of earlier pipelines still stand.
+            Kind::Savepoint(_) if !self.began => self.add(Leftover::Uncommitted, origin),
+            // Whichever savepoint it names, it undoes at least all that came after the latest.
+            Kind::Savepoint(SavepointOp::RollBack) => {
+                let latest = self.latest_savepoint;
+                self.remove(|left, place| {
+                    left == Leftover::Opening || left == Leftover::Uncommitted && place > latest
+                });
+            }
+            _ if ran.writes => self.add(Leftover::Uncommitted, origin),
+            Kind::Other | Kind::Pragma if ran.has_columns => {
+                self.remove(|left, _| left == Leftover::Opening);
+            }
+            _ => {}
+        }
+    }
+
+    fn follow_temp(&mut self, origin: Origin, Ran { kind, writes, usage, .. }: Ran) {
+        let may_fire_trigger = usage.is_indirect && matches!(kind, Kind::Delete | Kind::Change);
+        if may_fire_trigger {
+            self.remove(|left, _| matches!(left, Leftover::TempTrigger | Leftover::TempContent));
+        } else if writes && usage.adds_to_temp && usage.creates_trigger {
+            self.add(Leftover::TempTrigger, origin);
+        } else if writes && usage.adds_to_temp {
+            if kind == Kind::Schema {
+                self.add(Leftover::TempName, origin);
+            }
+            self.add(Leftover::TempContent, origin);
+        } else if usage.may_read_temp {
+            self.remove(|left, _| left == Leftover::TempContent);
+        }
+    }
+
+    fn add(&mut self, left: Leftover, origin: Origin) {
+        if self.all.iter().all(|&(other, _)| other != left) {
+            self.all.push((left, origin));
+        }
+    }
+
+    fn remove(&mut self, is_settled: impl Fn(Leftover, Place) -> bool) {
+        self.all.retain(|&(left, origin)| !is_settled(left, origin.place));
+    }
+}

@@ -1,0 +1,92 @@
+//! When the actions of foreign keys fire. The simulator's `foreign_keys.rs` follows a caller across streams.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use tokio::time::sleep;
+
+use crate::harness::{TestDatabase, execute, offload, outcome};
+
+const ON: &str = "PRAGMA foreign_keys = ON";
+const OFF: &str = "PRAGMA foreign_keys = OFF";
+const CHILDREN: &str = "SELECT count(x) FROM child";
+const REFUSED: &str = "PRAGMA_WITHOUT_EFFECT";
+
+async fn family(actions: &str) -> Arc<TestDatabase> {
+    let db = TestDatabase::with_table().await;
+    let child = format!("CREATE TABLE child(x REFERENCES t(x) {actions})");
+    db.client().all_ok(&[&child, "INSERT INTO child VALUES (1)"]).await;
+    db
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_reaches_children_only_if_its_own_stream_said_on() {
+    for (action, if_on) in [
+        ("CASCADE", ["", "0"]),
+        ("SET NULL", ["", "0"]),
+        ("SET DEFAULT", ["", "0"]),
+        ("RESTRICT", ["SQLITE_CONSTRAINT", "1"]),
+        ("NO ACTION", ["SQLITE_CONSTRAINT", "1"]),
+    ] {
+        for (before, is_on) in
+            [(&[][..], false), (&[ON], true), (&[ON, "BEGIN", OFF, "COMMIT"], false)]
+        {
+            let db = family(&format!("ON DELETE {action}")).await;
+            let mut client = db.client();
+            client.all_ok(before).await;
+            client.db = db.fail_over();
+            client.db.client().all_ok(&[ON]).await;
+            let told = client.all(&["DROP TABLE t", CHILDREN]).await;
+            assert_eq!(told, if is_on { if_on } else { ["", "1"] }, "{action}, {before:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_that_waits_behind_the_creation_of_a_child_does_not_cascade_to_it() {
+    for begin in ["SELECT 1", "BEGIN"] {
+        let db = TestDatabase::with_table().await;
+        let (mut other, mut client) = (db.client(), db.client());
+        let child = "CREATE TABLE child(x REFERENCES t(x) ON DELETE CASCADE)";
+        other.all_ok(&["BEGIN", child, "INSERT INTO child VALUES (1)"]).await;
+        client.all_ok(&[begin]).await;
+        let commit = async {
+            sleep(Duration::from_secs(1)).await;
+            other.all_ok(&["COMMIT"]).await;
+        };
+        assert_eq!(join(client.all(&["DROP TABLE t", "COMMIT"]), commit).await.0[0], "", "{begin}");
+        assert_eq!(other.sql(CHILDREN).await, "1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_expects_them_off_is_refused_only_if_an_action_changes_a_row() {
+    let relay = "CREATE TRIGGER g AFTER INSERT ON relay BEGIN DELETE FROM t; END";
+    for action in ["CASCADE", "SET NULL", "SET DEFAULT"] {
+        for (sql, told, sum) in [
+            ("DELETE FROM t", REFUSED, "3"),
+            ("DELETE FROM t WHERE rowid = 1 RETURNING x", REFUSED, "3"),
+            ("UPDATE OR IGNORE t SET x = x + 10", REFUSED, "3"),
+            ("UPDATE OR FAIL t SET x = 7 WHERE x = 1", REFUSED, "3"),
+            ("REPLACE INTO t VALUES (5), (1)", REFUSED, "3"),
+            ("INSERT INTO t VALUES (1) ON CONFLICT DO UPDATE SET x = 7", REFUSED, "3"),
+            ("INSERT INTO relay VALUES (1)", REFUSED, "3"),
+            ("DELETE FROM t WHERE x = 2", "", "1"),
+            ("UPDATE t SET x = x", "", "3"),
+        ] {
+            let db = family(&format!("ON DELETE {action} ON UPDATE {action}")).await;
+            let mut client = db.client();
+            client
+                .all_ok(&["CREATE TABLE relay(x)", relay, "BEGIN", "INSERT INTO t VALUES (2)"])
+                .await;
+            let mut request = client.request(&[execute(sql), execute(sql), execute("COMMIT")]);
+            request.expect_foreign_keys_off();
+            let executed = db.opened.execute(&request, db.new_key(), &offload).await.unwrap();
+            let outcomes = Vec::from_iter(client.accept(executed).iter().map(outcome));
+            assert_eq!(outcomes, [told, told, ""], "{action}, {sql}");
+            let after = ["SELECT sum(x) FROM t", "SELECT x FROM child", "PRAGMA integrity_check"];
+            assert_eq!(client.all(&after).await, [sum, "1", "ok"], "{action}, {sql}");
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! No reply tells of state that its own close has dropped.
+
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+
+use crate::harness::{TestDatabase, describe, execute, outcome};
+use crate::socket::Socket;
+
+const DROPPED: &str = "STATEMENT_WITHOUT_EFFECT";
+const SUM: &str = "SELECT sum(x) FROM t";
+const INSERT: &str = "INSERT INTO t VALUES (2)";
+const SCRATCH: &str = "CREATE TEMP TABLE s(x)";
+const TRIGGER: &str = "CREATE TEMP TRIGGER g BEFORE INSERT ON t BEGIN SELECT raise(IGNORE); END";
+const CASE: &str = "PRAGMA case_sensitive_like = ON";
+const READ_ONLY: &str = "PRAGMA query_only = ON";
+
+/// Each must fail, and change nothing.
+const IN_VAIN: &[&[&str]] = &[
+    &["BEGIN"],
+    &["BEGIN IMMEDIATE"],
+    &["/* */ begin exclusive transaction"],
+    &["BEGIN READONLY"],
+    &["SAVEPOINT s"],
+    &["BEGIN", "PRAGMA foreign_keys = ON"],
+    &["BEGIN", SUM, "SAVEPOINT s"],
+    &["BEGIN", INSERT],
+    &["BEGIN", SUM, INSERT, SUM],
+    &["BEGIN", "SAVEPOINT s", INSERT, "RELEASE s"],
+    &["BEGIN", INSERT, "SAVEPOINT s", "ROLLBACK TO s"],
+    &["BEGIN", "PRAGMA user_version = 3"],
+    &[SCRATCH],
+    &[SCRATCH, SUM],
+    &[SCRATCH, "CREATE TABLE more(x)"],
+    &[SCRATCH, "SELECT * FROM s", "INSERT INTO s VALUES (1)"],
+    &[SCRATCH, "ALTER TABLE s RENAME TO t", SUM],
+    &["BEGIN", SCRATCH, INSERT, "COMMIT"],
+    &["CREATE TABLE temp.T(x)", SUM],
+    &["CREATE TEMP TABLE t AS SELECT * FROM main.t", SUM],
+    &["CREATE TEMP VIEW t(x) AS SELECT 5", SUM],
+    &["CREATE VIRTUAL TABLE temp.t USING fts5(x)", SUM],
+    &[TRIGGER, "SELECT count(*) FROM t"],
+    &["CREATE TRIGGER temp.g AFTER DELETE ON t BEGIN SELECT 1; END", INSERT],
+    &["PRAGMA temp.user_version = 1"],
+    &[READ_ONLY],
+    &[READ_ONLY, "SELECT 1", "PRAGMA query_only"],
+    &["BEGIN", READ_ONLY, "COMMIT"],
+    &["EXPLAIN PRAGMA query_only(1)"],
+    &[CASE, INSERT],
+    &["PRAGMA defer_foreign_keys = ON"],
+    &["PRAGMA recursive_triggers = ON", "CREATE TABLE more(x)"],
+    &["PRAGMA legacy_alter_table = ON", SUM],
+    &["PRAGMA ignore_check_constraints = ON"],
+    &["PRAGMA reverse_unordered_selects = ON"],
+];
+
+/// Each must succeed, and leave this sum.
+const HARMLESS: &[(&[&str], &str)] = &[
+    (&["BEGIN", SUM], "1"),
+    (&["BEGIN", INSERT, "ROLLBACK"], "1"),
+    (&["BEGIN", INSERT, "COMMIT"], "3"),
+    (&["SAVEPOINT s", INSERT, "RELEASE s"], "3"),
+    (&["SAVEPOINT s", INSERT, "ROLLBACK TO s"], "1"),
+    (&["EXPLAIN BEGIN", "EXPLAIN CREATE TEMP TABLE t(x)"], "1"),
+    (&[SCRATCH, "SELECT count(*) FROM s"], "1"),
+    (&[SCRATCH, "SELECT * FROM s", "INSERT INTO s VALUES (1)", "SELECT * FROM s"], "1"),
+    (&[SCRATCH, "INSERT INTO s VALUES (2)", "INSERT INTO t SELECT * FROM s"], "3"),
+    (&[SCRATCH, "CREATE TABLE more AS SELECT * FROM s"], "1"),
+    (&["CREATE TEMP VIEW v AS SELECT 5", "SELECT count(*) FROM v"], "1"),
+    (&["CREATE TEMP TABLE t(x)", INSERT, "DROP TABLE t"], "1"),
+    (&["BEGIN", "CREATE TEMP TABLE t(x)", "ROLLBACK"], "1"),
+    (&[TRIGGER, INSERT], "1"),
+    (&[READ_ONLY, SUM], "1"),
+    (&[READ_ONLY, "PRAGMA query_only = OFF"], "1"),
+    (&["SELECT 'a' LIKE 'A'", CASE, "SELECT 'a' LIKE 'A'"], "1"),
+    (&["PRAGMA recursive_triggers = ON", INSERT], "3"),
+    (&["BEGIN", "PRAGMA defer_foreign_keys = ON", "COMMIT"], "1"),
+    (&["PRAGMA foreign_keys = OFF"], "1"),
+    (
+        &["PRAGMA automatic_index = OFF", "PRAGMA trusted_schema = OFF", "PRAGMA synchronous = 1"],
+        "1",
+    ),
+];
+
+fn batch(sql: &[&str]) -> Value {
+    json!({"steps": Vec::from_iter(sql.iter().map(|sql| json!({"stmt": {"sql": sql}})))})
+}
+
+fn plain(kind: &str) -> Value {
+    json!({"type": kind})
+}
+
+/// The answers and the database, for each way to send the statements together with a close.
+async fn in_every_form(sql: &[&str]) -> Vec<(String, Arc<TestDatabase>)> {
+    let cursor = vec![
+        json!({"type": "open_cursor", "cursor_id": 0, "batch": batch(sql)}),
+        json!({"type": "fetch_cursor", "cursor_id": 0, "max_count": 99}),
+    ];
+    let mut outcomes = Vec::new();
+    for mut form in [
+        Vec::from_iter(sql.iter().map(|sql| execute(sql))),
+        vec![json!({"type": "batch", "batch": batch(sql)})],
+        vec![json!({"type": "sequence", "sql": sql.join(";")})],
+        cursor.clone(),
+    ] {
+        let routes = &["socket", "late close", "http"][..if form == cursor { 2 } else { 3 }];
+        form.push(plain("get_autocommit"));
+        for &route in routes {
+            let db = TestDatabase::with_table().await;
+            let and = |close| [form.clone(), vec![plain(close)]].concat();
+            let answers = match route {
+                "http" => db.client().send(&and("close")).await,
+                "socket" => Socket::new(&db).send(&and("close_stream"), 99).await,
+                _ => Socket::new(&db).send_during(&form, &[plain("close_stream")]).await,
+            };
+            outcomes.push((format!("{route}: {}", Value::from(answers)), db));
+        }
+    }
+    outcomes
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_fails_if_the_close_sent_with_it_drops_its_effect() {
+    for sql in IN_VAIN {
+        for (answers, db) in in_every_form(sql).await {
+            assert!(answers.contains(r#""is_autocommit":true"#), "{sql:?}, {answers}");
+            // A commit cannot be taken back. See `a_socket_that_sees_the_close_too_late_...`.
+            let after = db.client().all(&[SUM, "SELECT * FROM more"]).await;
+            if after != ["1", "SQLITE_ERROR"] {
+                assert!(
+                    answers.starts_with("late") || answers.contains("cursor"),
+                    "{sql:?}, {answers}"
+                );
+                assert!(!answers.contains("code"), "{sql:?}, {answers}");
+            } else {
+                assert!(answers.contains(DROPPED), "{sql:?}, {answers}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_that_was_used_or_ended_may_be_dropped() {
+    for (sql, sum) in HARMLESS {
+        for (answers, db) in in_every_form(sql).await {
+            assert!(!answers.contains(r#""code""#), "{sql:?}, {answers}");
+            assert!(answers.contains(r#""is_autocommit":true"#), "{sql:?}, {answers}");
+            assert_eq!(db.client().sql(SUM).await, *sum, "{sql:?}, {answers}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_transaction_may_be_closed_after_a_read_but_not_after_a_write() {
+    for (last, told, sum) in [
+        (&[][..], &[][..], "1"),
+        (&[SUM], &["5"], "1"),
+        (&[SUM, INSERT], &["5", DROPPED], "1"),
+        (&[INSERT, SUM], &[DROPPED, DROPPED], "1"),
+        (&["ROLLBACK TO s"], &[DROPPED], "1"),
+        (&["RELEASE s"], &[DROPPED], "1"),
+        (&["COMMIT", "BEGIN"], &["", DROPPED], "5"),
+        (&["COMMIT", "BEGIN", INSERT], &[DROPPED; 3], "1"),
+    ] {
+        let db = TestDatabase::with_table().await;
+        let mut client = db.client();
+        client.all_ok(&["BEGIN", "INSERT INTO t VALUES (4)", "SAVEPOINT s"]).await;
+        let requests = Vec::from_iter(last.iter().map(|sql| execute(sql)).chain([plain("close")]));
+        let results = client.send(&requests).await;
+        assert_eq!(Vec::from_iter(results[..last.len()].iter().map(outcome)), told, "{last:?}");
+        assert_eq!(db.client().all(&["BEGIN IMMEDIATE", SUM]).await, ["", sum], "{last:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_committed_before_the_dropped_statement_stays() {
+    for (answers, db) in in_every_form(&[INSERT, "BEGIN", "DELETE FROM t"]).await {
+        assert!(answers.contains(DROPPED), "{answers}");
+        assert_eq!(db.client().sql(SUM).await, "3", "{answers}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_commit_keeps_its_own_error_and_leaves_no_transaction() {
+    let child = "CREATE TABLE c(x REFERENCES t(x) DEFERRABLE INITIALLY DEFERRED)";
+    for (answers, _) in in_every_form(&[child, "BEGIN", "INSERT INTO c VALUES (9)", "COMMIT"]).await
+    {
+        assert!(answers.contains("SQLITE_CONSTRAINT") && !answers.contains(DROPPED), "{answers}");
+        assert!(answers.contains(r#""is_autocommit":true"#), "{answers}");
+        assert!(answers.contains("rolled back") || !answers.starts_with("http"), "{answers}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_socket_that_sees_the_close_too_late_refuses_the_next_stream() {
+    let in_batch = |sql: &[&str]| json!({"type": "batch", "batch": batch(sql)});
+    for (requests, is_refused) in [
+        (vec![execute("BEGIN")], true),
+        (vec![execute(READ_ONLY), plain("get_autocommit"), describe(SUM)], true),
+        (vec![in_batch(&["BEGIN", "CREATE TEMP TABLE t(x)", "COMMIT"])], true),
+        (vec![execute(SCRATCH)], false),
+        (vec![execute(READ_ONLY), execute(SUM)], false),
+        (vec![execute("BEGIN"), execute(INSERT)], false),
+        (vec![in_batch(&["BEGIN", INSERT])], false),
+    ] {
+        let mut socket = Socket::new(&TestDatabase::with_table().await);
+        socket.send(&requests, 1).await;
+        socket.reopen().await;
+        let told = if is_refused { [DROPPED, "STREAM_CLOSED"] } else { ["1", "1"] };
+        assert_eq!(socket.all(&[SUM, SUM], 1).await, told, "{requests:?}");
+        socket.reopen().await;
+        assert_eq!(socket.all(&[SUM], 1).await, ["1"]);
+    }
+
+    let mut socket = Socket::new(&TestDatabase::with_table().await);
+    socket.send_during(&[execute(CASE), execute(INSERT)], &[plain("close_stream")]).await;
+    socket.reopen().await;
+    assert_eq!(socket.all(&[SUM], 1).await, [DROPPED]);
+}

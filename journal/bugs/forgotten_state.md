@@ -1,0 +1,14 @@
+# forgotten_state: a BEGIN, a TEMP table or a setting succeeded although the same pipeline's close dropped it
+
+**Status:** fixed. **Kind:** lost data. **Found by** the review of `d96828e8`.
+
+**How it showed.** `BEGIN`, `DELETE` and `ROLLBACK`, sent one at a time by a stock client, emptied the table. With npm's `libsql`, half of a transfer committed.
+After a failed `commit()`, Python's client believed that its transaction was open, sent no `BEGIN`, and could not roll back.
+
+**Cause.** Stock clients add a close to most statements. The reply described the stream as it was before that close.
+
+**Fix.** The statement fails with `STATEMENT_WITHOUT_EFFECT`, and `get_autocommit` describes what the close leaves. See [dropped-state](../dropped-state.md).
+
+**Tests.** `forgotten_state.py`; the engine's `unkept.rs`; the real clients in `tests/clients`.
+
+**Cost.** A script that left a transaction open as a dry run must end with `ROLLBACK`. A socket's lone `BEGIN` costs one more round trip to its client.

@@ -1,0 +1,60 @@
+# State that a close drops
+
+## The problem
+
+Users take a client for one connection, but stock clients close their stream unasked. This is when, by their sources:
+
+| client | closes the stream |
+|---|---|
+| `@libsql/client`, HTTP | in the pipeline of every `execute`, `batch` and `executeMultiple` |
+| the same, WebSocket | in a frame right behind an `execute` or `executeMultiple`, but only after the answer to a `batch` |
+| the Rust crate, and so Python's and npm's `libsql` and SQLAlchemy | with `COMMIT`, `ROLLBACK`, and any statement but `BEGIN` that was *prepared* in autocommit, unless it is run as a query. It keeps the `get_autocommit` from just before the close |
+
+So a `BEGIN`, a savepoint, a TEMP table or a setting was reported as done and was gone. See [forgotten_state](bugs/forgotten_state.md).
+
+## Which statement fails
+
+| option | result |
+|---|---|
+| Ignore the close, and return a baton | The clients discard it. |
+| Fail the last statement if it leaves state, as `foreign_keys = OFF` once was | Misses a script of several pragmas, and any batch, whose last step is `COMMIT` or a skipped `ROLLBACK`. |
+| Fail whatever leaves state | Breaks a read in a transaction, and a script with a scratch table. |
+| **Fail what no later statement has used** | Chosen: `stream/leftovers.rs`. |
+
+The authorizer says what a statement uses (`sql/usage.rs`), and each setting names the statements that it applies to. A TEMP table that hides a permanent one fails even if it was used, since
+the client's next `DELETE` for it would reach the permanent table. A transaction or setting that was used is dropped silently, because a correct one-shot script sends the same bytes.
+
+A wrong guess: that a read with no schema's name is rare enough to count as a read of TEMP. SQLite asks that way for every table in a `FROM`, so the request now remembers its TEMP names.
+
+## How it fails
+
+Whether a statement was in vain is known only at the close, and by then later ones may have committed. Rewriting the reply would report a batch as failed although it had applied.
+So the run is discarded and redone with that statement refused, as one that overran already is. The last statement, which is the usual case, fails in place with no second run.
+A stream that held a connection cannot be run again, so there the whole pipeline fails.
+
+## Sockets
+
+A close may arrive after its statement has left for the owner. The owner therefore names, in every reply, the statement that a close would have failed, and the socket rewrites the answer if the close has come.
+
+| option for a close that is still on its way | result |
+|---|---|
+| Wait 250 ms, as for the pragma before | Every transaction that begins with a lone `BEGIN IMMEDIATE` would hold the writer's turn that long: four a second. |
+| Refuse the next stream instead | It may be another task's. That lost rows in 5 of 800 rebuilds when it was tried for the pragma. |
+| **Send a ping, and wait for the pong** | Chosen. Frames keep their order, so it costs one round trip and guesses no delay. |
+
+The next stream is still refused when the pong takes over 500 ms, and when a batch left a setting or a hiding TEMP object, since that close comes only after the answer.
+On a socket that several tasks share, that refusal can still go to a bystander.
+
+## Foreign keys
+
+| option | result |
+|---|---|
+| Start streams with foreign keys off, as stock SQLite does | Every existing program would silently lose its constraints, and a lone `ON` does not last. |
+| Refuse a `DROP` that would cascade | Alembic and `drizzle-kit push` could not rebuild a table. |
+| Let the `DROP` check constraints, but fire no action | The rebuild fails on the constraint. |
+| **Skip the `DROP`'s implicit `DELETE` unless the stream said `ON`** | Chosen. What the stream said travels in two spare bits of its baton, which older nodes ignore. |
+
+After an unused `OFF`, refusing at compile time would also stop the deletion of a parent with no children, and would miss cached statements. `key-actions.patch` asks the authorizer as the statement runs,
+once an action has changed a row.
+
+The caller's note is written at the `OFF`, and taken back when that stream writes. Writing it at the close would miss sockets, whose closes mostly never reach the owner.
