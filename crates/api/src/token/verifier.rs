@@ -10,7 +10,7 @@ use roost_format::{Sender, TokenId};
 use roost_node::{Signer, Subject};
 
 use super::{BadToken, Claims, KeyId, PublicKeys, UnixTime};
-use crate::access::Access;
+use crate::base::access::Access;
 
 /// Any node may see all of a fleet's live tokens, and their successors while they are renewed.
 const MAX_REMEMBERED: usize = 200_000;

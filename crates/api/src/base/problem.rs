@@ -7,9 +7,9 @@ use roost_hrana::socket::Refusal;
 use roost_node::Failure;
 use serde_json::json;
 
-use crate::access::Denied;
-use crate::body::MAX_BODY_BYTES;
-use crate::handler::{MAX_KEY_BYTES, Reply, json_reply};
+use super::access::Denied;
+use super::body::MAX_BODY_BYTES;
+use crate::authorize::handler::{MAX_KEY_BYTES, Reply, json_reply};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Problem {

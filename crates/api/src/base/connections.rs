@@ -32,8 +32,8 @@ use roost_protocol::scheduler::tuning::memory::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::handler::Reply;
-use crate::socket::Upgrade;
+use crate::authorize::handler::Reply;
+use crate::authorize::socket::Upgrade;
 
 /// What strangers hold counts this many times. It leaves them some, since every client begins as one.
 const STRANGER_WEIGHT: usize = 8;
@@ -457,7 +457,7 @@ pub mod tests {
     use roost_protocol::scheduler::memory::Ledger;
 
     use super::*;
-    use crate::handler::reply;
+    use crate::authorize::handler::reply;
 
     fn holder(ledger: &Arc<Ledger>, name: &str) -> Holder {
         ledger.holder(&Account::own(&name.parse().unwrap()))

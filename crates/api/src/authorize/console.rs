@@ -4,7 +4,7 @@ use bytes::Bytes;
 use http::HeaderValue;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
 
-use crate::handler::{Reply, reply};
+use super::handler::{Reply, reply};
 
 /// The page holds an admin token and shows text that agents wrote. So it runs only our own scripts,
 /// talks only to this node, and may not turn a string into markup.
@@ -24,7 +24,7 @@ macro_rules! embed {
         File {
             name: $name,
             content_type: $content_type,
-            text: include_str!(concat!("../console/", $name)),
+            text: include_str!(concat!("../../console/", $name)),
         }
     };
 }

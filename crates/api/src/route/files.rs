@@ -18,10 +18,10 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::body;
-use crate::connections::Connection;
-use crate::handler::{Body, Handler, Pass, Reply, json_reply};
-use crate::problem::Problem;
+use crate::authorize::handler::{Body, Handler, Pass, Reply, json_reply};
+use crate::base::body;
+use crate::base::connections::Connection;
+use crate::base::problem::Problem;
 
 const SQLITE_FILE: HeaderValue = HeaderValue::from_static("application/vnd.sqlite3");
 /// A proxy may drop `Content-Length`, and then a file that it has cut short seems whole.

@@ -2,7 +2,7 @@
 //!
 //! Keeping a request for some seconds costs several times what reading it did, since all that belongs to
 //! it has left the processor's caches when it is dropped. So the library refuses a
-//! [surplus](crate::shedding) request at once and drops it, and only the 13 bytes that say so wait here.
+//! [surplus](crate::admit::shedding) request at once and drops it, and only the 13 bytes that say so wait here.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -15,9 +15,9 @@ use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::connections::{Connection, Held};
-use crate::http2::{Frame, Frames, Meter, RST_STREAM};
-use crate::server::MAX_STREAMS;
+use super::http2::{Frame, Frames, Meter, RST_STREAM};
+use super::server::MAX_STREAMS;
+use crate::base::connections::{Connection, Held};
 
 /// RST_STREAM with REFUSED_STREAM, by which a client knows that its request was never begun.
 type Refusal = [u8; 13];
@@ -161,7 +161,7 @@ mod tests {
     use tokio::io::{duplex, join};
 
     use super::*;
-    use crate::connections::tests::connections;
+    use crate::base::connections::tests::connections;
 
     #[tokio::test(start_paused = true)]
     async fn only_refusals_wait_however_narrow_the_connection_and_whatever_replies_hold() {

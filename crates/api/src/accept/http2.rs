@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
-use crate::connections::{Connection, Held};
-use crate::server::MAX_STREAMS;
-use crate::tls;
+use super::server::MAX_STREAMS;
+use super::tls;
+use crate::base::connections::{Connection, Held};
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
@@ -369,7 +369,7 @@ mod tests {
     use roost_protocol::scheduler::memory::{Ledger, Use};
 
     use super::*;
-    use crate::connections::tests::connections;
+    use crate::base::connections::tests::connections;
 
     fn frame(kind: u8, flags: u8, len: u16) -> Vec<u8> {
         let [high, low] = len.to_be_bytes();

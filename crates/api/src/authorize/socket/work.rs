@@ -12,10 +12,10 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::echo::Echo;
-use crate::body;
-use crate::connections::Connection;
-use crate::handler::Handler;
-use crate::problem::Problem;
+use crate::authorize::handler::Handler;
+use crate::base::body;
+use crate::base::connections::Connection;
+use crate::base::problem::Problem;
 
 pub struct Work<'a> {
     handler: &'a Handler,

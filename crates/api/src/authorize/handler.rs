@@ -24,16 +24,17 @@ use serde_json::json;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::access::{Access, Denied, Guard};
-use crate::admin::{Errors, FleetHead, FleetRoute};
-use crate::connections::{Connection, OpenRequest};
-use crate::files::Operation;
-use crate::origins::{self, Origin};
-use crate::problem::Problem;
-use crate::route::Route;
-use crate::shedding::{Attempt, Shedder};
+use super::origins::{self, Origin};
+use super::paths::Route;
+use super::socket;
+use crate::admit::shedding::{Attempt, Shedder};
+use crate::base::access::{Access, Denied, Guard};
+use crate::base::body;
+use crate::base::connections::{Connection, OpenRequest};
+use crate::base::problem::Problem;
+use crate::route::admin::{Errors, FleetHead, FleetRoute};
+use crate::route::files::Operation;
 use crate::token::UnixTime;
-use crate::{body, socket};
 
 pub const MAX_KEY_BYTES: usize = 128;
 /// A request with no memory for its head is paid for by its connection, which may be a proxy's. So only
@@ -167,7 +168,7 @@ impl Handler {
         Box::new(Received { job, is_over_share, body, asked_first, open, origin })
     }
 
-    /// An error is for HTTP/2 to [refuse](crate::refusals) the request with.
+    /// An error is for HTTP/2 to [refuse](crate::accept::refusals) the request with.
     pub async fn answer(&self, mut received: Box<Received>) -> Result<Reply, h2::Error> {
         let _place = (received.is_over_share && received.open.connection().is_multiplexed())
             .then(|| self.refused_heads.try_acquire().map_err(|_| self.refuse_stream()))

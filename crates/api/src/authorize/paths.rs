@@ -4,11 +4,13 @@ use http::Method;
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
 
-use crate::admin::FleetRoute::{self, Lift, List, Metrics, Nodes, Quarantine, Record, Rules};
-use crate::console::{self, File};
-use crate::files::Operation;
-use crate::problem::Problem;
-use crate::rules::RuleRoute;
+use super::console::{self, File};
+use crate::base::problem::Problem;
+use crate::route::admin::FleetRoute::{
+    self, Lift, List, Metrics, Nodes, Quarantine, Record, Rules,
+};
+use crate::route::files::Operation;
+use crate::route::rules::RuleRoute;
 
 #[derive(Debug, PartialEq)]
 pub enum Route {

@@ -9,7 +9,7 @@ use http::request::Parts;
 use roost_format::{DatabaseName, Sender, Tenant, TokenId};
 use roost_node::{Account, Admitted, Caller, Failure, Node, Subject};
 
-use crate::browser;
+use crate::authorize::browser;
 use crate::token::{BadToken, Claims, KeyId, Mode, Scope, UnixTime, Verifier};
 
 /// Turns tokens into [`Access`].

@@ -3,7 +3,7 @@
 use roost_format::DatabaseName;
 use roost_node::ListingQuery;
 
-use crate::problem::Problem;
+use crate::base::problem::Problem;
 
 pub fn query(text: &str) -> Result<ListingQuery, Problem> {
     let mut query = ListingQuery::default();

@@ -11,13 +11,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
-use crate::access::Access;
-use crate::admin::FleetHead;
-use crate::body;
-use crate::connections::Connection;
-use crate::handler::{Body, Handler, Reply, json_reply};
-use crate::listing;
-use crate::problem::Problem;
+use super::admin::FleetHead;
+use super::listing;
+use crate::authorize::handler::{Body, Handler, Reply, json_reply};
+use crate::base::access::Access;
+use crate::base::body;
+use crate::base::connections::Connection;
+use crate::base::problem::Problem;
 use crate::token::UnixTime;
 
 #[derive(Debug, PartialEq)]

@@ -9,12 +9,12 @@ use prometheus::{IntCounterVec, Opts, TEXT_FORMAT, TextEncoder};
 use roost_format::DatabaseName;
 use serde_json::json;
 
-use crate::access::{Access, Denied};
-use crate::connections::Connection;
-use crate::handler::{Body, Handler, Reply, json_reply, reply};
-use crate::listing;
-use crate::problem::Problem;
-use crate::rules::RuleRoute;
+use super::listing;
+use super::rules::RuleRoute;
+use crate::authorize::handler::{Body, Handler, Reply, json_reply, reply};
+use crate::base::access::{Access, Denied};
+use crate::base::connections::Connection;
+use crate::base::problem::Problem;
 
 #[derive(Debug, PartialEq)]
 pub enum FleetRoute {

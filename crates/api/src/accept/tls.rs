@@ -16,8 +16,8 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
 
-use crate::connections::{Connection, Held};
-use crate::server::Stream;
+use super::server::Stream;
+use crate::base::connections::{Connection, Held};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The library gathers a handshake's message up to this size, and a client may begin one at any time.
@@ -174,7 +174,7 @@ mod tests {
     use tokio_rustls::TlsConnector;
 
     use super::*;
-    use crate::connections::tests::connections;
+    use crate::base::connections::tests::connections;
 
     type Client = tokio_rustls::client::TlsStream<tokio::io::DuplexStream>;
 

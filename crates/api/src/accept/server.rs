@@ -21,16 +21,16 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::access::Guard;
-use crate::connections::{Connection, Connections};
-use crate::cork::Corked;
-use crate::handler::Handler;
-use crate::http2::{Meter, Metered, PREFACE};
-use crate::origins::Origin;
-use crate::read_buffer::{Counted, ReadBuffer};
-use crate::refusals::SlowToRefuse;
-use crate::tls::Tls;
-use crate::turns::{Executor, Turns};
+use super::cork::Corked;
+use super::http2::{Meter, Metered, PREFACE};
+use super::read_buffer::{Counted, ReadBuffer};
+use super::refusals::SlowToRefuse;
+use super::tls::Tls;
+use super::turns::{Executor, Turns};
+use crate::authorize::handler::Handler;
+use crate::authorize::origins::Origin;
+use crate::base::access::Guard;
+use crate::base::connections::{Connection, Connections};
 
 /// A connection that starts no request in one whole such period is closed. That one rule, with no
 /// timer for each request, ends idle clients, those that dribble headers and those that never read.
@@ -47,7 +47,7 @@ const MAX_HEAD_BYTES: u32 = 64 << 10;
 pub const MAX_STREAMS: u32 = 1 << 17;
 pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// The largest that there is, so that bodies which have to wait hold up no others. What they take in
-/// is [charged](crate::body::unread_bytes) or [suspected](crate::http2).
+/// is [charged](crate::base::body::unread_bytes) or [suspected](super::http2).
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 
 /// On a refusal, the two ends of the connection as this node sees them. A client that sees the same

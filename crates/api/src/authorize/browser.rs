@@ -9,7 +9,7 @@ use http::header::{HOST, ORIGIN};
 use http::request::Parts;
 use http::uri::Authority;
 
-use crate::access::Denied;
+use crate::base::access::Denied;
 
 /// A page can point its own name at loopback (DNS rebinding), and is then of the node's own origin.
 /// The name in its requests gives it away.

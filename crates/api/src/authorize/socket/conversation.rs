@@ -18,8 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::wire::Wire;
 use super::work::Work;
-use crate::connections::{Connection, OpenRequest};
-use crate::problem::Problem;
+use crate::base::connections::{Connection, OpenRequest};
+use crate::base::problem::Problem;
 
 /// Shorter than load balancers' idle timeouts. Tokens and cursors are looked at this often too.
 const PING_PERIOD: Duration = Duration::from_secs(30);
@@ -29,7 +29,7 @@ const MAX_UNANSWERED_PINGS: u32 = 2;
 const DRAIN_GRACE: Duration = Duration::from_secs(3);
 /// All that a client with no token can make us hold, of its message and our pongs together.
 const MAX_HELLO_BYTES: usize = 16 << 10;
-/// A socket gives up its [turn](crate::turns) once it has taken so many.
+/// A socket gives up its [turn](crate::accept::turns) once it has taken so many.
 const FRAMES_IN_A_TURN: usize = 128;
 
 pub struct Conversation<'a, S> {

@@ -19,11 +19,11 @@ use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::connections::Connection;
-use crate::handler::Reply;
-use crate::http2::HEAD_BYTES;
-use crate::problem::Problem;
-use crate::server::STREAM_WINDOW_BYTES;
+use super::connections::Connection;
+use super::problem::Problem;
+use crate::accept::http2::HEAD_BYTES;
+use crate::accept::server::STREAM_WINDOW_BYTES;
+use crate::authorize::handler::Reply;
 
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -300,7 +300,7 @@ mod tests {
     use roost_protocol::scheduler::memory::Ledger;
 
     use super::*;
-    use crate::connections::tests::connections;
+    use crate::base::connections::tests::connections;
 
     async fn read(holder: &Holder, body: &mut impl Chunks) -> Result<(Bytes, Charge), Problem> {
         super::read(holder, &connections(&ledger(), 10)(), body).await
@@ -358,7 +358,8 @@ mod tests {
                 let mut stalled = streamed(stream::iter([chunk.clone()]).chain(stream::pending()));
                 tokio::spawn(async move { read(&holder, &mut stalled).await.is_ok() });
             } else if let Ok(held) = hold(&holder, vec![0; 300_000].into()) {
-                unread.push(in_pieces(holder, crate::handler::reply("text/plain", held)));
+                unread
+                    .push(in_pieces(holder, crate::authorize::handler::reply("text/plain", held)));
             }
             sleep(Duration::from_millis(10)).await;
         }

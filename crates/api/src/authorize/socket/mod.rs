@@ -26,9 +26,9 @@ use tokio_util::sync::CancellationToken;
 use self::conversation::Conversation;
 use self::wire::Wire;
 use self::work::Work;
-use crate::connections::Connection;
-use crate::handler::{Handler, IDEMPOTENCY_KEY, Reply, is_strict};
-use crate::problem::Problem;
+use crate::authorize::handler::{Handler, IDEMPOTENCY_KEY, Reply, is_strict};
+use crate::base::connections::Connection;
+use crate::base::problem::Problem;
 
 /// Fixed by RFC 6455.
 const KEY_SUFFIX: &str = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";

@@ -25,7 +25,7 @@ use roost_protocol::scheduler::cpu::CpuQueue;
 use roost_protocol::scheduler::tuning::cpu::{READING_PER_THREAD, REQUEST_STEP, SLICE};
 use roost_protocol::scheduler::{Account, End, Waiter};
 
-use crate::connections::Connection;
+use crate::base::connections::Connection;
 
 thread_local! {
     /// Whether a multiplexed connection is running, so that whatever is woken now is its client's doing.
@@ -228,7 +228,7 @@ mod tests {
     use tokio::task::yield_now;
 
     use super::*;
-    use crate::connections::tests::connections;
+    use crate::base::connections::tests::connections;
 
     /// A poll is charged 10 µs at the least, so on any machine a tenth of these is several budgets.
     const FLOOD: usize = 50_000;

@@ -2,7 +2,7 @@
 //!
 //! A buffer grows to hold a request's head, or to take a body in few reads, and never shrinks. Nobody
 //! can tell whose a head is until it has ended, and a connection may carry many tenants' requests. So a
-//! buffer is charged to its [connection](crate::connections), for as long as that lasts. While
+//! buffer is charged to its [connection](crate::base::connections), for as long as that lasts. While
 //! connections hold much, one whose buffer has grown is closed after its reply, which loses nothing.
 //! Ordinary requests are too short to count.
 
@@ -14,7 +14,7 @@ use std::task::{Context, Poll, ready};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::connections::{Connection, Held};
+use crate::base::connections::{Connection, Held};
 
 /// A connection's buffer begins with this much room.
 const UNCHARGED_BYTES: usize = 8 << 10;
@@ -131,7 +131,7 @@ mod tests {
     use roost_protocol::scheduler::memory::{Ledger, Use};
 
     use super::*;
-    use crate::connections::tests::connections;
+    use crate::base::connections::tests::connections;
 
     #[test]
     fn a_buffer_that_grew_is_charged_while_idle_and_costs_its_connection_once_there_is_no_room() {

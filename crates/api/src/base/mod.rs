@@ -1,0 +1,4 @@
+pub mod access;
+pub mod body;
+pub mod connections;
+pub mod problem;
