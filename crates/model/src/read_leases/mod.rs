@@ -1,4 +1,4 @@
-//! Read read leases against the sealer's wait.
+//! Read leases against the sealer's wait.
 //!
 //! Successors may write as soon as a term is sealed, so no read that arrives later may ever pass its gate.
 //! While it is only fenced, its log is over but its holder may still answer reads.
@@ -44,6 +44,9 @@ pub enum Reads {
     Ordinary { clock_percent: u32 },
     /// Time stands still, and the sealer does not wait.
     Strict,
+    /// The holder's clock stands still, so its lease never runs out. Each read also needs a peer that
+    /// knows of no seal. If that peer `may_be_cut_off`, it can miss the seal's announcement or fail to answer.
+    Confirmed { may_be_cut_off: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +65,8 @@ pub enum Flaw {
     ClaimOnceFenced,
     FenceBeforeEverySlotIsTaken,
     ShortWaitAfterAnothersFence,
+    ReadSharesAnEarlierQuestion,
+    SealIsAnnouncedOnlyOnceFinished,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +92,11 @@ pub enum Step {
     /// Another sealer, which finds the term fenced and reads no slot.
     StepIn,
     Finish,
+    PeerHearsOfTheSeal,
+    /// The peer answers the holder's question, or forwards a read, knowing of no seal.
+    PeerConfirms,
+    HearConfirmation,
+    StopWaitingForThePeer,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -125,6 +135,11 @@ pub struct State {
     sealer: Option<Sealer>,
     /// Since the sealer that took its place found the term fenced.
     stepped_in: Option<Age>,
+    peer_knows_of_the_seal: bool,
+    /// Of a confirmation on its way to the holder: whether the late read had arrived when it was asked for.
+    confirmation: Option<bool>,
+    /// The late read has been confirmed, or has waited long enough.
+    is_read_released: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -176,6 +191,7 @@ impl ReadLeases {
             Reads::Ordinary { clock_percent } => {
                 s.ages[slot].elapsed() * clock_percent / 100 < trust(s.busy, slot)
             }
+            Reads::Confirmed { .. } => true,
             Reads::Strict if self.has(Flaw::StrictReadTakesASegmentInFlight) => {
                 slot >= s.owner.landed_to()
             }
@@ -230,6 +246,35 @@ impl ReadLeases {
         if may_be_claimed && now.read.is_none() {
             next.step(Step::ReadArrives, |s| s.read = Some(self.trusted(now)));
         }
+    }
+
+    fn confirm(&self, now: &State, may_be_cut_off: bool, next: &mut Next<'_, Self>) {
+        if !now.peer_knows_of_the_seal {
+            next.step(Step::PeerConfirms, |s| s.confirmation = Some(s.read.is_some()));
+        }
+        if now.phase != Phase::Open {
+            next.step(Step::PeerHearsOfTheSeal, |s| s.peer_knows_of_the_seal = true);
+        }
+        if let Some(follows_the_read) = now.confirmation {
+            let counts = follows_the_read
+                || now.read.is_some() && self.has(Flaw::ReadSharesAnEarlierQuestion);
+            next.step(Step::HearConfirmation, |s| {
+                s.confirmation = None;
+                s.is_read_released |= counts;
+            });
+        }
+        if may_be_cut_off && now.read.is_some() {
+            next.step(Step::StopWaitingForThePeer, |s| s.is_read_released = true);
+        }
+    }
+
+    /// The announcement is one message, and the rest of a seal is several trips to the bucket. So a
+    /// peer that is not cut off is assumed to hear of a seal before that ends.
+    fn awaits_announcement(&self, s: &State) -> bool {
+        self.reads == Reads::Confirmed { may_be_cut_off: false }
+            && s.phase != Phase::Open
+            && !s.peer_knows_of_the_seal
+            && !self.has(Flaw::SealIsAnnouncedOnlyOnceFinished)
     }
 
     /// A holder that resigns, perhaps while a peer is sealing it too. Its scan is one step here.
@@ -364,7 +409,10 @@ impl Protocol for ReadLeases {
         if now.phase == Phase::Open {
             next.step(Step::Freeze, |s| s.phase = Phase::Sealing);
         }
-        if !matches!(now.phase, Phase::Sealed(_)) {
+        if let Reads::Confirmed { may_be_cut_off } = self.reads {
+            self.confirm(now, may_be_cut_off, next);
+        }
+        if !matches!(now.phase, Phase::Sealed(_)) && !self.awaits_announcement(now) {
             self.resign(now, next);
             if now.stepped_in.is_none() {
                 self.seal(now, next);
@@ -378,8 +426,10 @@ impl Protocol for ReadLeases {
     fn properties() -> Vec<Property<Checked<Self>>> {
         type P = Property<Checked<ReadLeases>>;
         vec![
-            P::always(FRESH, |_, s| {
-                s.renounced || !s.read.is_some_and(|read| s.has_read_lease(read))
+            P::always(FRESH, |m, s| {
+                let is_held =
+                    matches!(m.protocol.reads, Reads::Confirmed { .. }) && !s.is_read_released;
+                s.renounced || is_held || !s.read.is_some_and(|read| s.has_read_lease(read))
             }),
             P::sometimes("a sighting shortens the wait", |_, s| {
                 s.phase == Phase::Sealed(Wait::CutShortBySighting)

@@ -9,6 +9,8 @@ const DRIFTING: ReadLeases = ReadLeases {
 };
 const BUSY: ReadLeases = ReadLeases { slots: RING, is_ever_busy: true, ..DRIFTING };
 const NO_CLOCKS: ReadLeases = ReadLeases { reads: Reads::Strict, ..DRIFTING };
+const PAUSED: ReadLeases =
+    ReadLeases { slots: 2, reads: Reads::Confirmed { may_be_cut_off: false }, ..DRIFTING };
 
 #[test]
 fn the_wait_outlasts_every_read_lease_on_a_clock_that_is_a_tenth_slower() {
@@ -46,6 +48,20 @@ fn a_strict_read_needs_no_clock() {
 }
 
 #[test]
+fn a_read_that_a_peer_confirms_is_fresh_on_a_clock_that_stands_still() {
+    let out_of_reach = [
+        "a busy log's trust shortens the wait",
+        "a late read waits on a log whose ring has come round",
+    ];
+    assert_holds(PAUSED, &out_of_reach);
+}
+
+#[test]
+fn a_clock_that_stands_still_allows_a_stale_read_if_the_peer_is_cut_off_too() {
+    assert_breaks(ReadLeases { reads: Reads::Confirmed { may_be_cut_off: true }, ..PAUSED }, FRESH);
+}
+
+#[test]
 fn every_flaw_is_caught() {
     for (size, flaw) in [
         (DRIFTING, Flaw::NoWait),
@@ -62,6 +78,8 @@ fn every_flaw_is_caught() {
         (DRIFTING, Flaw::ShortWaitAfterAnothersFence),
         (BUSY, Flaw::TrustRunsOutBeforeAnEarlierOne),
         (NO_CLOCKS, Flaw::StrictReadTakesASegmentInFlight),
+        (PAUSED, Flaw::ReadSharesAnEarlierQuestion),
+        (PAUSED, Flaw::SealIsAnnouncedOnlyOnceFinished),
     ] {
         assert_breaks(ReadLeases { flaw: Some(flaw), ..size }, FRESH);
     }

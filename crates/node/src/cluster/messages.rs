@@ -80,7 +80,8 @@ pub(crate) enum Message {
     Revoking(Revocation),
     /// This write of mine is overdue. Send a copy. Answered with the object's version, if that has won.
     Carry(Box<Parcel>),
-    /// This term does not answer me. Answered with how long ago you last heard from it, if ever.
+    /// Answered with how long ago you last heard from this term, if you have and know it to be open.
+    /// A node asks about its own term to confirm a read.
     Silent(TermId),
 }
 
@@ -130,6 +131,10 @@ pub(crate) struct Call {
     /// An earlier call for the same copy of the request may have applied, unknown to its client.
     #[serde(deserialize_with = "roost_format::appended")]
     pub is_in_doubt: bool,
+    /// False if the sender is another node that is serving. Such a node hears of every seal and
+    /// sends no call to a term that has one, so the call itself confirms a read.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub needs_confirmation: bool,
 }
 
 impl Call {

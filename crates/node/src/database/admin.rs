@@ -83,7 +83,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
             settle(term, call, &database, replacement, async |_| Err(refusal.clone())).await?
         }
     };
-    pass_gate(term, &database, Some(database.engine.txid()), read_lease).await;
+    pass_gate(term, &database, Some(database.engine.txid()), read_lease, false).await;
     Ok(answer)
 }
 

@@ -141,7 +141,9 @@ pub(super) async fn run(
         }
         Err(failure) => return Err(failure.into()),
     };
-    pass_gate(term, &database, needs, read_lease).await;
+    // A commit and a strict read each wait for a segment of their own, which a sealed log refuses.
+    let needs_confirmation = call.needs_confirmation && !committed && !sql.strict;
+    pass_gate(term, &database, needs, read_lease, needs_confirmation).await;
     let metrics = &term.service.metrics;
     metrics.by_account.count(&account, |it| it.requests += 1);
     let waits = if committed { &metrics.commit_waits } else { &metrics.read_waits };
@@ -262,7 +264,12 @@ pub(super) async fn pass_gate(
     database: &OpenDatabase,
     needs: Option<TxId>,
     read_lease: read_lease::Needed,
+    needs_confirmation: bool,
 ) {
+    if needs_confirmation {
+        // Boxed, or every request's task would have room for it.
+        Box::pin(term.wal.confirm_unsealed()).await;
+    }
     if let Some(txid) = needs
         && !broken!(AcknowledgeBeforeThePut)
     {
@@ -300,7 +307,8 @@ pub(super) async fn describe(term: &Arc<Term>, call: &Call) -> Result<Outcome, A
     }
     let database = Arc::clone(&*term.enter(account, addressee, IfUnused::Refuse).await?);
     let (page_count, txid) = database.engine.page_count_and_txid();
-    pass_gate(term, &database, Some(txid), term.wal.log.need_read_lease(false)).await;
+    let read_lease = term.wal.log.need_read_lease(false);
+    pass_gate(term, &database, Some(txid), read_lease, call.needs_confirmation).await;
     let exists = database.timeline.image().record.exists_with(page_count);
     Ok(Outcome::Described(Description {
         owner: Some(term.service.config.name.clone()),

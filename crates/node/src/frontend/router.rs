@@ -264,6 +264,7 @@ impl Journey<'_> {
     }
 
     async fn call(&self, peer: &Peer, feedback: &mut Feedback) -> Outcome {
+        let is_local = peer.member.address == self.frontend.config.address;
         let call = Call {
             name: self.account.database.clone(),
             tenant: self.account.tenant.clone(),
@@ -271,8 +272,9 @@ impl Journey<'_> {
             addressee: self.next.addressee(),
             deadline: self.void_at,
             is_in_doubt: !self.in_doubt.is_empty(),
+            needs_confirmation: is_local || !self.frontend.service.is_serving(),
         };
-        if peer.member.address == self.frontend.config.address {
+        if is_local {
             let outcome;
             (outcome, *feedback) =
                 LocalCall::begin(self.frontend, peer.member.term, call).end().await;

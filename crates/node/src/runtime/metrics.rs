@@ -68,6 +68,8 @@ pub(crate) struct Metrics {
     pub unwell: IntGauge,
     pub garbage_unlisted: IntCounter,
     pub strangers: IntCounter,
+    pub read_questions: IntCounter,
+    pub unconfirmed_reads: IntCounter,
     pub(crate) request_waits: Histogram,
     outcomes: [IntCounter; OUTCOMES.len()],
     seals: [IntCounter; Reason::ALL.len()],
@@ -144,6 +146,14 @@ impl Metrics {
                 "Times this process found itself sealed.",
             ),
             damage: counter("roost_damage_total", "Times a damaged or missing object was met."),
+            read_questions: counter(
+                "roost_read_questions_total",
+                "Times a peer was asked to confirm reads, by knowing of no seal of this node's term.",
+            ),
+            unconfirmed_reads: counter(
+                "roost_unconfirmed_reads_total",
+                "Reads left to the read lease alone, as neither a peer nor the bucket answered in time.",
+            ),
             strangers: counter(
                 "roost_strangers_total",
                 "Times a node was met that has the fleet's secret and another bucket.",

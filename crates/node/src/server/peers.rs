@@ -1,5 +1,7 @@
 //! Hands each message from a peer to the layer that it is for.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use roost_format::Slot;
 use roost_protocol::scheduler::cpu::Feedback;
@@ -110,6 +112,10 @@ impl Node {
                 let carried = unless(hang_up, Box::pin(server.store.carry(*parcel)));
                 let won = server.tasks.within(server.config.patience, carried).await;
                 Reply::of(&won.flatten().flatten())
+            }
+            // A node that is not serving may have missed a seal, so it confirms no read.
+            Message::Silent(term) if term == from && !server.service.is_serving() => {
+                Reply::of(&None::<Duration>)
             }
             Message::Silent(term) => {
                 Reply::of(&server.cluster.roster.silence_of(term, server.tasks.now()))

@@ -3,6 +3,7 @@
 
 mod cells;
 mod compactor;
+mod confirmation;
 mod epochs;
 mod fence;
 mod garbage;
@@ -28,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::cells::{is_free, seal_for};
 pub(crate) use self::compactor::pack_for_another;
+use self::confirmation::Confirmations;
 use self::epochs::LoggedEpochs;
 pub(crate) use self::fence::{Unfenced, behind_fence, fence_without_record};
 use self::garbage::Series;
@@ -58,6 +60,7 @@ pub(crate) struct Wal {
     /// As of the latest renewal.
     packs: Mutex<Series>,
     overflows: Overflows,
+    confirmations: Confirmations,
 }
 
 impl Wal {
@@ -73,6 +76,7 @@ impl Wal {
             cluster: cluster.clone(),
             packs: Mutex::default(),
             overflows: Overflows::new(id),
+            confirmations: Confirmations::default(),
             tasks,
         })
     }
@@ -81,6 +85,7 @@ impl Wal {
     pub fn start(self: &Arc<Self>) {
         self.tasks.spawn(Runtime::Log, lease::keep(self.clone()));
         self.tasks.spawn(Runtime::Log, shipper::ship(self.clone()));
+        self.tasks.spawn(Runtime::Requests, confirmation::keep_asking(self.clone()));
         self.tasks.spawn(Runtime::Background, compactor::compact(self.clone()));
         self.tasks.spawn(Runtime::Background, self.clone().collect_garbage());
     }

@@ -91,7 +91,7 @@ impl Host {
         InForce::until(move || sim.kill(process))
     }
 
-    /// As when a hypervisor hides a pause. Only strict reads are meant to survive this.
+    /// As when a hypervisor hides a pause. Only strict reads are meant to survive this beside a partition.
     pub fn stop_clock(&self) -> InForce {
         let (sim, clock) = (self.sim.clone(), self.clock.clone());
         clock.lock().change(sim.now(), |clock| clock.stops += 1);

@@ -104,7 +104,8 @@ impl Network {
         self.0.narrow_links.add(&self.0.sim, (machine, bytes_per_s))
     }
 
-    /// How many have been sent that are too short to be a client's request. Nearly all are pings.
+    /// How many have been sent that are too short to be a client's request. Nearly all are pings,
+    /// or questions that confirm reads.
     pub fn short_messages(&self) -> u64 {
         *self.0.short_messages.lock()
     }

@@ -268,9 +268,12 @@ fn a_client_that_keeps_waiting_is_served_though_a_crowds_newcomers_never_stop_co
 }
 
 async fn pings_during(stage: &Stage, work: impl Future) -> u64 {
-    let before = stage.network.short_messages();
+    let questions = |node| stage.metric(node, "roost_read_questions_total") as u64;
+    let pings =
+        || stage.network.short_messages() - stage.running().into_iter().map(questions).sum::<u64>();
+    let before = pings();
     work.await;
-    stage.network.short_messages() - before
+    pings() - before
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod garbage;
 mod garbling;
 mod handover;
 mod health;
+mod hidden_pauses;
 mod inspecting;
 mod large;
 mod memory;

@@ -1,0 +1,177 @@
+//! An owner that is paused together with its clock wakes with a read lease that looks fresh.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use roost_node::{Account, Node};
+use roost_sim::Unanswered;
+use roost_sim::world::{BucketFault, Cut, InForce, Machine};
+use serde_json::{Value, json};
+
+use crate::stage::{ROUND_TRIP, Stage, config, name, pipeline, play, seconds};
+
+const READ: &str = "SELECT x FROM t";
+
+impl Stage {
+    /// Returns the database's owner.
+    async fn store_old_value(&self) -> Machine {
+        self.run(0, &["CREATE TABLE t AS SELECT 'old' AS x"]).await;
+        self.owner(0)
+    }
+
+    async fn execute(&self, via: Machine, baton: &Value, sql: &str) -> Result<Value, Unanswered> {
+        let body = json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+        let reply = self.request(via, pipeline(0, body.to_string())).await?;
+        Ok(serde_json::from_slice(&reply).unwrap())
+    }
+
+    async fn read_value(&self, via: Machine) -> Value {
+        value_in(&self.execute(via, &Value::Null, READ).await.unwrap())
+    }
+
+    /// What is sent to a paused machine is lost, so it wakes with no news of its seal.
+    fn pause_unseen(&self, machine: Machine) -> Vec<InForce> {
+        let host = self.host(machine).unwrap();
+        let lose = |peer| self.network.block_dials(peer, machine, Cut::Unroutable);
+        let lost = self.all_but(machine).into_iter().map(lose);
+        lost.chain([host.freeze(None), host.stop_clock()]).collect()
+    }
+
+    async fn store_new_value_without(&self, owner: Machine) {
+        let via = self.all_but(owner)[0];
+        self.execute(via, &Value::Null, "UPDATE t SET x = 'new'").await.unwrap();
+        // A seal is announced for three seconds.
+        self.sim.sleep(seconds(5)).await;
+    }
+
+    /// `read` is waiting in the owner's socket when the pause ends.
+    async fn wake_to<T>(&self, pause: Vec<InForce>, read: impl Future<Output = T>) -> T {
+        let wake = async {
+            self.sim.sleep(ROUND_TRIP).await;
+            drop(pause);
+        };
+        join(read, wake).await.0
+    }
+
+    /// How long each of 40 reads in a row takes, shortest first.
+    async fn read_times(&self, via: Machine) -> Vec<Duration> {
+        let mut times = Vec::new();
+        for _ in 0..40 {
+            times.push(self.timed(self.read_value(via)).await.1);
+        }
+        times.sort();
+        times
+    }
+}
+
+fn value_in(reply: &Value) -> Value {
+    reply["results"][0]["response"]["result"]["rows"][0][0]["value"].clone()
+}
+
+/// Its route to the bucket is slow, so only a peer can tell it of the seal in time.
+#[test]
+fn a_replaced_owner_answers_no_read_from_its_old_state() {
+    for nodes in [2, 3, 5] {
+        play(nodes, config(), async |stage| {
+            let owner = stage.store_old_value().await;
+            let begun = stage.execute(owner, &Value::Null, "BEGIN").await.unwrap();
+            let pause = stage.pause_unseen(owner);
+            stage.store_new_value_without(owner).await;
+            let slow = BucketFault::SlowRoute { by: seconds(1), over: Duration::from_millis(1) };
+            let _slow = stage.bucket.inject(Some(owner), slow);
+            let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+            let reads = async {
+                futures::join!(
+                    stage.read_value(owner),
+                    stage.execute(owner, &begun["baton"], READ),
+                    stage.call(owner, describe),
+                )
+            };
+            let (value, in_transaction, described) = stage.wake_to(pause, reads).await;
+            let is_stale = [
+                value != "new",
+                in_transaction.is_ok_and(|reply| value_in(&reply) == "old"),
+                described.unwrap().unwrap().txid.0 < 2,
+            ];
+            assert_eq!(is_stale, [false; 3]);
+        });
+    }
+}
+
+#[test]
+fn a_read_is_fresh_although_every_peer_was_restarted_during_the_pause() {
+    play(3, config(), async |stage| {
+        let owner = stage.store_old_value().await;
+        let pause = stage.pause_unseen(owner);
+        stage.store_new_value_without(owner).await;
+        for peer in stage.all_but(owner) {
+            stage.crash(peer);
+            stage.start(peer);
+            stage.sim.sleep(seconds(10)).await;
+        }
+        assert_eq!(stage.wake_to(pause, stage.read_value(owner)).await, "new");
+    });
+}
+
+/// Seals are announced only to nodes that hold a term.
+#[test]
+fn a_node_that_has_drained_confirms_no_read() {
+    for is_forwarded in [false, true] {
+        play(4, config(), move |stage| async move {
+            let owner = stage.store_old_value().await;
+            let drained = stage.all_but(owner)[2];
+            stage.read_value(drained).await;
+            let pause = stage.pause_unseen(owner);
+            stage.drain(drained).await;
+            let _no_listings = stage.bucket.inject(Some(drained), BucketFault::Stall);
+            stage.store_new_value_without(owner).await;
+            let read =
+                stage.execute(if is_forwarded { drained } else { owner }, &Value::Null, READ);
+            assert!(!stage.wake_to(pause, read).await.is_ok_and(|it| value_in(&it) == "old"));
+        });
+    }
+}
+
+#[test]
+fn a_dead_or_frozen_watcher_delays_one_read_a_little() {
+    for (peer, is_dead) in [(0, false), (0, true), (1, false), (1, true)] {
+        play(3, config(), move |stage| async move {
+            let owner = stage.store_old_value().await;
+            let peer = stage.all_but(owner)[peer];
+            let _frozen = stage.host(peer).unwrap().freeze(None);
+            if is_dead {
+                stage.crash(peer);
+            }
+            let times = stage.read_times(owner).await;
+            assert!(times[39] < ROUND_TRIP / 2 && times[38] < ROUND_TRIP / 10, "{times:?}");
+        });
+    }
+}
+
+#[test]
+fn the_lease_alone_decides_if_neither_a_peer_nor_the_bucket_answers() {
+    play(2, config(), async |stage| {
+        let owner = stage.store_old_value().await;
+        let _frozen = stage.host(stage.all_but(owner)[0]).unwrap().freeze(None);
+        let _stall = stage.bucket.inject(None, BucketFault::Stall);
+        let (value, took) = stage.timed(stage.read_value(owner)).await;
+        assert!(value == "old" && took < ROUND_TRIP * 4, "{value} after {took:?}");
+    });
+}
+
+#[test]
+fn forwarded_reads_ask_no_question_and_direct_reads_share_theirs() {
+    play(3, config(), async |stage| {
+        let owner = stage.store_old_value().await;
+        let before = stage.network.short_messages();
+        join_all((0..200).map(|_| stage.read_value(owner))).await;
+        let messages = stage.network.short_messages() - before;
+        assert!(messages < 20, "{messages}");
+
+        let peers = stage.all_but(owner);
+        let mute = |&peer| stage.network.block_dials(owner, peer, Cut::Silent);
+        let _cannot_ask = Vec::from_iter(peers.iter().map(mute));
+        let times = stage.read_times(peers[0]).await;
+        assert!(times[39] < ROUND_TRIP / 5, "{times:?}");
+    });
+}
