@@ -1,6 +1,6 @@
 # copy_outlives_key: a copy that a proxy holds back for over ten minutes applies again
 
-**Status:** fixed for our own clients; open for requests that bear no date. **Kind:** lost data. **Found by** someone who showed it in the simulator; it is not recorded who.
+**Status:** fixed for our own clients; [closed as a limit](../../docs/guarantees.md#what-everything-assumes) for requests that bear no date. **Kind:** lost data. **Found by** someone who showed it in the simulator; it is not recorded who.
 
 **How it showed.** In the simulator, an `INSERT` that is delivered again after 640 s inserts again. A `DELETE` would erase later rows.
 

@@ -1,6 +1,6 @@
 # denied_record_looks_unused: a database that the store denied was said not to exist
 
-**Status:** fixed; open if the store hides the record from listings too. **Kind:** wrong answer. **Found by** the review of `b536d18`.
+**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) if the store hides the record from listings too. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** While the store answered NoSuchKey for a record and its marker, a describe, an export and a fork got 404.
 

@@ -1,6 +1,6 @@
 # expired_database: databases that an expiry rule had removed were served as new
 
-**Status:** fixed; open for a record that is removed with its marker. **Kind:** lost data. **Found by** the review of `b536d18`.
+**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) for a record that is removed with its marker. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** All objects that had not been written lately were deleted under a running node. A sleeping database then answered as an empty one,
 and nothing was logged.

@@ -1,6 +1,6 @@
 # keys_lost_with_damage: a repeat applied again once its damaged database had been restored or deleted
 
-**Status:** fixed; a reply that the damage destroyed cannot be given again. **Kind:** wrong answer. **Found by** someone who showed it in the simulator; it is not recorded who.
+**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) in that a reply that the damage destroyed cannot be given again. **Kind:** wrong answer. **Found by** someone who showed it in the simulator; it is not recorded who.
 
 **How it showed.** In the simulator: a keyed write, a checkpoint, a flipped bit in the database's record, an import of its backup, and a repeat of the write within its ten minutes.
 In the same way a repeated import undid the restore, and a repeated `COMMIT` was told that it had not committed.

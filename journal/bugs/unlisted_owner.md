@@ -1,6 +1,6 @@
 # unlisted_owner: an owner whose entry in `members/` was removed acknowledged writes to a deleted database
 
-**Status:** fixed; open if its term's record is removed too. **Kind:** lost data. **Found by** an attack on the fix of [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md).
+**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) if its term's record is removed too. **Kind:** lost data. **Found by** an attack on the fix of [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md).
 
 **How it showed.** In the simulator a living term's entry was removed, and its database's record was damaged. A node that started later deleted the database. The owner went on serving the old tables, and acknowledged a write to them.
 Without the damaged record, the two nodes merely did not know of each other.
