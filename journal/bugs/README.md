@@ -13,7 +13,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
 | [idle_sockets_fill_the_node](idle_sockets_fill_the_node.md) | broken promise (P6) | The idle WebSockets of twenty tenants got another refused (fixed; open for a tenant whose sockets take most of its share, on a node that sockets have filled) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
-| [listing_is_no_look](listing_is_no_look.md) | wrong answer | After a deletion's 504 the listing still had the database, and then the deletion landed |
 | [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed in the command; open for a node on a narrow link) |
 | [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed for the lost data; open in that such a table refuses writes) |
 | [lost_replies_excuse_an_owner](lost_replies_excuse_an_owner.md) | broken promise (P5) | An owner that was cut off from the bucket was not replaced while the bucket lost replies |
@@ -149,6 +148,7 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [late_rule_change](late_rule_change.md) | security | A late copy of `roost tenant resume` undid a later suspension |
 | [like_poison](like_poison.md) | security, wrong answer, lost data | One tenant's pragma changed what LIKE matched in every database of the node |
 | [like_poison_by_memory](like_poison_by_memory.md) | security, wrong answer, lost data | A failed allocation changed what LIKE matched in every database of the node |
+| [listing_is_no_look](listing_is_no_look.md) | wrong answer | After a deletion's 504 the listing still had the database, and then the deletion landed |
 | [long_lease_stops_salvage](long_lease_stops_salvage.md) | hang | With a long `--lease`, a database whose term's record was lost could never be replaced |
 | [long_numbers](long_numbers.md) | hang | Reading long texts as numbers could not be paused or stopped |
 | [long_paths](long_paths.md) | security, crash | The URLs of requests that waited were charged to nobody |

@@ -73,10 +73,15 @@ async fn print(
     let mut left = query.limit;
     loop {
         query.limit = left.min(ListingQuery::MAX_LIMIT);
-        let Listing { databases, next } = page(&query).await?;
+        let Listing { databases, in_doubt, next } = page(&query).await?;
         databases
             .iter()
             .try_for_each(|name| output.show(&json!({"name": name}), || name.to_string()))?;
+        for name in in_doubt {
+            output.note(format_args!(
+                "A creation or deletion of {name} may still land. To settle it, list without --bucket."
+            ));
+        }
         left = left.saturating_sub(databases.len());
         if left == 0 || next.is_none() {
             return Ok(());

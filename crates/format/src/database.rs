@@ -14,6 +14,10 @@ pub const MAX_INLINE_BYTES: usize = 160 << 10;
 /// What stays in the record then.
 const HOT_BYTES: usize = 64 << 10;
 
+/// A record whose revision is a multiple of this announces that its owner may delete the database.
+/// The next checkpoint or claim withdraws the announcement, since each changes the revision.
+const ANNOUNCING_REVISIONS: u64 = 100_000;
+
 /// The database's state is its layers, then the pages here, then the commits that it has `borrowed`, and
 /// then the later ones that bear `epoch` in the log of `owner`.
 ///
@@ -25,7 +29,7 @@ pub struct DatabaseRecord {
     pub epoch: Epoch,
     /// `None` once released.
     pub owner: Option<TermId>,
-    /// Counts the swaps within the epoch, so that no two versions have the same bytes.
+    /// Rises with each swap within the epoch, so that no two versions have the same bytes.
     #[serde(deserialize_with = "crate::ids::count")]
     pub revision: u64,
     /// The database's creation marker is known to be in the bucket.
@@ -105,6 +109,16 @@ impl DatabaseRecord {
         page_count > 0 || !self.is_void_if_empty
     }
 
+    /// Whether only the creation marker can tell if the name's first claim created a database.
+    pub fn rests_on_marker(&self) -> bool {
+        !self.has_marker && !self.is_void_if_empty && self.page_count == 0
+    }
+
+    /// Makes this the next version of the record, which tells listings to ask the owner.
+    pub fn announce_deletion(&mut self) {
+        self.revision = (self.revision + 1).next_multiple_of(ANNOUNCING_REVISIONS);
+    }
+
     pub fn inline_bytes(&self) -> usize {
         self.pages.iter().map(|(_, page)| page.stored_bytes()).sum::<usize>()
             + self.idempotency_records.iter().map(IdempotencyBlock::stored_bytes).sum::<usize>()
@@ -164,6 +178,11 @@ impl Stored for CreationMarker {
 }
 
 impl CreationMarker {
+    /// The bytes of a marker that says that the name's first claim created no database.
+    pub fn abandoned() -> Bytes {
+        Self::default().encode()
+    }
+
     pub fn of(bytes: &[u8]) -> Result<Self, crate::Damage> {
         if bytes.is_empty() { Ok(Self::default()) } else { Self::decode(bytes) }
     }
@@ -176,8 +195,8 @@ pub struct RecordHead {
     _name: DatabaseName,
     _epoch: Epoch,
     pub owner: Option<TermId>,
-    _revision: u64,
-    _has_marker: bool,
+    revision: u64,
+    has_marker: bool,
     _txid: TxId,
     _replaced: TxId,
     _age: Age,
@@ -195,6 +214,15 @@ impl RecordHead {
 
     pub fn is_void(&self) -> bool {
         self.is_void_if_empty && self.page_count == 0
+    }
+
+    pub fn announces_deletion(&self) -> bool {
+        self.revision > 0 && self.revision.is_multiple_of(ANNOUNCING_REVISIONS)
+    }
+
+    /// See [`DatabaseRecord::rests_on_marker`].
+    pub fn rests_on_marker(&self) -> bool {
+        !self.has_marker && !self.is_void_if_empty && self.page_count == 0
     }
 }
 

@@ -67,7 +67,8 @@ fn begin_wake(
         }
         _ => {}
     }
-    let (may_claim, looks_new) = (addressee != Addressee::Owner, if_unused == IfUnused::Expect);
+    let (may_claim, looks_new) =
+        (addressee != Addressee::Owner, matches!(if_unused, IfUnused::Expect(_)));
     spawn_wake(seats, term, account, Lead::Request { may_claim, looks_new })
 }
 

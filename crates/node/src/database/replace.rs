@@ -24,6 +24,9 @@ pub(super) async fn replace(
     let has_layers = !database.timeline.image().layers.is_empty();
     let gc_intent =
         if has_layers { Some(term.writer.gc.begin(&database.name).await) } else { None };
+    if contents.page_count == 0 {
+        database.timeline.announce_deletion(&term.service.store).await;
+    }
     if term.tasks.now() >= deadline {
         return Err(Failure::retry("The request ran out of time"));
     }

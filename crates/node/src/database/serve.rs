@@ -68,8 +68,8 @@ pub(super) async fn run(
     let (database, ungated) = {
         let if_unused = match () {
             () if sql.caller.read_only => IfUnused::Refuse,
-            () if request.looks_like_a_creation() => IfUnused::Expect,
-            () => IfUnused::Create,
+            () if request.looks_like_a_creation() => IfUnused::Expect(call.deadline),
+            () => IfUnused::Create(call.deadline),
         };
         let mut hang_up = Either::Right(hang_up);
         // A failover outlasts several attempts of each request, and only the last is worth running.
@@ -274,10 +274,11 @@ pub(super) async fn pass_gate(
         && !broken!(AcknowledgeBeforeThePut)
     {
         database.timeline.gate.pass(txid).await;
-        // Without the marker, the loss of the record would make these commits look as if they had never been.
-        if txid > TxId(0) && !database.timeline.marked.is_cancelled() {
-            Box::pin(database.timeline.marked.cancelled()).await;
-        }
+    }
+    // Without the marker a successor may abandon an empty database, and the loss of the record would
+    // make commits look as if they had never been.
+    if !database.timeline.marked.is_cancelled() && (needs > Some(TxId(0)) || database.exists()) {
+        Box::pin(database.timeline.marked.cancelled()).await;
     }
     term.wal.log.until_leased(read_lease).await;
 }

@@ -42,6 +42,8 @@ struct Demand {
     /// The tenant of the first who may create the database. A writer that joins a wake of readers makes
     /// it its own, since it might never get to begin the next before they did.
     creator: Option<Tenant>,
+    /// The latest deadline of those who may create it.
+    create_by: Option<Instant>,
     last_asked: Instant,
 }
 
@@ -81,10 +83,20 @@ impl Deref for InUse {
 /// What to do about a name that has no record.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum IfUnused {
-    Create,
+    /// Create it, if the claim lands before this deadline.
+    Create(Instant),
     /// The same, and it probably has none.
-    Expect,
+    Expect(Instant),
     Refuse,
+}
+
+impl IfUnused {
+    fn create_by(self) -> Option<Instant> {
+        match self {
+            Self::Create(deadline) | Self::Expect(deadline) => Some(deadline),
+            Self::Refuse => None,
+        }
+    }
 }
 
 /// Why a database cannot be served here.
@@ -134,12 +146,17 @@ impl Table {
                     Some(Seat::Changing(change)) => (change.clone(), false),
                     None => (begin_wake(&mut table)?, true),
                 };
-                let creator = (if_unused != IfUnused::Refuse).then(|| account.tenant.clone());
+                let create_by = if_unused.create_by();
+                let creator = create_by.map(|_| account.tenant.clone());
                 let last_asked = tasks.now();
                 if is_ours {
-                    table.wakes.insert(name.clone(), Demand { creator, last_asked });
+                    table.wakes.insert(name.clone(), Demand { creator, create_by, last_asked });
                 } else if let Some(demand) = table.wakes.get_mut(name) {
-                    *demand = Demand { creator: demand.creator.take().or(creator), last_asked };
+                    *demand = Demand {
+                        creator: demand.creator.take().or(creator),
+                        create_by: demand.create_by.max(create_by),
+                        last_asked,
+                    };
                 }
                 is_news |= is_ours;
                 change
@@ -162,6 +179,11 @@ impl Table {
     /// For a wake that has found no record.
     pub(super) fn creator(&self, name: &DatabaseName) -> Option<Tenant> {
         self.0.lock().wakes.get(name)?.creator.clone()
+    }
+
+    /// Whether a request that may create the database has joined its wake, and still has time.
+    pub(super) fn is_creation_wanted(&self, name: &DatabaseName, now: Instant) -> bool {
+        self.0.lock().wakes.get(name).is_some_and(|demand| demand.create_by > Some(now))
     }
 
     /// When a request last joined the database's wake.

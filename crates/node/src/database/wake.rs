@@ -103,6 +103,10 @@ impl<'a> Wake<'a> {
         Ok(())
     }
 
+    fn is_creation_wanted(&self) -> bool {
+        self.term.databases.is_creation_wanted(&self.account.database, self.term.tasks.now())
+    }
+
     /// Claims the database while it reads the heads of its layers. `None` if the record must be read again.
     async fn open(
         &self,
@@ -115,13 +119,17 @@ impl<'a> Wake<'a> {
         let mut memory = WakeCharge::new(holder, &record).map_err(Failure::from)?;
         let unread = record.layers.iter().filter(|_| !memory.covers_replies());
         let unread = unread.map(|layer| layer.id).collect();
-        let previous = record.owner;
+        let (previous, is_new) = (record.owner, when == Condition::Absent);
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
 
         let heads = service.storage.open_layers(account, &record, memory.read_replies_at());
         let (claimed, heads) = join(self.claim(record, when, &mut memory, &mut steps), heads).await;
         let Some(claimed) = claimed? else { return Ok(None) };
+        if is_new && claimed.record.rests_on_marker() && !self.is_creation_wanted() {
+            // Its clients may have looked since, and found no database. The next claim abandons it.
+            return Ok(None);
+        }
         let layers = match heads {
             Ok(layers) => layers,
             // Unless the record is still ours, the next owner may have merged the layer away.
@@ -161,6 +169,7 @@ impl<'a> Wake<'a> {
             Err(Unreadable::Stale) => return Ok(None),
             Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),
         }
+        claim.settle_creation(self.is_creation_wanted()).await;
         claim.place_commits().await;
         let turn = unless(self.until_over_its_share(), claim.turn()).await;
         let _turn = turn.ok_or_else(over_its_share)?;

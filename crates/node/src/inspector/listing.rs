@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use roost_format::{DatabaseName, RecordHead, TermId, keys};
 use serde::{Deserialize, Serialize};
 
-use super::{Inspector, WHY};
+use super::{Inspector, StoredState, WHY};
 use crate::request::Failure;
 use crate::runtime::tasks::Tasks;
+use crate::storage::record::{Creation, read_creation};
 use crate::storage::store::{PAGE_KEYS, Store};
 
 /// A listing returns what it has after this long.
@@ -30,7 +31,7 @@ impl ListingQuery {
     pub const MAX_LIMIT: usize = 1000;
 
     fn begin(&self) -> Listing {
-        Listing { databases: Vec::new(), next: self.after.clone() }
+        Listing { databases: Vec::new(), in_doubt: Vec::new(), next: self.after.clone() }
     }
 }
 
@@ -43,6 +44,10 @@ impl Default for ListingQuery {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Listing {
     pub databases: Vec<DatabaseName>,
+    /// The names, listed or not, whose creation or deletion may still land. Only a listing that is
+    /// made without a node has any, since it can ask no owner.
+    #[serde(skip)]
+    pub in_doubt: Vec<DatabaseName>,
     /// The last name that was looked at, unless there are no more.
     pub next: Option<DatabaseName>,
 }
@@ -56,11 +61,16 @@ pub struct Names {
 impl Inspector {
     /// It has no time limit, since one name may need a whole log read, and a second try would be no faster.
     pub async fn list(&self, query: &ListingQuery) -> Listing {
-        let exists = |name| async move {
-            self.state(&name).await.map_or(true, |state| state.is_some_and(|state| state.exists()))
+        let settle = |name, doubt| async move {
+            if doubt == Doubt::MayBeDeleted {
+                return Some(Entry { is_listed: true, is_in_doubt: true });
+            }
+            let has_pages = |state: StoredState| state.record.page_count > 0;
+            let is_listed = self.state(&name).await.map_or(true, |it| it.is_some_and(has_pages));
+            Some(Entry { is_listed, is_in_doubt: !is_listed })
         };
         let (mut listing, until) = (query.begin(), self.tasks.now() + PAGE_TIME);
-        fill(&self.store, query, exists, &mut listing, || self.tasks.now() >= until).await;
+        fill(&self.store, query, settle, &mut listing, || self.tasks.now() >= until).await;
         listing
     }
 
@@ -86,40 +96,78 @@ impl Inspector {
     }
 }
 
-/// A node's listing, which must be answered in time.
-pub(crate) async fn list<F: Future<Output = bool>>(
+/// A node's listing, which must be answered in time. `ask_owner` says whether a name that is in doubt
+/// stands for a database. The page ends before the first name for which it has no answer.
+pub(crate) async fn list<F: Future<Output = Option<bool>>>(
     store: &Store,
     tasks: &Tasks,
     query: &ListingQuery,
-    exists: impl Fn(DatabaseName) -> F,
+    ask_owner: impl Fn(DatabaseName) -> F,
 ) -> Result<Listing, Failure> {
     let mut listing = query.begin();
-    let filled = tasks.within(PAGE_TIME, fill(store, query, exists, &mut listing, || false)).await;
-    if filled.is_none() && listing.next == query.after {
-        return Err(Failure::retry("The bucket is too slow or too busy to be listed"));
+    let settle = |name, _| ask_owner(name).map(|exists| exists.map(Entry::certain));
+    let filled = tasks.within(PAGE_TIME, fill(store, query, settle, &mut listing, || false)).await;
+    if filled.flatten().is_none() && listing.next == query.after {
+        return Err(Failure::retry(
+            "The bucket is too slow or too busy to be listed, or the owner of a database that is \
+             being created or deleted has not answered",
+        ));
     }
     Ok(listing)
 }
 
-/// `exists` is asked about a database that was deleted, and may have been made again in its owner's log.
-/// `is_enough` is asked after each page of keys.
-async fn fill<F: Future<Output = bool>>(
+/// Why a record does not show whether its name stands for a database. `timeline::existence` explains.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Doubt {
+    MayBeCreated,
+    MayBeDeleted,
+}
+
+/// What a listing says of one name.
+struct Entry {
+    is_listed: bool,
+    is_in_doubt: bool,
+}
+
+impl Entry {
+    fn certain(is_listed: bool) -> Self {
+        Self { is_listed, is_in_doubt: false }
+    }
+}
+
+/// A record that cannot be read is better listed than hidden.
+async fn exists_in_bucket(store: &Store, name: &DatabaseName) -> Result<bool, Doubt> {
+    let head = store.get(WHY, &keys::database(name), Some(0..RecordHead::BYTES)).await;
+    let Some(head) = head.and_then(|head| RecordHead::of(&head.bytes)) else { return Ok(true) };
+    if head.owner.is_none() {
+        Ok(!head.is_void())
+    } else if head.announces_deletion() {
+        Err(Doubt::MayBeDeleted)
+    } else if head.is_void()
+        || head.rests_on_marker() && read_creation(store, WHY, name).await != Creation::Confirmed
+    {
+        Err(Doubt::MayBeCreated)
+    } else {
+        Ok(true)
+    }
+}
+
+/// `None` if it stopped at a name that `settle` could not. `is_enough` is asked after each page of keys.
+async fn fill<F: Future<Output = Option<Entry>>>(
     store: &Store,
     query: &ListingQuery,
-    exists: impl Fn(DatabaseName) -> F,
+    settle: impl Fn(DatabaseName, Doubt) -> F,
     listing: &mut Listing,
     is_enough: impl Fn() -> bool,
-) {
-    let exists = &exists;
+) -> Option<()> {
+    let settle = &settle;
     let judge = |name: DatabaseName| async move {
-        let is_listed = query.deleted || {
-            let head = store.get(WHY, &keys::database(&name), Some(0..RecordHead::BYTES)).await;
-            match head.and_then(|head| RecordHead::of(&head.bytes)) {
-                Some(head) if head.is_void() => head.owner.is_some() && exists(name.clone()).await,
-                _ => true,
-            }
+        let exists = if query.deleted { Ok(true) } else { exists_in_bucket(store, &name).await };
+        let entry = match exists {
+            Ok(exists) => Entry::certain(exists),
+            Err(doubt) => settle(name.clone(), doubt).await?,
         };
-        (name, is_listed)
+        Some((name, entry))
     };
     loop {
         let after = listing.next.as_ref().map(keys::database);
@@ -128,16 +176,18 @@ async fn fill<F: Future<Output = bool>>(
         names.retain(|name| name.as_str().starts_with(&query.prefix) && !name.is_internal());
         let at_once = HEADS_AT_ONCE.min(query.limit);
         let mut judged = stream::iter(names).map(judge).buffered(at_once);
-        while let Some((name, is_listed)) = judged.next().await {
+        while let Some(judgement) = judged.next().await {
+            let (name, Entry { is_listed, is_in_doubt }) = judgement?;
+            listing.in_doubt.extend(is_in_doubt.then(|| name.clone()));
             listing.databases.extend(is_listed.then(|| name.clone()));
             listing.next = Some(name);
             if listing.databases.len() == query.limit {
-                return;
+                return Some(());
             }
         }
         listing.next = end;
         if is_last || is_enough() {
-            return;
+            return Some(());
         }
     }
 }

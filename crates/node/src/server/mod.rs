@@ -140,9 +140,13 @@ impl Node {
     }
 
     async fn list_in_turn(&self, query: &ListingQuery) -> Result<Listing, Failure> {
-        // One that cannot be asked is better listed than hidden.
-        let exists =
-            |name| async move { !matches!(self.describe(&Account::own(&name)).await, Ok(None)) };
+        let exists = |name| async move {
+            match self.describe(&Account::own(&name)).await {
+                // Whoever repairs it must be able to find it.
+                Err(Failure::Damaged(_)) => Some(true),
+                answer => answer.ok().map(|found| found.is_some()),
+            }
+        };
         inspector::list(&self.0.store, &self.0.tasks, query, exists).await
     }
 

@@ -23,10 +23,34 @@ const COMMITS_PER_TURN: usize = 128;
 /// Compressing this many pages takes about a millisecond.
 const PAGES_PER_TURN: usize = 64;
 
-pub(crate) async fn is_marked(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
+/// What a name's creation marker says of its first claim.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Creation {
+    /// There is no marker.
+    Undecided,
+    Confirmed,
+    Abandoned,
+}
+
+impl Creation {
+    pub fn of(marker: &[u8]) -> Self {
+        if marker == CreationMarker::abandoned() { Self::Abandoned } else { Self::Confirmed }
+    }
+}
+
+pub(crate) async fn read_creation(
+    store: &Store,
+    why: Purpose<'_>,
+    name: &DatabaseName,
+) -> Creation {
     // Anything else may be a proxy's page.
     let check = |mark: &Bytes| CreationMarker::of(mark);
-    store.get_checked(why, &keys::creation_marker(name), None, check).await.is_some()
+    let found = store.get_checked(why, &keys::creation_marker(name), None, check).await;
+    found.map_or(Creation::Undecided, |(marker, _)| Creation::of(&marker.bytes))
+}
+
+pub(crate) async fn is_marked(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
+    read_creation(store, why, name).await != Creation::Undecided
 }
 
 pub(crate) async fn read_record(

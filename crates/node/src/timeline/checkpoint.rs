@@ -89,7 +89,7 @@ impl Timeline {
             name: self.name().clone(),
             epoch: self.epoch,
             owner: (then == Then::Keep).then_some(writer.term),
-            revision: old.record.revision + 1,
+            revision: at_cut.base.revision + 1,
             // A handover's pause has no time to look for it again.
             has_marker: old.record.has_marker
                 || then == Then::HandOver && self.marked.is_cancelled(),
@@ -186,8 +186,13 @@ impl<'a> Checkpoint<'a> {
         let (layers, first_blocks) =
             layers.into_iter().map(|it| (it.layer, it.first_block)).unzip();
         let image = Image::new(&writer.backend.storage, record, layers, old.first_reads());
-        let base =
-            Base { image, version, first_blocks, first_inline_block: self.first_inline_block };
+        let base = Base {
+            revision: image.record.revision,
+            image,
+            version,
+            first_blocks,
+            first_inline_block: self.first_inline_block,
+        };
         Ok(Checkpointed::Kept(NextBase { base, saved: at_cut.footprint }))
     }
 

@@ -20,6 +20,7 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::{misses, ownership};
 
 use super::backend::Backend;
+use super::existence::settle_creation;
 use super::marker;
 use super::replay::{Replayed, inherit};
 use super::spill::Spill;
@@ -38,7 +39,7 @@ use crate::world::{Condition, Version};
 /// If more owners than this die in a row before a checkpoint, the next writes all their commits.
 const MOST_LENDERS: usize = 4;
 
-/// A claim that has not been sent. Call `replay`, `place_commits`, `turn` and `swap`, in that order.
+/// A claim that has not been sent. Call `replay`, `settle_creation`, `place_commits`, `turn` and `swap`, in that order.
 /// It may be dropped at any point before `swap`, which must be seen through.
 pub(crate) struct Claim<'a> {
     writer: &'a Writer,
@@ -105,6 +106,14 @@ impl<'a> Claim<'a> {
         self.replayed =
             inherit(&self.writer.backend, self.why, dead, &mut self.record, steps).await?;
         Ok(self.replayed.commits)
+    }
+
+    /// Decides whether an earlier claim that left no page created a database, unless that is known.
+    pub async fn settle_creation(&mut self, is_wanted: bool) {
+        if self.record.owner.is_some() && self.record.rests_on_marker() {
+            let store = &self.writer.backend.store;
+            Box::pin(settle_creation(store, self.why, &mut self.record, is_wanted)).await;
+        }
     }
 
     /// Borrows or spills the replayed commits, unless they can go into the record.

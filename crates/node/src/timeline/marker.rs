@@ -18,7 +18,7 @@ use super::writer::Writer;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
-use crate::storage::record::{is_marked, read_record_or_mark};
+use crate::storage::record::{Creation, is_marked, read_record_or_mark};
 use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Runtime};
 
@@ -111,8 +111,9 @@ pub(super) fn mark_soon(writer: &Writer, timeline: &Timeline, is_new: bool) {
     let marked = timeline.marked.clone();
     writer.tasks.spawn(Runtime::Requests, async move {
         backend.store.charge(&account, is_new.into());
-        mark(&backend.store, Purpose::InTurn, &account.database, is_new).await;
-        marked.cancel();
+        if mark(&backend.store, Purpose::InTurn, &account.database, is_new).await {
+            marked.cancel();
+        }
     });
 }
 
@@ -125,8 +126,13 @@ pub(super) async fn make_sure(backend: &Backend, record: &mut DatabaseRecord) {
 }
 
 /// Unless the name `is_new`, it looks first, because reads are cheaper than writes.
-async fn mark(store: &Store, why: Purpose<'_>, name: &DatabaseName, is_new: bool) {
-    if is_new || !is_marked(store, why, name).await {
-        store.write(why, &keys::creation_marker(name), Bytes::new(), Condition::Absent).await;
+/// False if a successor was first, and abandoned the creation. This term has then been sealed.
+async fn mark(store: &Store, why: Purpose<'_>, name: &DatabaseName, is_new: bool) -> bool {
+    if !is_new && is_marked(store, why, name).await {
+        return true;
+    }
+    match store.write(why, &keys::creation_marker(name), Bytes::new(), Condition::Absent).await {
+        Written::Lost(Some(first)) if is_new => Creation::of(&first.bytes) == Creation::Confirmed,
+        _ => true,
     }
 }

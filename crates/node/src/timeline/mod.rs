@@ -28,6 +28,7 @@ mod checkpoint;
 mod claim;
 mod compaction;
 pub(crate) mod deferred;
+mod existence;
 mod gc;
 pub(crate) mod marker;
 pub(crate) mod orphans;

@@ -49,6 +49,7 @@ impl Timeline {
         }
         let old = &base.image.record;
         let last = DatabaseRecord {
+            revision: base.revision,
             txid: cut.txid,
             age: self.age(writer.tasks.now()),
             idempotency_records: self.idempotency_blocks(0..end_block),

@@ -63,6 +63,8 @@ struct State {
 pub(super) struct Base {
     pub image: Arc<Image>,
     pub version: Version,
+    /// Above the image's, if a deletion has been announced since.
+    pub revision: u64,
     /// The number of the first block of idempotency records in each of the image's layers, and in the record.
     pub first_blocks: Vec<u32>,
     pub first_inline_block: u32,
@@ -156,7 +158,13 @@ impl Timeline {
             marked: CancellationToken::new(),
             hoard_at_last_merge: AtomicU64::new(0),
             state: Mutex::new(State {
-                base: Base { image, version, first_blocks, first_inline_block },
+                base: Base {
+                    revision: image.record.revision,
+                    image,
+                    version,
+                    first_blocks,
+                    first_inline_block,
+                },
                 dropped: Vec::new(),
                 replies,
                 pins: Pins::default(),
@@ -175,6 +183,12 @@ impl Timeline {
     /// Every page as of the last checkpoint's transaction. Its layers stay for as long as it is held.
     pub fn image(&self) -> Arc<Image> {
         self.state.lock().base.image.clone()
+    }
+
+    /// For a swap that changed nothing in the record but its revision.
+    pub(super) fn note_swap(&self, revision: u64, version: Version) {
+        let base = &mut self.state.lock().base;
+        (base.revision, base.version) = (revision, version);
     }
 
     pub(super) fn base(&self) -> Base {

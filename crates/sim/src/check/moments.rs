@@ -112,8 +112,8 @@ fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
     let moments = [
         (Moment::Claimed, is_claim && is_held),
         (Moment::Inherited, is_claim && is_held && new.last_txid() > old.txid),
-        (Moment::Borrowed, !new.borrowed.is_empty()),
-        (Moment::BorrowedTwice, new.borrowed.len() > 1),
+        (Moment::Borrowed, is_claim && !new.borrowed.is_empty()),
+        (Moment::BorrowedTwice, is_claim && new.borrowed.len() > 1),
         (Moment::Settled, is_claim && !is_held),
         (Moment::Spilled, is_claim && top.is_some()),
         (Moment::LayerInParts, top.is_some_and(|layer| layer.parts().count() > 1)),

@@ -47,9 +47,17 @@ fn checkpoints(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let old = ledger.databases.get(&new.name);
     let is_claim = old.is_none_or(|old| old.epoch != new.epoch);
     let is_replacement = new.replaced != old.map_or(TxId(0), |old| old.replaced);
+    // The announcement of a deletion changes only the revision, so it keeps what a claim borrowed.
+    let announces_deletion = |old: &DatabaseRecord| {
+        let mut announced = old.clone();
+        announced.announce_deletion();
+        announced == *new
+    };
     let holds = match (is_claim, is_replacement) {
         (true, false) => new.last_txid() == durable,
-        (false, false) => new.txid <= durable && new.borrowed.is_empty(),
+        (false, false) => {
+            new.txid <= durable && (new.borrowed.is_empty() || old.is_some_and(announces_deletion))
+        }
         // It is a transaction of its own, which follows all others of its epoch and ends it.
         (false, true) => [new.txid, new.replaced] == [durable.next(); 2] && new.owner.is_none(),
         (true, true) => false,

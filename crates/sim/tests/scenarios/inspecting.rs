@@ -58,9 +58,7 @@ fn a_listing_from_the_bucket_waits_for_a_log_that_is_slow_to_read() {
     });
 }
 
-/// A known issue: a listing goes by the record, and does not wait for a swap that is on its way.
 #[test]
-#[should_panic(expected = "the deletion lands after the listing")]
 fn a_deletion_that_a_listing_does_not_show_after_its_504_never_applies() {
     play(1, config(), async |stage| {
         stage.run(0, &["CREATE TABLE t (x)"]).await;

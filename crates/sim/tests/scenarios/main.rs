@@ -20,6 +20,7 @@ mod health;
 mod hidden_pauses;
 mod inspecting;
 mod large;
+mod listings;
 mod memory;
 mod merges;
 mod newer;

@@ -1,0 +1,74 @@
+//! Letting a listing tell, from the bucket alone, for which names it must ask the owner.
+//!
+//! A write to the bucket can land long after its request was answered with 504. If one write could
+//! create or delete a database, a listing made in between would be contradicted later. So each takes
+//! two writes. The first changes nothing but marks the name as in doubt, and the second is sent only
+//! if the first landed before the request's deadline. A listing after the 504 therefore either sees
+//! the mark and asks the owner, or sees none and can be sure that the second write is never sent.
+//!
+//! | change | first write | second write |
+//! |---|---|---|
+//! | a deletion | the same record, with a revision that announces it | the void record |
+//! | a name's first use | the first claim | the creation marker |
+//! | a fork, an import, or a use after a deletion | a claim of a void record | the new record, or a commit |
+//!
+//! A living owner answers once its second write has ended. A successor's claim makes a late swap lose.
+
+use bytes::Bytes;
+use roost_format::{CreationMarker, DatabaseRecord, Stored, keys};
+
+use super::state::Timeline;
+use crate::runtime::purpose::Purpose;
+use crate::storage::record::{Creation, read_creation};
+use crate::storage::store::{Store, Written};
+use crate::world::Condition;
+
+impl Timeline {
+    /// The first write of a deletion. It writes the stored record again, and not the state in memory,
+    /// which may hold many megabytes of commits that are about to be deleted.
+    ///
+    /// A record that is not as this term left it is not touched. The deletion's own swap deals with that.
+    pub async fn announce_deletion(&self, store: &Store) {
+        let base = self.base();
+        if !base.image.record.exists_with(base.image.record.page_count) {
+            // A void record that has an owner is in doubt already.
+            return;
+        }
+        let (why, key) = (Purpose::Client(&self.account), keys::database(self.name()));
+        let Ok(Some((mut record, version))) = store.read::<DatabaseRecord>(why, &key).await else {
+            return;
+        };
+        if version == base.version {
+            record.announce_deletion();
+            let when = Condition::Matches(version.clone());
+            let version = match store.write(why, &key, record.encode(), when).await {
+                Written::Won(won) => won,
+                Written::Lost(_) => version,
+            };
+            self.note_swap(record.revision, version);
+        }
+    }
+}
+
+/// For a claim that finds a record which [rests on its marker](DatabaseRecord::rests_on_marker).
+///
+/// An earlier owner's marker may still be on its way, and no claim can make that write lose. So this
+/// writes a marker too, and whichever lands first decides. If the name `is_wanted` by a request that
+/// may create it, that is the usual marker, and otherwise one that abandons the creation.
+pub(super) async fn settle_creation(
+    store: &Store,
+    why: Purpose<'_>,
+    record: &mut DatabaseRecord,
+    is_wanted: bool,
+) {
+    let key = keys::creation_marker(&record.name);
+    let mut creation = read_creation(store, why, &record.name).await;
+    if creation == Creation::Undecided {
+        let marker = if is_wanted { Bytes::new() } else { CreationMarker::abandoned() };
+        creation = match store.write(why, &key, marker.clone(), Condition::Absent).await {
+            Written::Lost(Some(first)) => Creation::of(&first.bytes),
+            _ => Creation::of(&marker),
+        };
+    }
+    (record.has_marker, record.is_void_if_empty) = (true, creation == Creation::Abandoned);
+}

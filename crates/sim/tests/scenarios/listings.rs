@@ -1,0 +1,181 @@
+//! A listing is a look: what it shows after a request's 504 stays true.
+
+use std::time::Duration;
+
+use futures::future::join;
+use roost_format::{DatabaseName, keys};
+use roost_node::{Account, Caller, Failure, Inspector, ListingQuery, Node};
+use roost_sim::Unanswered;
+use roost_sim::check::Moment;
+use roost_sim::world::{BucketFault, Machine, Requests};
+use serde_json::json;
+
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds};
+
+const CREATE: &str = "CREATE TABLE t (x)";
+const SOURCE: usize = 1;
+
+/// A request that changes whether the first database exists.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    Delete,
+    Fork,
+    Import,
+    Sql(&'static str),
+}
+
+impl Stage {
+    async fn list(&self, via: Machine) -> Result<Vec<DatabaseName>, Unanswered> {
+        let list =
+            async |node: Node| node.list(&ListingQuery::default(), Caller::ANY_WRITER, None).await;
+        let listing = self.call(via, list).await?;
+        // A page that ends early says nothing of the names after it.
+        if listing.next.is_some() { Err(Unanswered::Broken) } else { Ok(listing.databases) }
+    }
+
+    async fn is_listed(&self, via: Machine) -> Result<bool, Unanswered> {
+        Ok(self.list(via).await?.contains(&name(0)))
+    }
+
+    fn home(&self) -> Machine {
+        let [_, home] = self.node(self.running()[0]).unwrap().way_to(&name(0)).unwrap();
+        self.running().into_iter().find(|machine| format!("{machine:?}") == home).unwrap()
+    }
+}
+
+/// From `delay` into the change, the bucket holds all that the owner sends under `prefix`, and
+/// applies it only after the client has had its answer and has listed.
+fn list_after_a_stall(change: Change, prefix: &'static str, delay: Duration, owner_dies: bool) {
+    play_seeds(1, 2, config(), move |stage| async move {
+        stage.run(SOURCE, &[CREATE]).await;
+        let file = stage.export(SOURCE).await.unwrap();
+        if change == Change::Delete {
+            stage.run(0, &[CREATE]).await;
+        }
+        let owner = stage.home();
+        let via = stage.all_but(owner)[0];
+        let request = async move |node: Node| {
+            let (target, by) = (Account::own(&name(0)), Caller::ANY_WRITER);
+            match change {
+                Change::Delete => node.delete(&target, by, None).await,
+                Change::Fork => node.fork(&Account::own(&name(SOURCE)), &target, by, None).await,
+                Change::Import => {
+                    let file = futures::stream::iter([Ok::<_, Failure>(file)]);
+                    node.import(&target, by, None, file).await
+                }
+                Change::Sql(sql) => {
+                    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+                    node.request(pipeline(0, body.to_string())).await.map(drop)
+                }
+            }
+        };
+        let stall = async {
+            stage.sim.sleep(delay).await;
+            // The peer is stalled too, or it would take over and finish the request.
+            [owner, via].map(|it| stage.bucket.inject(Some(it), BucketFault::StallUnder(prefix)))
+        };
+        let (answer, [owners_stall, peers_stall]) = join(stage.call(via, request), stall).await;
+        drop(peers_stall);
+        if owner_dies {
+            stage.crash(owner);
+        }
+        let mut first = stage.is_listed(via).await;
+        if owner_dies && first.is_err() {
+            first = Ok(stage.is_listed(via).await.expect("a successor settles it"));
+        }
+        drop(owners_stall);
+        let case = format!("{change:?}, {prefix} stalled after {delay:?}, death: {owner_dies}");
+        for pause in [Duration::ZERO, seconds(15)] {
+            stage.sim.sleep(pause).await;
+            let later = stage.is_listed(via).await.unwrap();
+            assert_ne!(first, Ok(!later), "{case}");
+            assert!(answer.is_err() || later == (change != Change::Delete), "{case}");
+            let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+            assert_eq!(stage.call(via, describe).await.unwrap().is_some(), later, "{case}");
+        }
+    });
+}
+
+/// Stalls each of the change's first `round_trips` in turn.
+fn list_after_each_stall(change: Change, prefix: &'static str, round_trips: u32) {
+    for trip in 0..round_trips {
+        for owner_dies in [false, true] {
+            list_after_a_stall(change, prefix, ROUND_TRIP * trip + ROUND_TRIP * 9 / 10, owner_dies);
+        }
+    }
+}
+
+#[test]
+fn a_listing_settles_a_deletion() {
+    list_after_each_stall(Change::Delete, keys::DATABASES, 4);
+}
+
+#[test]
+fn a_listing_settles_a_fork() {
+    list_after_each_stall(Change::Fork, keys::DATABASES, 12);
+}
+
+#[test]
+fn a_listing_settles_an_import() {
+    list_after_each_stall(Change::Import, keys::DATABASES, 10);
+}
+
+#[test]
+fn a_listing_settles_a_creation() {
+    for sql in [CREATE, "SELECT 1"] {
+        for prefix in [keys::DATABASES, keys::CREATION_MARKERS] {
+            list_after_each_stall(Change::Sql(sql), prefix, 3);
+        }
+    }
+}
+
+#[test]
+fn a_database_whose_deletion_was_announced_too_late_carries_on() {
+    play(2, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let hang = BucketFault::Hang(Requests::WritesUnder(keys::DATABASES));
+        let hang = stage.bucket.inject(None, hang);
+        stage.delete(0).await.unwrap_err();
+        drop(hang);
+        stage.sim.sleep(seconds(20)).await;
+        stage.write(0, ROW).await;
+        stage.export(0).await.unwrap();
+        stage.until_asleep(0).await;
+        assert_eq!(stage.times(Moment::Claimed), 1);
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn a_listing_from_the_bucket_names_a_deletion_that_may_still_land() {
+    play(1, config(), async |stage| {
+        stage.run(0, &[CREATE]).await;
+        stage.run(1, &[CREATE]).await;
+        let die_once_announced = async {
+            stage.sim.eventually(seconds(1), || stage.times(Moment::Checkpointed) > 0).await;
+            stage.crash(stage.owner(0));
+        };
+        join(stage.delete(0), die_once_announced).await.0.unwrap_err();
+        let list = async |it: Inspector| it.list(&ListingQuery::default()).await;
+        let listing = stage.inspect(Machine(9), 1000.0, list).await;
+        assert_eq!((listing.databases.len(), listing.in_doubt), (2, vec![name(0)]));
+    });
+}
+
+#[test]
+fn a_listing_neither_waits_for_nor_claims_the_databases_of_a_frozen_node() {
+    play(3, config(), async |stage| {
+        for database in 0..24 {
+            stage.run(database, &[[CREATE, "SELECT 1"][database % 2]]).await;
+        }
+        let frozen = stage.owner(0);
+        let _frozen = stage.host(frozen).unwrap().freeze(None);
+        let claims = stage.times(Moment::Claimed);
+        for _before_and_after_its_seal in 0..2 {
+            let (listed, took) = stage.timed(stage.list(stage.all_but(frozen)[0])).await;
+            assert!(listed.unwrap().len() == 24 && took < seconds(1), "{took:?}");
+            stage.sim.sleep(seconds(8)).await;
+        }
+        assert_eq!(stage.times(Moment::Claimed), claims);
+    });
+}
