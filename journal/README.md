@@ -33,6 +33,7 @@ When you add a file, add its line here.
 - [health-is-progress](health-is-progress.md): A node that cannot serve finds out whether a peer could, and hands over.
 - [overlapping-faults](overlapping-faults.md): A sick node is judged and sealed in time although its peers are sick or throttled too.
 - [cannot-dial](cannot-dial.md): How a node knows that it, and not its peers, is the one that cannot connect.
+- [confirmed-reads](confirmed-reads.md): Beside its lease, a read needs a peer that knows of no seal.
 - [quick-seals](quick-seals.md): Fewer round trips to fence a dead node's log.
 - [claims-replay-the-log](claims-replay-the-log.md): A claim replays the old log at once, and inherits nothing.
 - [failover](failover.md): From the seal to the first reply, and restarts of the whole fleet.
