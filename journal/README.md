@@ -16,6 +16,7 @@ When you add a file, add its line here.
 ## Storage
 
 - [record-as-head](record-as-head.md): A database's record holds its hot pages, so that it wakes in one read.
+- [format-1](format-1.md): A fleet of format 1 is converted into a new prefix, and its keys are found by their old hashes.
 - [garbage](garbage.md): Noticing a missing record, and collecting what a dead node left.
 - [absence](absence.md): What "not found" proves, and noticing a record that is older than its log.
 - [garbled-reads](garbled-reads.md): One node's bad read is no verdict on the bucket: a peer confirms damage, and a seal's losses can be taken back.

@@ -10,6 +10,6 @@
 
 **Test.** `a_node_does_not_start_in_a_fleet_of_another_format`, and the envelope's unit test. It fails without the fix.
 
-**Cost.** Format: no bucket of version 1 can be read. Its databases must be exported by the build that wrote them.
+**Cost.** Format: no node reads a bucket of version 1. At first its databases had to be exported by the build that wrote them. Now the message names [`roost upgrade --to`](../format-1.md), which converts it.
 
 **Attacked.** By reading only; nothing was found.

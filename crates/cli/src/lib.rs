@@ -3,6 +3,7 @@
 
 mod bucket;
 mod client;
+mod conversion;
 mod doctor;
 mod error;
 mod files;
@@ -57,7 +58,7 @@ pub enum Command {
     Doctor(Args<doctor::Args>),
     /// Check the data in a bucket, with or without a fleet running
     Verify(Args<verify::Args>),
-    /// Raise a fleet's format version, once every node has this build
+    /// Raise a fleet's format version, or convert a fleet of format 1
     Upgrade(Args<upgrade::Args>),
 }
 

@@ -8,6 +8,7 @@ use roost_node::{Upgrade, upgrade_fleet};
 use serde_json::json;
 
 use crate::bucket::{Place, Watched};
+use crate::conversion;
 use crate::error::{Error, Exit, Result};
 use crate::output::Output;
 
@@ -15,17 +16,26 @@ const EXAMPLES: &str =
     "Run it when no process of an earlier build is left, not even one that is frozen or cut off.
 It cannot be undone: no earlier build starts on the bucket afterwards.
 
+A fleet of format 1 is not upgraded in place. Stop all of its nodes, convert it with --to, and start
+this build on the new prefix. If the conversion is interrupted, run it again.
+
 Examples:
-  roost upgrade --bucket s3://my-bucket/fleet";
+  roost upgrade --bucket s3://my-bucket/fleet
+  roost upgrade --bucket s3://my-bucket/fleet --to s3://my-bucket/fleet-2";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
     place: Place,
+    #[command(flatten)]
+    conversion: conversion::Args,
 }
 
-pub async fn run(Args { place }: Args, output: Output) -> Result<()> {
+pub async fn run(Args { place, conversion }: Args, output: Output) -> Result<()> {
+    if let Some(to) = conversion.to.clone() {
+        return conversion::run(&place, to, &conversion, output).await;
+    }
     match upgrade(place.open(true)?).await? {
         Upgrade::Done => output.show(&json!({"format_version": LATEST_VERSION}), || {
             format!("The fleet has format version {LATEST_VERSION}.")

@@ -47,6 +47,12 @@ pub struct Subject([u8; 16]);
 impl Subject {
     pub const NOBODY: Self = Self([0; 16]);
 
+    /// Format 1 hashed the name alone, and its converted idempotency records are still found by that.
+    pub fn in_format_1(name: Option<&str>) -> Self {
+        let hash = |name: &str| blake3::hash(name.as_bytes()).as_bytes().first_chunk().copied();
+        name.and_then(hash).map_or(Self::NOBODY, Self)
+    }
+
     /// Each tenant names its own subjects, so the same name in another tenant is someone else.
     pub fn of(tenant: Option<&Tenant>, name: Option<&str>) -> Self {
         if tenant.is_none() && name.is_none() {

@@ -52,7 +52,7 @@ impl Label {
     }
 }
 
-fn split_label(bundle: &[u8]) -> Result<(&[u8], &[u8]), Damage> {
+pub(crate) fn split_label(bundle: &[u8]) -> Result<(&[u8], &[u8]), Damage> {
     let (&length, rest) = bundle.split_first().ok_or(Damage::Malformed)?;
     rest.split_at_checked(length.into()).ok_or(Damage::Malformed)
 }
@@ -113,11 +113,24 @@ impl Run {
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredIndex {
-    label: Label,
-    witnessed: Vec<Slot>,
-    read_lease_ms: u16,
-    runs: Vec<Run>,
+pub(crate) struct StoredIndex {
+    pub label: Label,
+    pub witnessed: Vec<Slot>,
+    pub read_lease_ms: u16,
+    pub runs: Vec<Run>,
+}
+
+impl StoredIndex {
+    /// The label and the index, in a buffer with room for `record_bytes` more.
+    pub fn head(&self, record_bytes: usize) -> Vec<u8> {
+        let (label, index) = (self.label.encode(), self.encode());
+        let mut head = Vec::with_capacity(index.len() + Label::BYTES as usize + record_bytes);
+        head.put_u8(label.len() as u8);
+        head.put_slice(&label);
+        head.put_u32_le(index.len().try_into().expect("a bundle's size is limited"));
+        head.put_slice(&index);
+        head
+    }
 }
 
 impl Stored for StoredIndex {
@@ -153,9 +166,13 @@ impl Index {
     }
 
     fn decode_at(head: &[u8], index: Range<usize>) -> Result<Self, Damage> {
-        let mut offset = index.end as u64;
-        let StoredIndex { label, witnessed, read_lease_ms, runs } =
-            StoredIndex::decode(head.get(index).ok_or(Damage::Malformed)?)?;
+        let offset = index.end as u64;
+        Self::placed(StoredIndex::decode(head.get(index).ok_or(Damage::Malformed)?)?, offset)
+    }
+
+    /// The first run begins at `offset`.
+    pub(crate) fn placed(stored: StoredIndex, mut offset: u64) -> Result<Self, Damage> {
+        let StoredIndex { label, witnessed, read_lease_ms, runs } = stored;
         let place = |run: Run| {
             let start = offset;
             offset = offset
@@ -262,13 +279,8 @@ fn assemble<'a>(
         }
     }
     let record_bytes: u64 = runs.iter().map(|run| run.bytes).sum();
-    let index = StoredIndex { label, witnessed, read_lease_ms, runs }.encode();
-    let label = label.encode();
-    let mut bundle = Vec::with_capacity(index.len() + (Label::BYTES + record_bytes) as usize);
-    bundle.put_u8(label.len() as u8);
-    bundle.put_slice(&label);
-    bundle.put_u32_le(index.len().try_into().expect("a bundle's size is limited"));
-    bundle.put_slice(&index);
+    let index = StoredIndex { label, witnessed, read_lease_ms, runs };
+    let mut bundle = index.head(record_bytes as usize);
     records.for_each(|record| bundle.put_slice(record.frame()));
     bundle.into()
 }

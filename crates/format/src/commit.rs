@@ -41,7 +41,7 @@ pub struct Commit {
 }
 
 impl Commit {
-    fn is_within_bounds(&self) -> bool {
+    pub(crate) fn is_within_bounds(&self) -> bool {
         self.changes.len() <= MAX_CHANGES_BYTES
             && self.idempotency_record.reply.len() <= MAX_REPLY_BYTES
     }
@@ -134,8 +134,12 @@ impl LogRecord {
 
     /// A pointer must be [joined](Self::join) with its objects first.
     pub fn commit(&self) -> Result<Commit, Damage> {
-        let plain = decompress_either(&self.frame[HEADER_BYTES..], MAX_PLAIN_BYTES)?;
+        let plain = self.plain()?;
         postcard::from_bytes(&plain).ok().filter(Commit::is_within_bounds).ok_or(Damage::Malformed)
+    }
+
+    pub(crate) fn plain(&self) -> Result<Vec<u8>, Damage> {
+        decompress_either(&self.frame[HEADER_BYTES..], MAX_PLAIN_BYTES)
     }
 
     /// A record that takes `stored_bytes`, with nothing but zeros in it. `None` if there is no room for any.

@@ -24,10 +24,14 @@ pub enum Damage {
     #[error("it has format version {0}, which this node does not know: upgrade the node")]
     Newer(u8),
     #[error(
-        "it has format version {0}, and this build reads none before {VERSION}: export the \
-         databases with the build that wrote them, and import them into a new fleet"
+        "it has format version {0}, and nodes serve none before {VERSION}: stop the fleet, convert \
+         it with `roost upgrade --bucket OLD --to NEW`, and start the nodes on NEW"
     )]
     Obsolete(u8),
+    #[error(
+        "a conversion into this prefix has not finished: run the same `roost upgrade --to` again"
+    )]
+    HalfConverted,
     #[error("it is malformed")]
     Malformed,
     #[error("it is missing")]
@@ -46,7 +50,7 @@ pub enum Damage {
 impl Damage {
     /// Whether the object is intact, and of a version of the format other than this build's.
     pub fn is_of_version(self) -> bool {
-        matches!(self, Self::Newer(_) | Self::Obsolete(_))
+        matches!(self, Self::Newer(_) | Self::Obsolete(_) | Self::HalfConverted)
     }
 }
 
@@ -76,10 +80,15 @@ pub(crate) fn unwrap<T: DeserializeOwned>(
     version: u8,
     bytes: &[u8],
 ) -> Result<T, Damage> {
+    postcard::from_bytes(body(kind, version, bytes)?).map_err(|_| Damage::Malformed)
+}
+
+/// What an intact envelope of this kind and version holds.
+pub(crate) fn body(kind: [u8; 4], version: u8, bytes: &[u8]) -> Result<&[u8], Damage> {
     match *checked(bytes)?.strip_prefix(&kind).ok_or(Damage::Misplaced)? {
         [found, ..] if found > version => Err(Damage::Newer(found)),
         [found, ..] if found < version => Err(Damage::Obsolete(found)),
-        [_, ref body @ ..] => postcard::from_bytes(body).map_err(|_| Damage::Malformed),
+        [_, ref body @ ..] => Ok(body),
         [] => Err(Damage::Malformed),
     }
 }

@@ -138,8 +138,11 @@ impl IdempotencyBlock {
     }
 
     pub fn unpack(&self) -> Result<Vec<IdempotencyRecord>, Damage> {
-        postcard::from_bytes(&decompress(&self.packed, MAX_BLOCK_BYTES)?)
-            .map_err(|_| Damage::Malformed)
+        postcard::from_bytes(&self.plain()?).map_err(|_| Damage::Malformed)
+    }
+
+    pub(crate) fn plain(&self) -> Result<Vec<u8>, Damage> {
+        decompress(&self.packed, MAX_BLOCK_BYTES)
     }
 
     /// The latest record that `key` finds.

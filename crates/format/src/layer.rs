@@ -49,14 +49,14 @@ pub struct LayerRef {
     /// It is one range of a file that was too large to hold in memory. It lies beneath all layers
     /// that are not, and is merged only once most of its pages have been changed or given back.
     pub is_slice: bool,
-    index_hash: u64,
+    pub(crate) index_hash: u64,
     /// The number of its last part, and the size of each before that.
-    last_part: u16,
-    part_bytes: u32,
+    pub(crate) last_part: u16,
+    pub(crate) part_bytes: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Entry {
+pub(crate) struct Entry {
     page: PageNo,
     bytes: u16,
     #[serde(with = "postcard::fixint::le")]
@@ -64,7 +64,7 @@ struct Entry {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Entries(Vec<Entry>);
+pub(crate) struct Entries(Vec<Entry>);
 
 impl Stored for Entries {
     const KIND: [u8; 4] = *b"layr";
@@ -119,6 +119,13 @@ impl LayerIndex {
 impl LayerRef {
     pub fn head_bytes(&self) -> u64 {
         u64::from(self.index_bytes) + u64::from(self.idempotency_bytes)
+    }
+
+    /// Says that the layer, of `layer_bytes` in all, is stored as objects of at most `part_bytes`.
+    pub(crate) fn cut(&mut self, layer_bytes: u64, part_bytes: u32) {
+        let last_part = (layer_bytes - 1) / u64::from(part_bytes);
+        self.last_part = last_part.try_into().expect("a database's size is limited");
+        self.part_bytes = if last_part == 0 { 0 } else { part_bytes };
     }
 
     pub fn parts(&self) -> impl Iterator<Item = PartId> + use<> {
@@ -201,9 +208,7 @@ impl NewLayer {
 
     /// Has it stored as objects of at most this size, and not as one.
     pub fn in_parts_of(mut self, part_bytes: u32) -> Self {
-        let last_part = (self.bytes.len() - 1) / part_bytes as usize;
-        self.reference.last_part = last_part.try_into().expect("a database's size is limited");
-        self.reference.part_bytes = if last_part == 0 { 0 } else { part_bytes };
+        self.reference.cut(self.bytes.len() as u64, part_bytes);
         self
     }
 

@@ -23,6 +23,7 @@ pub mod seed;
 mod superseded;
 mod tenant;
 mod term;
+pub mod v1;
 
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
 pub use commit::{Commit, LogRecord, Overflow};

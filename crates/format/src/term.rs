@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{LATEST_VERSION, VERSION, unwrap, wrap};
+use crate::v1::Unfinished;
 use crate::{Cell, Damage, DatabaseName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
 
 /// Who holds a term, and where to reach them.
@@ -169,6 +170,9 @@ impl Stored for FleetRecord {
         match unwrap(Self::KIND, VERSION, bytes) {
             Err(Damage::Newer(LATEST_VERSION)) => {
                 Ok(Self { is_upgraded: true, ..unwrap(Self::KIND, LATEST_VERSION, bytes)? })
+            }
+            Err(Damage::Misplaced) if Unfinished::decode(bytes).is_ok() => {
+                Err(Damage::HalfConverted)
             }
             earlier => earlier,
         }

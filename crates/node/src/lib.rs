@@ -4,6 +4,7 @@
 //!
 //! ```text
 //! server      wiring, the node's lifecycle, messages from peers, what operators see
+//! conversion  a fleet of format 1 into a new prefix, for `roost upgrade --to`
 //! inspector   reading the bucket with no node
 //! frontend    a client's request on its way to the owner; transfers
 //! failover    detect, seal, sweep
@@ -24,6 +25,7 @@
 
 mod cluster;
 mod config;
+pub mod conversion;
 mod database;
 mod failover;
 mod frontend;

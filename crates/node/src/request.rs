@@ -18,6 +18,8 @@ pub struct Request {
     pub caller: Caller,
     pub endpoint: Endpoint,
     pub body: Bytes,
+    /// The client's key behind its caller's name. A second line, if there is one, has the same as
+    /// [format 1](roost_format::v1::FormerKey) spelt it.
     pub idempotency_key: Option<String>,
     /// Trust no clock: answer only on a read lease that is newer than the request.
     pub strict: bool,

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up.
-const LAYERS: [&str; 16] = [
+const LAYERS: [&str; 17] = [
     "world",
     "config",
     "request",
@@ -21,6 +21,7 @@ const LAYERS: [&str; 16] = [
     "failover",
     "frontend",
     "inspector",
+    "conversion",
     "server",
 ];
 

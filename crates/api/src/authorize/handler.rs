@@ -16,7 +16,7 @@ use http_body_util::{Either, Full, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
 use roost_format::DatabaseName;
 use roost_hrana::{Endpoint, with_finite_floats};
-use roost_node::{Account, Caller, Failure, Node, Request, continues_a_stream};
+use roost_node::{Account, Failure, Node, Request, continues_a_stream};
 use roost_protocol::scheduler::memory::{Holder, Use};
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use serde::Serialize;
@@ -264,7 +264,7 @@ impl Handler {
                 let account = pass.holder.account();
                 let sql = SqlHead {
                     endpoint,
-                    idempotency_key: idempotency_key(headers, pass.access.caller())?,
+                    idempotency_key: idempotency_key(headers, &pass.access)?,
                     strict: is_strict(headers)?,
                     wants_route: headers.contains_key(&ROOST_ROUTE),
                     finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
@@ -282,7 +282,7 @@ impl Handler {
                     Operation::Export | Operation::Fork => pass(name, Access::read),
                     Operation::Delete | Operation::Import => pass(name, Access::replace),
                 }?;
-                let key = idempotency_key(headers, pass.access.caller())?;
+                let key = idempotency_key(headers, &pass.access)?;
                 Job::Whole(pass, operation, key)
             }
             Route::Fleet(route) => {
@@ -290,7 +290,7 @@ impl Handler {
                 route.check(&head.method, &access)?;
                 connection.belongs_to(&access.fleet_account().tenant);
                 let query = head.uri.query().unwrap_or_default().to_owned();
-                let key = idempotency_key(headers, access.caller())?;
+                let key = idempotency_key(headers, &access)?;
                 Job::Fleet(access, route, FleetHead { method: head.method.clone(), query, key })
             }
             Route::Console(file) => Job::Answered(file.reply()),
@@ -429,12 +429,12 @@ async fn drop_rest(body: &mut Body, refusal: StatusCode) {
 }
 
 /// Each caller has keys of its own, so guessing another's gets it no reply and spoils no request.
-fn idempotency_key(headers: &HeaderMap, caller: Caller) -> Result<Option<String>, Problem> {
+fn idempotency_key(headers: &HeaderMap, access: &Access) -> Result<Option<String>, Problem> {
     let mut values = headers.get_all(&IDEMPOTENCY_KEY).iter();
     match (values.next().map(HeaderValue::to_str), values.next()) {
         (None, _) => Ok(None),
         (Some(Ok(key)), None) if (1..=MAX_KEY_BYTES).contains(&key.len()) => {
-            Ok(Some(format!("{caller}/{key}")))
+            Ok(Some(access.own_key(key)))
         }
         _ => Err(Problem::BadKey),
     }

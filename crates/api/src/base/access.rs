@@ -56,6 +56,7 @@ pub struct Access {
     /// `None` if each database is its own.
     tenant: Option<Tenant>,
     caller: Caller,
+    subject_in_format_1: Subject,
     /// `None` without keys.
     expires: Option<UnixTime>,
 }
@@ -68,7 +69,8 @@ impl Access {
         let admitted =
             Some(Admitted { signer: Some(key.signer()), is_suspendable: has_tenant, pauses: 0 });
         let caller = Caller { subject, read_only, sender, has_tenant, admitted };
-        Self { scope, mode, tenant, caller, expires: Some(claims.expires) }
+        let subject_in_format_1 = Subject::in_format_1(claims.subject.as_deref());
+        Self { scope, mode, tenant, caller, subject_in_format_1, expires: Some(claims.expires) }
     }
 
     /// Nothing tells an operator from a client, so it is the database, as its own tenant, that is suspended.
@@ -76,7 +78,14 @@ impl Access {
         let sender = Sender::Address(client.to_canonical());
         let admitted = Some(Admitted { signer: None, is_suspendable: true, pauses: 0 });
         let caller = Caller { sender, admitted, ..Caller::ANY_WRITER };
-        Self { scope: Scope::Admin, mode: Mode::ReadWrite, tenant: None, caller, expires: None }
+        Self {
+            scope: Scope::Admin,
+            mode: Mode::ReadWrite,
+            tenant: None,
+            caller,
+            subject_in_format_1: Subject::NOBODY,
+            expires: None,
+        }
     }
 
     /// For a request that arrived after so many of the node's [pauses](Node::pauses).
@@ -94,6 +103,12 @@ impl Access {
     /// `None` if each database is its own.
     pub fn tenant(&self) -> Option<&Tenant> {
         self.tenant.as_ref()
+    }
+
+    /// A client's idempotency key in the form that [a node takes](roost_node::Request::idempotency_key).
+    pub(crate) fn own_key(&self, key: &str) -> String {
+        let former = Caller { subject: self.subject_in_format_1, ..self.caller };
+        format!("{}/{key}\n{former}/{key}", self.caller)
     }
 
     pub fn caller(&self) -> Caller {

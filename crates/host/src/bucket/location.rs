@@ -27,6 +27,14 @@ pub struct Location {
 #[error("a bucket is s3://NAME, gs://NAME or az://NAME, with an optional /PREFIX")]
 pub struct BadLocation;
 
+impl Location {
+    /// Whether one of the two lies within the other, or they are the same.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        (self.cloud, &self.bucket) == (other.cloud, &other.bucket)
+            && (self.prefix.starts_with(&other.prefix) || other.prefix.starts_with(&self.prefix))
+    }
+}
+
 impl FromStr for Location {
     type Err = BadLocation;
 

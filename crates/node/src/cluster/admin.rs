@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_engine::Caller;
+use roost_format::v1::FormerKey;
 use roost_format::{DatabaseRecord, Epoch, LayerRef, PackedPage, PageNo, RequestKey, Tenant};
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +28,12 @@ pub(crate) enum AdminOp {
 impl AdminOp {
     /// Whose replacement it is a step of, if of any.
     pub fn caller(&self) -> Option<Caller> {
+        self.replacement().map(|it| it.caller)
+    }
+
+    pub fn replacement(&self) -> Option<&Replacement> {
         match self {
-            Self::Prepare(it) | Self::Replace(it, _) | Self::Refuse(it, _) => Some(it.caller),
+            Self::Prepare(it) | Self::Replace(it, _) | Self::Refuse(it, _) => Some(it),
             Self::Snapshot | Self::Announce(_) | Self::Stay(_) => None,
         }
     }
@@ -42,6 +47,17 @@ pub(crate) struct Replacement {
     pub kind: AdminKind,
     /// As in an idempotency record.
     pub request: u64,
+    /// Only for the node that took the request. An owner reads the call's.
+    #[serde(skip)]
+    pub former_key: Option<FormerKey>,
+}
+
+/// A request's idempotency key, hashed.
+#[derive(Clone, Copy)]
+pub(crate) struct Keys {
+    pub current: RequestKey,
+    /// As a record that was converted from format 1 would have it.
+    pub former: Option<RequestKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,17 +69,12 @@ pub(crate) enum AdminKind {
 
 impl Replacement {
     /// `source` tells this request from another of its kind.
-    pub fn new(
-        caller: Caller,
-        payer: &Tenant,
-        key: RequestKey,
-        kind: AdminKind,
-        source: &[u8],
-    ) -> Self {
+    pub fn new(caller: Caller, payer: &Tenant, keys: Keys, kind: AdminKind, source: &[u8]) -> Self {
         // The endpoints of SQL requests count up from zero.
         let seed = caller.seed(payer) ^ !(kind as u64);
         let request = xxhash_rust::xxh3::xxh3_64_with_seed(source, seed);
-        Self { caller, key, kind, request }
+        let former_key = keys.former.map(|key| FormerKey::new(key, !(kind as u64), source));
+        Self { caller, key: keys.current, kind, request, former_key }
     }
 }
 

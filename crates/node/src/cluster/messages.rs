@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_engine::Caller;
+use roost_format::v1::FormerKey;
 use roost_format::{
     Crash, DatabaseName, DatabaseRecord, PackRef, PartId, PlacementRecord, RequestKey, Rules, Slot,
     Stored, Tenant, TermId, TermRecord,
@@ -135,6 +136,9 @@ pub(crate) struct Call {
     /// sends no call to a term that has one, so the call itself confirms a read.
     #[serde(deserialize_with = "roost_format::appended")]
     pub needs_confirmation: bool,
+    /// Finds the reply to an earlier copy that a fleet of format 1 answered.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub former_key: Option<Box<FormerKey>>,
 }
 
 impl Call {

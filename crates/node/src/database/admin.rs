@@ -132,7 +132,10 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
     let key = Arc::new(database.keys.hold(&term.tasks, replacement.key).await?);
     let (finder, timeline) = (repeats::finder(term, &holder), &database.timeline);
     let look_up = |key| timeline.look_up(key);
-    match finder.key_use(look_up, replacement.key, replacement.request).await? {
+    match finder
+        .key_use(look_up, replacement.key, replacement.request, call.former_key.as_deref())
+        .await?
+    {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return Ok(replacements::recall(&record)),
         KeyUse::AnotherRequest => {

@@ -27,7 +27,7 @@ impl Service {
         if time_left.is_zero() {
             return Outcome::Late;
         }
-        let work = self.tasks.within(time_left, dispatch(&term, call, origin, feedback));
+        let work = self.tasks.within(time_left, dispatch(&term, &call, origin, feedback));
         match unless(term.tasks.ended(), work).await.flatten() {
             Some(outcome) => outcome,
             None => Outcome::Failed(Failure::unknown("The database's owner could not finish")),
@@ -37,7 +37,7 @@ impl Service {
 
 async fn dispatch(
     term: &Arc<Term>,
-    call: Call,
+    call: &Call,
     origin: Origin,
     feedback: &mut Feedback,
 ) -> Outcome {
@@ -47,10 +47,10 @@ async fn dispatch(
         return Outcome::NotOwner;
     }
     let served = match &call.work {
-        Work::Sql(sql) => serve::run(term, &call, sql, origin, feedback).await,
-        Work::Describe => Box::pin(serve::describe(term, &call)).await,
+        Work::Sql(sql) => serve::run(term, call, sql, origin, feedback).await,
+        Work::Describe => Box::pin(serve::describe(term, call)).await,
         Work::Admin(what) => {
-            let answer = Box::pin(admin::serve(term, &call, what)).await;
+            let answer = Box::pin(admin::serve(term, call, what)).await;
             answer.map(|answer| Outcome::Admin(Box::new(answer)))
         }
     };

@@ -187,7 +187,10 @@ pub(super) async fn recall(
     database.note_request(term.tasks.now());
     let hash = request.body_hash();
     let look_up = |key| database.timeline.look_up(key);
-    match finder(term, request.holder()).key_use(look_up, key, hash).await? {
+    match finder(term, request.holder())
+        .key_use(look_up, key, hash, call.former_key.as_deref())
+        .await?
+    {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return repeat(database, record),
         KeyUse::AnotherRequest if key != sql.key => return Err(baton_reused()),

@@ -10,12 +10,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_engine::Caller;
 use roost_format::RequestKey;
+use roost_format::v1::FormerKey;
 use roost_protocol::pauses::Pauses;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
 use self::files::{Space, Turns};
 use crate::cluster::Cluster;
+use crate::cluster::admin::Keys;
 use crate::cluster::messages::{Outcome, Sql, Work};
 use crate::cluster::policy::Policy;
 use crate::config::Config;
@@ -89,15 +91,18 @@ impl Frontend {
         // Its body is charged by whoever read it.
         let holder = self.service.memory.holder(&account);
         let _inside = self.clients.admit(&self.tasks, &holder, 0, request.body.len()).await?;
+        let keys = self.request_keys(request.idempotency_key.as_deref());
+        let former_key =
+            keys.former.map(|key| FormerKey::new(key, request.endpoint as u64, &request.body));
         let sql = Sql {
             caller: request.caller,
             endpoint: request.endpoint,
             body: request.body.clone(),
-            key: self.request_key(request.idempotency_key.as_deref()),
+            key: keys.current,
             key_is_clients: request.idempotency_key.is_some(),
             strict: request.strict,
         };
-        router::route(self, account, Work::Sql(sql), arrived).await
+        router::route(self, account, Work::Sql(sql), former_key, arrived).await
     }
 
     async fn reply(
@@ -127,7 +132,7 @@ impl Frontend {
     }
 
     async fn measure(self: &Arc<Self>, account: &Account) -> Result<Description, Failure> {
-        match router::route(self, account.clone(), Work::Describe, self.tasks.now()).await {
+        match router::route(self, account.clone(), Work::Describe, None, self.tasks.now()).await {
             Ok(Outcome::Described(description)) => Ok(description),
             Ok(_) | Err(Failure::OutcomeUnknown(_)) => {
                 Err(Failure::retry("The database's owner did not answer"))
@@ -148,6 +153,12 @@ impl Frontend {
             ));
         }
         Ok(())
+    }
+
+    /// See [`Request::idempotency_key`].
+    fn request_keys(&self, clients: Option<&str>) -> Keys {
+        let mut lines = clients.into_iter().flat_map(|text| text.split('\n'));
+        Keys { current: self.request_key(lines.next()), former: lines.next().map(FormerKey::hash) }
     }
 
     /// A request that comes without a key is given one, so that our own retries apply once.

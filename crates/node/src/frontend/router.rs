@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use roost_breaks::broken;
 use roost_engine::continues_a_stream;
+use roost_format::v1::FormerKey;
 use roost_format::{TermId, TermState};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::cpu::Feedback;
@@ -60,6 +61,7 @@ struct Journey<'a> {
     frontend: &'a Arc<Frontend>,
     account: Account,
     work: Work,
+    former_key: Option<FormerKey>,
     patient_at: Instant,
     void_at: Instant,
     next: Hop,
@@ -82,6 +84,7 @@ pub(crate) fn route(
     frontend: &Arc<Frontend>,
     account: Account,
     work: Work,
+    former_key: Option<FormerKey>,
     arrived: Instant,
 ) -> impl Future<Output = Result<Outcome, Failure>> {
     let now = frontend.tasks.now();
@@ -92,6 +95,7 @@ pub(crate) fn route(
         frontend,
         account,
         work,
+        former_key,
         patient_at: arrived + PATIENT_AFTER,
         void_at: now + patience.saturating_sub(VOID_EARLY),
         next: Hop::Home { not: None },
@@ -273,6 +277,7 @@ impl Journey<'_> {
             deadline: self.void_at,
             is_in_doubt: !self.in_doubt.is_empty(),
             needs_confirmation: is_local || !self.frontend.service.is_serving(),
+            former_key: self.former_key.map(Box::new),
         };
         if is_local {
             let outcome;

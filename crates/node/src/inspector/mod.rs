@@ -47,9 +47,9 @@ const STATE_TRIES: usize = 20;
 /// It sees every commit that was acknowledged before it was made, and only durable ones.
 /// As a node does, it tries each request until the bucket answers.
 pub struct Inspector {
-    tasks: Tasks,
-    store: Arc<Store>,
-    recovery_logs: RecoveryLogs,
+    pub(crate) tasks: Tasks,
+    pub(crate) store: Arc<Store>,
+    pub(crate) recovery_logs: RecoveryLogs,
     logs: cache::Memory<TermId, Arc<Log>, UnitWeighter>,
 }
 

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use roost_format::v1::FormerKey;
 use roost_format::{CreationMarker, Damage, DatabaseRecord, Epoch, Stored, TxId, keys};
 use roost_protocol::idempotency::IdempotencyIndex;
 use roost_protocol::ownership::{begin_epoch, predecessor};
@@ -93,6 +94,7 @@ impl Remains {
         scheduler: &Scheduler,
         account: &Account,
         replacement: &Replacement,
+        former_key: Option<&FormerKey>,
     ) -> Result<Option<Answer>, Failure> {
         let (backend, why, record) = (&writer.backend, Purpose::Client(account), &mut self.record);
         if self.lost == Lost::Layers {
@@ -124,7 +126,7 @@ impl Remains {
         let (holder, key) = (backend.memory.holder(account), replacement.key);
         let look_up = |key| index.look_up(key);
         let finder = Finder { tasks: &writer.tasks, scheduler, holder: &holder };
-        match finder.key_use(look_up, key, replacement.request).await? {
+        match finder.key_use(look_up, key, replacement.request, former_key).await? {
             KeyUse::Nothing => Ok(None),
             KeyUse::ThisRequest(record) => Ok(Some(replacements::recall(&record))),
             KeyUse::AnotherRequest => Err(unbound(Failure::key_reused())),

@@ -95,7 +95,9 @@ impl Salvager<'_> {
         let holder = backend.memory.holder(&account);
         let memory = Charges::to_wake(&holder, &remains.record)?;
         if let Some(replacement) = &replacement
-            && let Some(answer) = remains.recall(writer, scheduler, &account, replacement).await?
+            && let Some(answer) = remains
+                .recall(writer, scheduler, &account, replacement, call.former_key.as_deref())
+                .await?
         {
             return Ok(answer);
         }

@@ -2,6 +2,7 @@
 
 use futures::channel::oneshot;
 use roost_engine::Offload;
+use roost_format::v1::FormerKey;
 use roost_format::{IdempotencyBlock, IdempotencyRecord, RequestKey};
 use roost_protocol::idempotency::Kept;
 use roost_protocol::scheduler::memory::Holder;
@@ -20,6 +21,12 @@ pub(crate) enum KeyUse {
     AnotherRequest,
 }
 
+impl KeyUse {
+    fn of(record: IdempotencyRecord, request: u64) -> Self {
+        if record.request == request { Self::ThisRequest(record) } else { Self::AnotherRequest }
+    }
+}
+
 /// Reads idempotency records for one request.
 #[derive(Clone, Copy)]
 pub(crate) struct Finder<'a> {
@@ -36,17 +43,16 @@ impl Finder<'_> {
         look_up: impl Fn(RequestKey) -> Option<Kept>,
         key: RequestKey,
         request: u64,
+        former: Option<&FormerKey>,
     ) -> Result<KeyUse, Failure> {
         for key in [key.of_reuse(request), key] {
-            match self.read(look_up(key), key).await? {
-                Some(record) if record.request == request => {
-                    return Ok(KeyUse::ThisRequest(record));
-                }
-                Some(_) => return Ok(KeyUse::AnotherRequest),
-                None => {}
+            if let Some(record) = self.read(look_up(key), key).await? {
+                return Ok(KeyUse::of(record, request));
             }
         }
-        Ok(KeyUse::Nothing)
+        let Some(former) = former else { return Ok(KeyUse::Nothing) };
+        let converted = self.read(look_up(former.key), former.key).await?;
+        Ok(converted.map_or(KeyUse::Nothing, |record| KeyUse::of(record, former.request)))
     }
 
     /// The record for `key`, from where it is kept.

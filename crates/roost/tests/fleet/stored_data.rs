@@ -274,7 +274,7 @@ async fn a_node_does_not_start_in_a_fleet_of_another_format() {
     fleet.kill_and_wipe(0).await;
     let objects = fleet.objects();
     let ours = objects.get(keys::FLEET).await.unwrap();
-    for (step, advice) in [(1, "upgrade the node"), (-2, "export the databases")] {
+    for (step, advice) in [(1, "upgrade the node"), (-2, "roost upgrade --bucket OLD --to NEW")] {
         objects.set(keys::FLEET, Some(of_another_version(ours.clone(), step))).await;
         let before = (objects.get(keys::FLEET).await, objects.keys(layout::TERMS).await);
         let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];

@@ -9,7 +9,7 @@ use futures::future::{Either, ready, select};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_engine::{Caller, ImportError, Imported, Spool as _};
-use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage, RequestKey};
+use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
@@ -17,7 +17,7 @@ use super::export::Snapshot;
 use super::spool::{Spool, disk_failed};
 use super::stage::{Stretches, replace};
 use super::{FIRST_ANSWER_WITHIN, confirm, in_background, watch_key};
-use crate::cluster::admin::{AdminKind, Answer, Replacement};
+use crate::cluster::admin::{AdminKind, Answer, Keys, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
 
@@ -60,7 +60,7 @@ impl Frontend {
         key: Option<&str>,
         file: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<(), E> {
-        let (key, watch) = (self.request_key(key), Arc::default());
+        let (key, watch) = (self.request_keys(key), Arc::default());
         let watching = watch_upload(self, account, caller, key, &watch);
         let import = self.import_unless_settled(account, caller, key, file, watch.clone());
         match select(pin!(watching), pin!(import)).await {
@@ -73,7 +73,7 @@ impl Frontend {
         self: &Arc<Self>,
         account: &Account,
         caller: Caller,
-        key: RequestKey,
+        key: Keys,
         mut file: impl Stream<Item = Result<Bytes, E>> + Unpin,
         watch: Arc<Watch>,
     ) -> Result<(), E> {
@@ -139,7 +139,7 @@ impl Frontend {
         let replacement = Replacement::new(
             caller,
             &from.tenant,
-            frontend.request_key(key),
+            frontend.request_keys(key),
             AdminKind::Fork,
             from.database.as_str().as_bytes(),
         );
@@ -156,7 +156,7 @@ async fn watch_upload(
     frontend: &Arc<Frontend>,
     account: &Account,
     caller: Caller,
-    key: RequestKey,
+    key: Keys,
     watch: &Watch,
 ) -> Failure {
     // The file's hash is not known yet. No file has this one, so any record is another request's.

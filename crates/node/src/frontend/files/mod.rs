@@ -45,7 +45,7 @@ impl Frontend {
         caller: Caller,
         key: Option<&str>,
     ) -> Result<(), Failure> {
-        let key = self.request_key(key);
+        let key = self.request_keys(key);
         let replacement = Replacement::new(caller, &account.tenant, key, AdminKind::Delete, b"");
         let answer = ask(self, account, AdminOp::Replace(replacement, Arc::default())).await?;
         conclude(&account.database, &answer)?;
@@ -65,7 +65,7 @@ impl Frontend {
         if caller.read_only {
             return refusal;
         }
-        let key = self.request_key(key);
+        let key = self.request_keys(key);
         // No database has this name, so no other request has this hash.
         let stand_in = Replacement::new(caller, &account.tenant, key, AdminKind::Fork, b"");
         match confirm(self, account, stand_in, Err(refusal.clone())).await.err() {
@@ -88,7 +88,9 @@ async fn ask(
     if let Some(caller) = what.caller() {
         frontend.check_not_paused(caller)?;
     }
-    let routed = router::route(frontend, account.clone(), Work::Admin(Box::new(what)), now).await;
+    let former_key = what.replacement().and_then(|it| it.former_key);
+    let work = Work::Admin(Box::new(what));
+    let routed = router::route(frontend, account.clone(), work, former_key, now).await;
     if changes {
         let recounted = frontend.clone().recount_soon(&account.database);
         if routed.is_ok() {

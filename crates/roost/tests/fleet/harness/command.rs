@@ -84,8 +84,11 @@ impl Fleet {
     }
 
     pub fn objects(&self) -> Objects {
-        let (location, endpoint) =
-            (self.setting("ROOST_BUCKET").unwrap(), self.setting("ROOST_ENDPOINT"));
+        self.objects_at(&self.setting("ROOST_BUCKET").unwrap())
+    }
+
+    pub fn objects_at(&self, location: &str) -> Objects {
+        let endpoint = self.setting("ROOST_ENDPOINT");
         Objects(
             CloudBucket::new(location.parse().unwrap(), endpoint.as_deref(), Handles::shared())
                 .unwrap(),

@@ -19,7 +19,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 pub use self::client::{Call, Db, Reply};
-pub use self::command::{Ran, run};
+pub use self::command::{Objects, Ran, run};
 pub use self::issuer::Issuer;
 pub use self::socket::{Socket, execute};
 
@@ -95,19 +95,25 @@ impl Fleet {
         let directory = tempfile::tempdir().unwrap();
         let (any_port, data) = ("127.0.0.1:0".parse().unwrap(), directory.path().join("bucket"));
         let bucket = Server::start(any_port, &data, BucketConfig::inject_nothing()).await.unwrap();
-        let mut fleet =
-            Self { nodes: (0..size).map(|_| None).collect(), bucket, directory, keys, flags };
-        for node in 0..size {
-            fleet.start_node(node).await;
+        let mut fleet = Self { nodes: Vec::new(), bucket, directory, keys, flags };
+        fleet.add_nodes(size).await;
+        fleet
+    }
+
+    /// Returns once all the nodes know each other.
+    pub async fn add_nodes(&mut self, count: usize) {
+        let size = self.size() + count;
+        for node in self.size()..size {
+            self.nodes.push(None);
+            self.start_node(node).await;
         }
         for node in 0..size {
             let knows_all = async || {
-                let view = fleet.get(node, "/fleet").await.json();
+                let view = self.get(node, "/fleet").await.json();
                 view["nodes"].as_array().unwrap().len() == size
             };
             until("the nodes to meet", knows_all).await;
         }
-        fleet
     }
 
     /// Returns once the node is ready.
