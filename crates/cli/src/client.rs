@@ -321,6 +321,20 @@ impl Client {
         Err(self.silent())
     }
 
+    /// For the head of a reply that a node may take any time to prepare.
+    pub async fn while_alive<T>(
+        &self,
+        head: impl Future<Output = T>,
+    ) -> std::result::Result<T, Miss> {
+        let mut head = std::pin::pin!(head);
+        loop {
+            match self.in_time(&mut head).await {
+                Err(_) if self.is_alive().await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     async fn is_alive(&self) -> bool {
         let health = self.http.get(format!("{}/health", self.url())).timeout(ANSWER_TIME);
         health.send().await.is_ok_and(|reply| reply.status().is_success())

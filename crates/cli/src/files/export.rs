@@ -110,7 +110,7 @@ impl Draft<'_> {
     /// Returns the file's last transaction.
     async fn fill_from_node(&self, client: &Client, db: &DatabaseName) -> Result<u64> {
         let attempt = async |request: RequestBuilder| {
-            let mut response = client.in_time(client.send(request)).await??;
+            let mut response = client.while_alive(client.send(request)).await??;
             let txid = response
                 .headers()
                 .get("roost-txid")
