@@ -56,6 +56,7 @@ const PATCHES: &[&str] = &[
     "patches/forced-merge.patch",
     "patches/refused-row.patch",
     "patches/key-actions.patch",
+    "patches/builtins.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -208,6 +208,7 @@ async fn check_database(
 
 /// The first fault that SQLite finds.
 fn integrity(file: &Path) -> rusqlite::Result<Option<String>> {
+    roost_node::initialize_sqlite();
     let sqlite = Connection::open(file)?;
     // A client can have rows that break a CHECK.
     sqlite.execute_batch("PRAGMA ignore_check_constraints = ON; PRAGMA cell_size_check = ON")?;

@@ -7,6 +7,7 @@
 //! - `stream`: batons, the streams that hold a connection, and the running of a request on one.
 //! - `sql`: what a statement may do, for how long, and how it is run.
 //! - `pages`: the versions of the database, and one connection's view of them.
+//! - `functions`: the SQL functions that libSQL adds to SQLite.
 //! - `import`: judging a file that comes from outside.
 //! - `export`: keeping deleted data out of a file that leaves.
 //! - `blame`: whose SQL a crash would be put down to, and refusing what is in quarantine.
@@ -19,6 +20,7 @@ mod database;
 mod engine;
 mod error;
 mod export;
+mod functions;
 mod import;
 mod limits;
 mod outside;
@@ -40,7 +42,7 @@ pub use limits::Limits;
 pub use outside::{Environment, Offload, PageReader, PageSource, SourceError, Spool};
 pub use pages::Cut;
 pub use stream::{Executed, StreamId, Write, baton_holds_connection, continues_a_stream};
-pub use vfs::{Recycler, report_crash_with};
+pub use vfs::{Recycler, initialize as initialize_sqlite, report_crash_with};
 
 /// Whether this is a test build, in which SQL can crash the process on purpose.
 pub const HAS_DELIBERATE_CRASHES: bool = cfg!(feature = "deliberate-crashes");

@@ -53,7 +53,7 @@ pub use inspector::{
 pub use request::{Damaged, Description, Failure, KeyStamp, Request};
 pub use roost_engine::{
     Admitted, Caller, Eraser, PURGE_PLAN, PURGE_SETTINGS, Signer, Subject, baton_holds_connection,
-    continues_a_stream, needs_purge,
+    continues_a_stream, initialize_sqlite, needs_purge,
 };
 pub use roost_protocol::rules::{Edit, InForce, QuotaChange};
 pub use roost_protocol::scheduler::Account;

@@ -9,9 +9,9 @@
 //! A new version of SQLite that a patch does not fit fails the build. Its new loops are counted with no
 //! work of ours, but check that what `laps.patch` says of locks is still true.
 
-use std::ffi::{c_char, c_int};
+use std::ffi::{c_char, c_int, c_void};
 
-use libsqlite3_sys::{sqlite3, sqlite3_api_routines, sqlite3_stmt, sqlite3_value};
+use libsqlite3_sys::{sqlite3, sqlite3_api_routines, sqlite3_context, sqlite3_stmt, sqlite3_value};
 
 /// The answer by which a progress handler abandons a guarded call. It is heeded only in a counted loop,
 /// and elsewhere asks for a stop like any other but zero.
@@ -52,6 +52,17 @@ unsafe extern "C" {
 
     /// Stock, but `libsqlite3-sys` declares none of the functions for UTF-16.
     pub fn sqlite3_value_bytes16(value: *mut sqlite3_value) -> c_int;
+
+    /// Adds a deterministic function to every connection. Call this before any SQL runs.
+    pub fn sqlite3_add_builtin(
+        name: *const c_char,
+        arity: c_int,
+        data: *mut c_void,
+        function: unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value),
+    ) -> c_int;
+
+    /// Burns fuel for a function's work, which may call the progress handler. Not zero if the function must stop.
+    pub fn sqlite3_spend(call: *mut sqlite3_context, work: i64) -> c_int;
 
     /// Makes a statement that is at a row fail at its next step, which undoes what it wrote.
     pub fn sqlite3_refuse_row(statement: *mut sqlite3_stmt);

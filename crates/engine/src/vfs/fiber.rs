@@ -28,6 +28,7 @@ use super::{arena, stack};
 use crate::Offload;
 use crate::allowance::Allowance;
 use crate::engine::Common;
+use crate::functions::Patterns;
 
 thread_local! {
     static CURRENT: Cell<*const Fiber<'static>> = const { Cell::new(ptr::null()) };
@@ -37,6 +38,7 @@ thread_local! {
 pub(super) struct Fiber<'a> {
     pub engine: Arc<Common>,
     pub heap: Heap,
+    patterns: Cell<Patterns>,
     /// SQLite gets no memory while it is below its mark.
     pub stack: stack::Depth,
     /// Of the [call into SQLite](super::guard) that it is in, or null.
@@ -154,6 +156,14 @@ pub fn is_cancelled() -> bool {
     with_current(|fiber| fiber.cancelled.get()).unwrap_or(false)
 }
 
+/// Lends `visit` the running request's patterns. SQLite cannot keep them for us, since it never closes a connection.
+pub fn with_patterns<T>(visit: impl FnOnce(&mut Patterns) -> T) -> T {
+    let mut patterns = with_current(|fiber| fiber.patterns.take()).unwrap_or_default();
+    let output = visit(&mut patterns);
+    with_current(|fiber| fiber.patterns.set(patterns));
+    output
+}
+
 pub(super) fn with_current<T>(visit: impl FnOnce(&Fiber<'_>) -> T) -> Option<T> {
     // SAFETY: the pointer is set only while its fiber runs, so it points into a frame beneath ours.
     unsafe { current().as_ref() }.map(visit)
@@ -221,6 +231,7 @@ impl<T: Send + 'static> Suspended<T> {
         let enter = move |yielder: &Yielder<Resume, Pause>, resume: Resume| {
             let fiber = Fiber {
                 heap: Heap::new(memory, engine.limits.memory_bytes),
+                patterns: Cell::default(),
                 engine,
                 stack: depth,
                 guard: Cell::new(ptr::null_mut()),

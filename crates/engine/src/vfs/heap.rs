@@ -51,6 +51,8 @@ pub(super) struct Heap {
     reply_bytes: Cell<usize>,
     /// The same, of its scripts.
     script_bytes: Cell<usize>,
+    /// The most that our SQL functions have held.
+    scratch_bytes: Cell<usize>,
     /// What the ledger has granted.
     granted_bytes: Cell<usize>,
     limit_bytes: usize,
@@ -73,6 +75,7 @@ impl Heap {
             refusal: Cell::new(None),
             reply_bytes: Cell::new(0),
             script_bytes: Cell::new(0),
+            scratch_bytes: Cell::new(0),
             growth_bytes: Cell::new(0),
             allocations: Cell::new(0),
             overdraft_bytes: Cell::new(None),
@@ -160,10 +163,17 @@ pub fn hold_columns(bytes: usize) -> bool {
 
 /// Counts a copy of a script, of which a request has one at a time. It fails only for a [`refusal`].
 pub fn hold_script(bytes: usize) -> bool {
-    let longest = |Fiber { heap, .. }: &Fiber<'_>| {
-        heap.script_bytes.replace(heap.script_bytes.get().max(bytes))
-    };
-    hold_pages(bytes.saturating_sub(fiber::with_current(longest).unwrap_or(0)))
+    hold_peak(bytes, |heap| &heap.script_bytes)
+}
+
+/// The same for what a SQL function of ours now holds.
+pub fn hold_scratch(bytes: usize) -> bool {
+    hold_peak(bytes, |heap| &heap.scratch_bytes)
+}
+
+fn hold_peak(bytes: usize, peak: fn(&Heap) -> &Cell<usize>) -> bool {
+    let raise = |Fiber { heap, .. }: &Fiber<'_>| peak(heap).replace(peak(heap).get().max(bytes));
+    hold_pages(bytes.saturating_sub(fiber::with_current(raise).unwrap_or(0)))
 }
 
 /// Counts more changed pages, which have a limit of their own.

@@ -9,6 +9,7 @@ mod crash;
 pub mod deliberate;
 mod fiber;
 mod file;
+mod functions;
 mod guard;
 mod heap;
 mod hooks;
@@ -23,9 +24,11 @@ pub use connection::{Connection, SqliteError};
 pub use crash::{note, note_activity, note_reach, report_crash_with};
 pub use fiber::{
     is_cancelled, is_crowded_out, is_offloaded, offload, run, take_preempted, wait, waited,
+    with_patterns,
 };
+pub use functions::Call;
 pub use heap::{
-    allow_overdraft, hold_columns, hold_pages, hold_reply, hold_script, is_overdrawn,
+    allow_overdraft, hold_columns, hold_pages, hold_reply, hold_scratch, hold_script, is_overdrawn,
     may_keep_memory, refusal, renew_limit, return_memory, take_growth, wait_if_owed,
 };
 pub use recycler::Recycler;
@@ -34,6 +37,7 @@ pub use statement::Statement;
 
 const OLDEST_SQLITE: i32 = 3_051_003;
 
+/// An engine does this itself. Code that opens SQLite without one needs it for our SQL functions.
 pub fn initialize() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
@@ -42,5 +46,6 @@ pub fn initialize() {
         heap::install();
         guard::install();
         file::register();
+        functions::install();
     });
 }

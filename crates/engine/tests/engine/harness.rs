@@ -359,6 +359,12 @@ impl Client {
         }
     }
 
+    /// The message with which the statement fails.
+    pub async fn error_of(&mut self, sql: &str) -> String {
+        let result = self.send(&[execute(sql)]).await.remove(0);
+        result["error"]["message"].as_str().unwrap_or_else(|| panic!("{sql}: {result}")).to_owned()
+    }
+
     pub async fn sql(&mut self, sql: &str) -> String {
         self.all(&[sql]).await.remove(0)
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, pending};
@@ -109,7 +110,7 @@ async fn import_within(limits: Limits, file: Vec<u8>) -> Result<Vec<u8>, ImportE
     Ok(imported.spool.0[..imported.page_count as usize * PAGE_BYTES].to_vec())
 }
 
-async fn import(file: Vec<u8>) -> Result<Vec<u8>, ImportError> {
+pub async fn import(file: Vec<u8>) -> Result<Vec<u8>, ImportError> {
     import_within(Limits::default(), file).await
 }
 
@@ -284,6 +285,11 @@ async fn export_of(script: &str) -> Vec<u8> {
     export(pages_of(&db)).await.unwrap_or_else(|error| panic!("{error}: {script:.200}"))
 }
 
+/// Another database, made by exporting this one and importing the file.
+pub async fn through_a_file(db: &TestDatabase) -> Arc<TestDatabase> {
+    db.neighbour_from("imported", &import(export(pages_of(db)).await.unwrap()).await.unwrap())
+}
+
 fn pages_of(db: &TestDatabase) -> Vec<u8> {
     Vec::from_iter(db.recover().values().flat_map(|page| page.to_vec()))
 }
@@ -410,13 +416,13 @@ async fn no_check_that_an_import_would_refuse_is_added_while_checks_are_ignored(
     let mut client = TestDatabase::with_table().await.client();
     let known = "ALTER TABLE t ADD y CHECK (abs(t.x) > y)";
     client.all_ok(&["PRAGMA ignore_check_constraints = ON", known]).await;
-    assert_eq!(client.sql("ALTER TABLE t ADD z CHECK (abs(z REGEXP 'a'))").await, "SQLITE_ERROR");
+    assert_eq!(client.sql("ALTER TABLE t ADD z CHECK (abs(unknown(z)))").await, "SQLITE_ERROR");
 }
 
 #[tokio::test]
 async fn no_check_that_an_import_would_refuse_is_added_for_never_being_evaluated() {
     let mut client = TestDatabase::with_table().await.client();
-    assert_eq!(client.sql("ALTER TABLE t ADD y CHECK (1 OR y REGEXP 'a')").await, "SQLITE_ERROR");
+    assert_eq!(client.sql("ALTER TABLE t ADD y CHECK (1 OR unknown(y))").await, "SQLITE_ERROR");
 }
 
 #[tokio::test]

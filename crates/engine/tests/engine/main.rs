@@ -16,6 +16,7 @@ mod losses;
 mod memory;
 mod pages;
 mod protocol;
+mod regexp;
 mod runaway;
 mod sandbox;
 mod sharing;
