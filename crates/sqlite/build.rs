@@ -57,6 +57,7 @@ const PATCHES: &[&str] = &[
     "patches/refused-row.patch",
     "patches/key-actions.patch",
     "patches/builtins.patch",
+    "patches/vector-search.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

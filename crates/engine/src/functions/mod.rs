@@ -5,6 +5,8 @@
 //! so an index may store its results: a change to one is a change to what users have stored.
 
 mod regexp;
+mod vector;
+mod vectors;
 
 use std::ffi::{CStr, c_int};
 
@@ -44,7 +46,7 @@ impl<Why: Into<String>> From<Why> for Fault {
 }
 
 pub fn all() -> impl Iterator<Item = &'static Function> {
-    [&regexp::FUNCTION].into_iter()
+    vectors::FUNCTIONS.iter().chain([&regexp::FUNCTION])
 }
 
 const fn function(name: &'static CStr, arity: c_int, compute: Compute) -> Function {

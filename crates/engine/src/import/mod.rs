@@ -9,6 +9,7 @@
 //! is stuck. It is slow SQL like any other: it has its tenant's share, and ends when its client goes.
 
 mod header;
+mod libsql;
 mod schema;
 mod scratch;
 
@@ -104,6 +105,7 @@ fn examine(
         schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, usual)?;
         #[cfg(feature = "deliberate-crashes")]
         vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");
+        libsql::adopt_vector_indexes(file)?;
         if by == CheckBy::Index {
             sql::run_own(file, "PRAGMA check_by_index = ON")?;
         }

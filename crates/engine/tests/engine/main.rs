@@ -25,3 +25,4 @@ mod sqlite;
 mod transactions;
 mod unkept;
 mod values;
+mod vectors;
