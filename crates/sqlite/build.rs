@@ -58,6 +58,7 @@ const PATCHES: &[&str] = &[
     "patches/key-actions.patch",
     "patches/builtins.patch",
     "patches/vector-search.patch",
+    "patches/alter-column.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

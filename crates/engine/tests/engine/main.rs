@@ -2,6 +2,7 @@
 
 #![expect(clippy::disallowed_methods, reason = "the tests are the outside world")]
 
+mod alter_column;
 mod batons;
 mod copies;
 mod differential;
