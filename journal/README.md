@@ -24,6 +24,7 @@ When you add a file, add its line here.
 - [bad-disk](bad-disk.md): Going on without a cache disk that hangs, and past a log that blocks.
 - [transfers](transfers.md): A transfer pays for what it holds, and waits only for its own tenant.
 - [erased-exports](erased-exports.md): An export zeroes unused bytes as it streams, and has SQLite merge only search indexes.
+- [libsql-sql](libsql-sql.md): Vector search as an exact scan, an `ALTER COLUMN` that keeps rows consistent, and a `REGEXP` that can be stopped.
 - [unaltered-values](unaltered-values.md): A value that JSON or its client cannot carry fails its statement.
 - [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.
 - [timeline](timeline.md): One type owns a database's storage, and knows nothing of tenants or requests.
