@@ -45,6 +45,9 @@ A close may arrive after its statement has left for the owner. The owner therefo
 The next stream is still refused when the pong takes over 500 ms, and when a batch left a setting or a hiding TEMP object, since that close comes only after the answer.
 On a socket that several tasks share, that refusal can still go to a bystander.
 
+One run of a debug build, on a busy machine, with eight tasks on one socket of `@libsql/client`: of 2,000 lone `BEGIN`s and settings, all used to succeed and all now fail.
+None of 2,000 reads beside them was refused. A read transaction that begins with a lone `BEGIN` took 6.2 ms on loopback, against 3.2 on the older binary, which may have been built with another profile.
+
 ## Foreign keys
 
 | option | result |
