@@ -21,6 +21,8 @@ class Fault:
     states_length: bool = True
     passes_our_headers: bool = False
     """Only where it states no length."""
+    passes_for_a_node: bool = False
+    """Its refusal looks like one that no proxy has carried."""
 
 
 LOST_REQUEST = Fault()
@@ -77,10 +79,14 @@ def proxy_to(node: str) -> Iterator[Proxy]:
                     return self.answer(reply.status_code, reply.content, whole=fault is None)
             if fault.status is not None:
                 problem = json.dumps({"code": fault.code, "message": fault.message})
-                self.answer(fault.status, problem.encode() if fault.code else b"<html>", whole=True)
+                page = problem.encode() if fault.code else b"<html>"
+                self.answer(fault.status, page, whole=True, as_node=fault.passes_for_a_node)
 
-        def answer(self, status: int, body: bytes, whole: bool) -> None:
+        def answer(self, status: int, body: bytes, whole: bool, as_node: bool = False) -> None:
             self.send_response_only(status)
+            if as_node:
+                ends = f"127.0.0.1:{self.client_address[1]} 127.0.0.1:{server.server_port}"
+                self.send_header("Roost-Connection", ends)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body if whole else body[: len(body) // 2])

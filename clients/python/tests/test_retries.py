@@ -33,9 +33,17 @@ def test_a_write_is_repeated_exactly_and_applies_once(
     assert len({(seen.headers["Idempotency-Key"], seen.body) for seen in proxy.seen}) == 1
 
 
+def direct(*refusals: Fault) -> list[Fault]:
+    return [dataclasses.replace(it, passes_for_a_node=True) for it in refusals]
+
+
 @pytest.mark.parametrize(
     ("spoilt", "expected"),
     [
+        (direct(faults.RETRY) * 99, roost.NotExecuted),
+        (direct(faults.RETRY, faults.EXPIRED), roost.Rejected),
+        ([faults.LOST_REPLY, *direct(faults.RETRY) * 99], roost.OutcomeUnknown),
+        ([faults.LOST_REPLY, *direct(faults.EXPIRED)], roost.OutcomeUnknown),
         ([faults.RETRY, Fault(status=403, code="STORAGE_QUOTA_EXCEEDED")], roost.QuotaExceeded),
         ([faults.RETRY, Fault(status=403, code="FORBIDDEN")], roost.Rejected),
         ([faults.LOST_REPLY, *[faults.RETRY] * 99], roost.OutcomeUnknown),
