@@ -13,12 +13,13 @@ from conversation import thread
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
 from langchain_core.messages import AIMessage
 from langchain_core.tools import StructuredTool
+from langgraph.cache.memory import InMemoryCache
 from langgraph.checkpoint.base import BaseCheckpointSaver
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph
 from langgraph.prebuilt import create_react_agent
-from langgraph.types import Command, Send, interrupt
+from langgraph.types import CachePolicy, Command, Send, interrupt
 from proxy import Proxy
 
 import roost
@@ -174,6 +175,19 @@ async def test_an_entrypoint_runs_only_once_its_input_is_saved(
         return entrypoint(saver)(lambda _: tool())
 
     await check_that_the_tool_waits(client, name, build, call, "PLAN", durability=durability)
+
+
+@pytest.mark.parametrize("call", CALLS[:2])
+async def test_a_tool_also_waits_for_a_result_that_came_from_a_cache(
+    client: roost.Client, name: str, call: str
+) -> None:
+    cache, cached_plan = InMemoryCache[Any](), task(plan, cache_policy=CachePolicy())
+    entrypoint(cache=cache)(lambda _: cached_plan(0).result()).invoke(0)
+
+    def build(saver: Any, tool: Tool) -> Any:
+        return entrypoint(saver, cache=cache)(lambda _: (cached_plan(0).result(), tool()))
+
+    await check_that_the_tool_waits(client, name, build, call, 0)
 
 
 async def test_a_tool_also_waits_behind_a_saver_that_wraps_ours(

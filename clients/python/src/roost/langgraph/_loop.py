@@ -2,7 +2,7 @@
 
 Unless the caller chose `durability="async"` or `"exit"`:
 
-1. No node starts until every save that its graph has begun is durable.
+1. No node starts until every save that its graph has begun is durable, and so is its answer.
 2. A graph that resumes without saving anything first claims its checkpoint with an empty write.
    The saver refuses that write if another worker has written since the read.
 3. A `@task`'s result reaches its caller only once it is durable.
@@ -22,17 +22,23 @@ A run that never calls a RoostSaver behaves as under LangGraph's own loops.
 
 import asyncio
 import concurrent.futures
-from collections.abc import Callable, Iterable
+import threading
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from typing import Any, Self
 
 from langchain_core.runnables.config import ContextThreadPoolExecutor
-from langgraph._internal._constants import CONFIG_KEY_DURABILITY, NULL_TASK_ID
+from langgraph._internal._constants import (
+    CONFIG_KEY_DURABILITY,
+    CONFIG_KEY_RESUME_MAP,
+    NULL_TASK_ID,
+)
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel import main
 from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
-from langgraph.types import PregelExecutableTask
+from langgraph.types import Command, PregelExecutableTask
 
+from ._answers import Answers
 from ._run import RUN_KEY, Run, run_of
 
 FAILURE_NOTE = "The LangGraph run has stopped, because its checkpointer failed."
@@ -54,6 +60,10 @@ class _Loop(PregelLoop):
         for config in (self.config, self.checkpoint_config):
             config["configurable"][RUN_KEY] = self._run
         self._has_saved = False
+        self._answers: Answers | None = None
+        self._starting = threading.Lock()
+        if self._is_root and isinstance(self.input, Command):
+            self._run.has_answer = self.input.resume is not None
         # The saves under way. Each is under the id of the `@task` that waits for it, or else None.
         self._saves: dict[Future[None], str | None] = {}
         # The `@task`s whose result this loop has saved before LangGraph asks it to.
@@ -110,24 +120,36 @@ class _Loop(PregelLoop):
         return [save for save, it in self._saves.copy().items() if it == waiter]
 
     def _saves_before_a_node(self) -> list[Future[None]]:
-        if not self._waits:
+        if not self._waits or self.checkpointer_put_writes is None:
             return []
-        if self._has_persisted_parent and not self._has_saved:
-            path = [""] if self.checkpointer_put_writes_accepts_task_path else []
-            claim = self.checkpoint_config, (), NULL_TASK_ID, *path
-            self._submit(self.checkpointer_put_writes, *claim)
+        # Several threads may call `@task`s at once.
+        with self._starting:
+            if self._answers is None:
+                is_by_id = CONFIG_KEY_RESUME_MAP in self.config["configurable"]
+                is_plain = self._run.has_answer and not is_by_id
+                self._answers = Answers(self.checkpoint_pending_writes, is_plain, self._save_writes)
+            for task in self.tasks.copy().values():
+                self._answers.before(task)
+            if self._has_persisted_parent and not self._has_saved:
+                self._save_writes(NULL_TASK_ID, ())
         return self._saves_of(None)
+
+    def _save_writes(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:
+        path = [""] if self.checkpointer_put_writes_accepts_task_path else []
+        self._submit(self.checkpointer_put_writes, self.checkpoint_config, writes, task_id, *path)
 
     def _save_result(self, task: PregelExecutableTask) -> list[Future[None]]:
         self._saved_early.add(task.id)
         super().put_writes(task.id, task.writes)
         return self._saves_of(task.id)
 
-    def put_writes(self, task_id: str, *args: Any, **options: Any) -> None:
+    def put_writes(self, task_id: str, writes: Any, **options: Any) -> None:
+        if self._answers is not None:
+            self._answers.after(task_id, writes)
         if task_id in self._saved_early:
             self._saved_early.remove(task_id)
         else:
-            super().put_writes(task_id, *args, **options)
+            super().put_writes(task_id, writes, **options)
 
     def _emit(self, *args: Any, **options: Any) -> None:
         if self._run.failure is None:
@@ -174,6 +196,12 @@ class _SyncLoop(_Loop, SyncPregelLoop):
         """LangGraph calls this just before it starts a step, a `@task` or an error handler."""
         self._wait_for(self._saves_before_a_node())
         return super().match_cached_writes()
+
+    def accept_push(self, *args: Any, **kwargs: Any) -> PregelExecutableTask | None:
+        """A `@task` whose result is in a cache does not run, so this waits for that save."""
+        if (task := super().accept_push(*args, **kwargs)) and task.writes:
+            self._wait_for(self._saves_before_a_node())
+        return task
 
     def _run_and_save(self, run: Any, task: PregelExecutableTask, *args: Any, **kwargs: Any) -> Any:
         result = run(task, *args, **kwargs)
@@ -229,6 +257,11 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
     async def amatch_cached_writes(self) -> Any:
         await self._wait_for(self._saves_before_a_node())
         return await super().amatch_cached_writes()
+
+    async def aaccept_push(self, *args: Any, **kwargs: Any) -> PregelExecutableTask | None:
+        if (task := await super().aaccept_push(*args, **kwargs)) and task.writes:
+            await self._wait_for(self._saves_before_a_node())
+        return task
 
     async def _run_and_save(
         self, run: Any, task: PregelExecutableTask, *args: Any, **kwargs: Any

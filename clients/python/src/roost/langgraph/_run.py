@@ -26,6 +26,8 @@ class Run:
         self.failure: BaseException | None = None
         self.uses_roost = False
         """Set by the run's first read, so it is also true of a saver that wraps a RoostSaver."""
+        self.has_answer = False
+        """Whether its input answers an interrupt."""
         self.saves: set[Future[None]] = set()
         """Those under way, in any of its graphs."""
 

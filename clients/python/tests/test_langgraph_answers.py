@@ -1,0 +1,59 @@
+"""An answer to an interrupt outlives a worker that dies in the tool which it approved."""
+
+from typing import Any
+
+import pytest
+from conversation import thread
+from langgraph.func import entrypoint, task
+from langgraph.types import Command, interrupt
+from test_langgraph_durability import chain, run
+
+import roost
+from roost.langgraph import RoostSaver
+
+
+@pytest.mark.parametrize(
+    ("shape", "call", "then"),
+    [
+        *(
+            (it, call, None)
+            for it in ("node", "subgraph", "task")
+            for call in ("invoke", "ainvoke")
+        ),
+        ("node", "invoke", "answers by id"),
+        ("subgraph", "invoke", "answers plainly"),
+    ],
+)
+async def test_the_next_worker_goes_on_with_an_answer_by_id_unless_it_brings_another(
+    client: roost.Client, name: str, shape: str, call: str, then: str | None
+) -> None:
+    saver, heard = RoostSaver(client), list[str]()
+
+    def pay(_: Any) -> None:
+        heard.append(interrupt("pay?"))
+        if len(heard) == 1:
+            saver.copy_thread(name, f"{name}-died")
+        heard.append(interrupt("pay again?"))
+
+    graph: Any = chain(pay if shape == "node" else chain(pay).compile()).compile(saver)
+    if shape == "task":
+        graph = entrypoint(saver)(lambda _: task(pay)(0).result())
+    [asked] = graph.invoke({"log": []}, thread(name))["__interrupt__"]
+    await run(graph, call, Command(resume={asked.id: "yes"}), thread(name))
+
+    given: Any = then and Command(resume={asked.id: "no"} if "id" in then else "no")
+    await run(graph, call, given, thread(f"{name}-died"))
+    await run(graph, call, None, thread(name))
+    assert heard == ["yes", "no" if then else "yes", "yes"]
+    for each in (name, f"{name}-died"):
+        assert [it.value for it in graph.get_state(thread(each)).interrupts] == ["pay again?"]
+
+
+def test_an_answer_that_is_not_valid_is_not_kept(client: roost.Client, name: str) -> None:
+    graph = chain(lambda _: {"log": [interrupt("how much?", response_schema=int)]})
+    graph = graph.compile(RoostSaver(client))
+    [asked] = graph.invoke({"log": []}, thread(name))["__interrupt__"]
+    with pytest.raises(ValueError, match="valid"):
+        graph.invoke(Command(resume={asked.id: "lots"}), thread(name))
+    assert graph.invoke(None, thread(name))["__interrupt__"] == [asked]
+    assert graph.invoke(Command(resume={asked.id: 5}), thread(name)) == {"log": [5]}
