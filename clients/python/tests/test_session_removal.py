@@ -84,39 +84,57 @@ async def test_the_sdks_undoing_of_a_refused_clear_pops_nothing(
     assert await session.get_items() == said("news")
 
 
-@pytest.mark.parametrize("requests", [1, 2])
+@pytest.mark.parametrize("requests", [1, 2, 3])
+@pytest.mark.parametrize("clears_too", [False, True])
 async def test_a_turn_that_is_added_between_the_requests_of_a_clear_is_kept(
-    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, requests: int
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    requests: int,
+    clears_too: bool,
 ) -> None:
     session, other = RoostSession(name, proxied), RoostSession(name, client)
     await session.add_items(said("old"))
 
     def interfere() -> None:
-        if len(proxy.seen) == 2 + requests:
+        if len(proxy.seen) == 1 + requests:
+            if clears_too:
+                asyncio.run(other.clear_session())
             asyncio.run(other.add_items(said("news")))
 
     proxy.after_each = interfere
+    with pytest.raises(roost.Conflict) if requests < 3 else contextlib.nullcontext():
+        await session.clear_session()
+    was_cleared = clears_too or requests == 3
+    assert await other.get_items() == said("old", "news")[was_cleared:]
+
+
+async def test_a_clear_goes_on_after_a_change_that_adds_nothing(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    session, other = RoostSession(name, proxied), RoostSession(name, client)
+    await session.add_items(said("a", "b"))
+    proxy.after_each = lambda: len(proxy.seen) == 3 and asyncio.run(other.pop_item())
     await session.clear_session()
-    assert (len(proxy.seen), await other.get_items()) == (3 + requests, said("news"))
+    assert client.database(other.database_name).describe() is None
 
 
 @pytest.mark.parametrize("then", ["add", "clear"])
-async def test_a_clear_whose_worker_died_half_way_is_finished_by_the_next(
+async def test_a_clear_whose_worker_died_half_way_has_changed_nothing(
     client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, then: str
 ) -> None:
     session, other = RoostSession(name, proxied), RoostSession(name, client)
     await session.add_items(said("old"))
-    proxy.after_each = lambda: proxy.faults.extend(
-        [FORBIDDEN] * (b"TRIGGER" in proxy.seen[-1].body)
-    )
-    with pytest.raises(roost.OutcomeUnknown):
+    proxy.after_each = lambda: proxy.faults.extend([FORBIDDEN] * (len(proxy.seen) == 3))
+    with pytest.raises(roost.Rejected):
         await session.clear_session()
-    assert await other.get_items() == []
+    assert await other.get_items() == said("old")
     if then == "clear":
         await other.clear_session()
         assert client.database(other.database_name).describe() is None
     await other.add_items(said("new"))
-    assert await other.get_items() == said("new")
+    assert await other.get_items() == said("old", "new")[then == "clear" :]
 
 
 async def test_a_token_that_may_not_delete_neither_empties_nor_blocks_a_session(

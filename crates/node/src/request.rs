@@ -54,6 +54,7 @@ pub enum Failure {
 
 impl Failure {
     pub const NO_SUCH_DATABASE: &str = "NO_SUCH_DATABASE";
+    pub const DATABASE_CHANGED: &str = "DATABASE_CHANGED";
     pub const DATABASE_EXISTS: &str = "DATABASE_EXISTS";
     pub const REPLY_DELETED: &str = "REPLY_DELETED";
     pub const KEYS_LOST: &str = "KEYS_LOST";
@@ -129,6 +130,11 @@ impl Failure {
         let message =
             format!("There is a database named {name}. Delete it, or choose another name.");
         Self::bad_request(Self::DATABASE_EXISTS, message)
+    }
+
+    pub(crate) fn database_changed(name: &DatabaseName, TxId(txid): TxId) -> Self {
+        let message = format!("The database {name} is not at txid {txid}, so it was not deleted.");
+        Self::bad_request(Self::DATABASE_CHANGED, message)
     }
 
     pub(crate) fn key_reused() -> Self {

@@ -45,8 +45,6 @@ class Call(NamedTuple):
     """Counts only if it is sooner than the client's."""
     is_bulk: bool = False
     """An attempt that is under way may outlast the deadline."""
-    key: str | None = None
-    """The idempotency key, if several clients may send this call and it must apply only once."""
     may_commit: bool = True
     """False for a step inside a transaction, which commits only if we go on to ask for that."""
 
@@ -83,7 +81,7 @@ class Fleet:
 
     def call(self, call: Call) -> Plan[Reply]:
         deadline = Deadline(min(self._deadline_s, call.deadline_s))
-        key = call.key or _new_key()
+        key = _new_key()
         node, patience_s, pause_s = self._first_node(call), call.patience_s, FIRST_PAUSE_S
         attempts, in_doubt, was_relayed, was_late = 0, False, False, False
         began = time.time()

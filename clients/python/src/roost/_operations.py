@@ -19,6 +19,7 @@ from ._plan import FilePath, Plan, Reply
 # A node holds a request for 20 s across a failover, so one that is silent for longer is stuck.
 HOLD_PATIENCE_S = 25.0
 _MISSING = ("NO_SUCH_DATABASE",)
+_CHANGED = "DATABASE_CHANGED"
 _PAGE_BYTES = 4096
 
 
@@ -80,10 +81,24 @@ class Operations:
         found = response.json()
         return Description(found["owner"], found["epoch"], found["txid"], found["size_bytes"])
 
-    def delete(self, key: str | None = None) -> Plan[bool]:
-        call = Call("DELETE", self._path, answers=_MISSING, key=key)
-        response = yield from self._fleet.call(call)
+    def delete(self) -> Plan[bool]:
+        response = yield from self._fleet.call(Call("DELETE", self._path, answers=_MISSING))
         return response.status == 200 and bool(_reply(response, "name"))
+
+    def delete_at(self, txid: int) -> Plan[bool]:
+        """Returns False, and deletes nothing, if the database is there and has another `txid`."""
+        call = Call("DELETE", f"{self._path}/txid/{txid}", answers=(*_MISSING, _CHANGED))
+        try:
+            response = yield from self._fleet.call(call)
+        except Rejected as error:
+            if error.code != "NOT_FOUND":
+                raise
+            # In a rolling deploy, a proxy may have sent a copy to a newer node first.
+            message = "a node is too old for a conditional deletion; upgrade every node"
+            raise OutcomeUnknown(error.code, message) from error
+        if response.status == 200:
+            return bool(_reply(response, "name"))
+        return bool(response.json()["code"] != _CHANGED)
 
     def fork(self, to: str) -> Plan[None]:
         body = json.dumps({"to": checked(to)}).encode()

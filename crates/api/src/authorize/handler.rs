@@ -280,7 +280,9 @@ impl Handler {
             Route::Whole(operation, name) => {
                 let pass = match operation {
                     Operation::Export | Operation::Fork => pass(name, Access::read),
-                    Operation::Delete | Operation::Import => pass(name, Access::replace),
+                    Operation::Delete | Operation::DeleteAt(_) | Operation::Import => {
+                        pass(name, Access::replace)
+                    }
                 }?;
                 let key = idempotency_key(headers, &pass.access)?;
                 Job::Whole(pass, operation, key)

@@ -1,7 +1,7 @@
 //! What a method and a path ask for.
 
 use http::Method;
-use roost_format::DatabaseName;
+use roost_format::{DatabaseName, TxId};
 use roost_hrana::Endpoint;
 
 use super::console::{self, File};
@@ -46,6 +46,11 @@ impl Route {
             ["db", name, "record", "", ""] => Self::Fleet(Record(name.parse()?)),
             ["db", name, "file", "", ""] => Self::Whole(Operation::Export, name.parse()?),
             ["db", name, "fork", "", ""] => Self::Whole(Operation::Fork, name.parse()?),
+            // The condition is in the path, since a node or a proxy may ignore an unknown header.
+            ["db", name, "txid", txid, ""] => {
+                let txid = TxId(txid.parse().or(Err(Problem::BadTxId))?);
+                Self::Whole(Operation::DeleteAt(txid), name.parse()?)
+            }
             ["health", "", "", "", ""] => Self::Health,
             ["ready", "", "", "", ""] => Self::Ready,
             ["fleet", "", "", "", ""] => Self::Fleet(Nodes),
@@ -76,12 +81,14 @@ impl Route {
 
     /// Until now the route has gone by the path alone.
     fn by(self, method: &Method) -> Result<Self, Problem> {
-        use Operation::{Delete, Export, Fork, Import};
+        use Operation::{Delete, DeleteAt, Export, Fork, Import};
         let allowed = match (self, method) {
             (route @ (Self::Hrana(..) | Self::Whole(Fork, _)), &Method::POST) => return Ok(route),
             (Self::Hrana(..) | Self::Whole(Fork, _), _) => "POST",
-            (route @ Self::Fleet(Lift(_)), &Method::DELETE) => return Ok(route),
-            (Self::Fleet(Lift(_)), _) => "DELETE",
+            (route @ (Self::Fleet(Lift(_)) | Self::Whole(DeleteAt(_), _)), &Method::DELETE) => {
+                return Ok(route);
+            }
+            (Self::Fleet(Lift(_)) | Self::Whole(DeleteAt(_), _), _) => "DELETE",
             (Self::Fleet(Rules(route)), _)
                 if route.allowed_methods().split(", ").any(|it| it == method) =>
             {

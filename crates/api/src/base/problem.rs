@@ -38,6 +38,8 @@ pub enum Problem {
     TooLate { now: u64 },
     #[error(r#"the body must name the copy, as in {{"to": "NAME"}}"#)]
     BadFork,
+    #[error("a txid is a whole number, as GET /db/NAME gives it")]
+    BadTxId,
     #[error("/fleet takes only the parameters load and history=SECONDS")]
     BadSurvey,
     #[error("that is no rule: {0}")]
@@ -84,9 +86,11 @@ impl Problem {
             Self::Denied(why) if why.is_unknown() => (StatusCode::UNAUTHORIZED, why.code()),
             Self::Denied(why) => (StatusCode::FORBIDDEN, why.code()),
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
-            Self::BadFork | Self::BadListing | Self::BadSurvey | Self::BadRule(_) => {
-                (StatusCode::BAD_REQUEST, "BAD_REQUEST")
-            }
+            Self::BadFork
+            | Self::BadTxId
+            | Self::BadListing
+            | Self::BadSurvey
+            | Self::BadRule(_) => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),
             Self::BadKey | Self::BadReadMode | Self::BadNotAfter | Self::BadHandshake(_) => {
                 (StatusCode::BAD_REQUEST, "BAD_HEADER")
             }
@@ -148,7 +152,9 @@ impl Problem {
 fn status_of(code: &str) -> StatusCode {
     match code {
         Failure::NO_SUCH_DATABASE => StatusCode::NOT_FOUND,
-        Failure::DATABASE_EXISTS | Failure::KEYS_LOST => StatusCode::CONFLICT,
+        Failure::DATABASE_CHANGED | Failure::DATABASE_EXISTS | Failure::KEYS_LOST => {
+            StatusCode::CONFLICT
+        }
         Failure::TOKEN_INVALID | Failure::TOKEN_REVOKED => StatusCode::UNAUTHORIZED,
         Failure::TENANT_SUSPENDED
         | Failure::QUARANTINED

@@ -11,6 +11,7 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderName, HeaderValue, Response};
 use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Body as _, Frame};
+use roost_format::TxId;
 use roost_node::{Account, Caller, Failure};
 use roost_protocol::scheduler::memory::Holder;
 use roost_protocol::scheduler::tuning::memory::LOOK_AT_CLIENTS_EVERY;
@@ -35,6 +36,7 @@ const UPLOAD_STEP_BYTES: usize = 1 << 20;
 #[derive(Debug, PartialEq)]
 pub enum Operation {
     Delete,
+    DeleteAt(TxId),
     Export,
     Import,
     Fork,
@@ -80,6 +82,7 @@ impl Handler {
         let transfer = connection.begin_transfer();
         match operation {
             Operation::Delete => self.node.delete(account, caller, key).await?,
+            Operation::DeleteAt(txid) => self.node.delete_at(account, caller, key, txid).await?,
             Operation::Import => {
                 let unread = Arc::new(unread);
                 let waiting = Arc::downgrade(&unread);

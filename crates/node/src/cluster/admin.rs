@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_engine::Caller;
 use roost_format::v1::FormerKey;
-use roost_format::{DatabaseRecord, Epoch, LayerRef, PackedPage, PageNo, RequestKey, Tenant};
+use roost_format::{DatabaseRecord, Epoch, LayerRef, PackedPage, PageNo, RequestKey, Tenant, TxId};
 use serde::{Deserialize, Serialize};
 
 use crate::request::Failure;
@@ -65,15 +65,34 @@ pub(crate) enum AdminKind {
     Delete,
     Import,
     Fork,
+    /// A deletion that spares a database with any other `txid`. It is a kind of its own so that an
+    /// owner which knows of no conditions cannot decode it, and so cannot ignore the condition.
+    DeleteAt(TxId),
+}
+
+impl AdminKind {
+    pub fn is_deletion(self) -> bool {
+        matches!(self, Self::Delete | Self::DeleteAt(_))
+    }
+
+    /// Whether it replaces whatever is there, even a database that is too damaged to be opened.
+    pub fn is_unconditional(self) -> bool {
+        matches!(self, Self::Delete | Self::Import)
+    }
 }
 
 impl Replacement {
     /// `source` tells this request from another of its kind.
     pub fn new(caller: Caller, payer: &Tenant, keys: Keys, kind: AdminKind, source: &[u8]) -> Self {
         // The endpoints of SQL requests count up from zero.
-        let seed = caller.seed(payer) ^ !(kind as u64);
+        let endpoint: u64 = match kind {
+            AdminKind::Delete | AdminKind::DeleteAt(_) => !0,
+            AdminKind::Import => !1,
+            AdminKind::Fork => !2,
+        };
+        let seed = caller.seed(payer) ^ endpoint;
         let request = xxhash_rust::xxh3::xxh3_64_with_seed(source, seed);
-        let former_key = keys.former.map(|key| FormerKey::new(key, !(kind as u64), source));
+        let former_key = keys.former.map(|key| FormerKey::new(key, endpoint, source));
         Self { caller, key: keys.current, kind, request, former_key }
     }
 }

@@ -10,12 +10,12 @@ use roost_protocol::scheduler::Account;
 
 use super::checkpoint::checkpoint;
 use super::open::{MaintenanceLock, OpenDatabase};
-use super::replace::replace;
+use super::replace::{check_target, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
 use super::wake::confirm_unused;
 use super::{Service, Term, repeats};
-use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
+use crate::cluster::admin::{AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::messages::Call;
 use crate::repair::{Salvager, lost_keys};
 use crate::replies::{HeldKey, KeyUse, replacements};
@@ -161,11 +161,6 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
         database.bind_key(term, record, by, call.deadline).await?;
     }
     Ok(Answer::Refused(failure))
-}
-
-fn check_target(database: &OpenDatabase, replacement: &Replacement) -> Result<(), Failure> {
-    let is_taken = replacement.kind == AdminKind::Fork && database.exists();
-    if is_taken { Err(Failure::database_exists(&database.name)) } else { Ok(()) }
 }
 
 /// `key` is held until the swap has ended, even if the call ends first.

@@ -215,16 +215,18 @@ impl OpenDatabase {
         has_begun.then_some(image).ok_or_else(refusal)
     }
 
-    /// Closes it for a replacement, unless `is_spared` by whether it exists, which is returned.
-    /// No commit comes between the two.
-    pub fn close_unless(&self, is_spared: impl FnOnce(bool) -> bool) -> Option<bool> {
+    pub fn close(&self) {
+        let Ok(_) = self.close_if(|| Ok::<_, std::convert::Infallible>(()));
+    }
+
+    /// Closes it for a replacement if it passes `check`, and returns whether it existed. No commit
+    /// comes between the check and the closing.
+    pub fn close_if<E>(&self, check: impl FnOnce() -> Result<(), E>) -> Result<bool, E> {
         let mut state = self.state.lock();
-        let exists = self.exists();
-        (!is_spared(exists)).then(|| {
-            state.is_over = true;
-            self.engine.close();
-            exists
-        })
+        check()?;
+        state.is_over = true;
+        self.engine.close();
+        Ok(self.exists())
     }
 
     /// Closes it for a handover, at a moment when that loses no work. A database that is always in use

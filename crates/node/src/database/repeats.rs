@@ -134,7 +134,7 @@ pub(super) async fn read_old_records(
 /// Only a wake that meets the damage leads to [salvage](crate::repair), and reads could keep this one going.
 async fn release_damaged(term: Arc<Term>, lock: MaintenanceLock) {
     let Some(_room) = room_for(&term, &lock).await else { return };
-    lock.close_unless(|_| false);
+    lock.close();
     let release = async { checkpoint(&term, &lock, Then::Release).await.is_ok() };
     term.databases.evict(&lock, None, release).await;
 }

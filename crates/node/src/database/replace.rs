@@ -6,12 +6,26 @@ use std::sync::Arc;
 use roost_format::Tenant;
 
 use super::Term;
-use super::open::MaintenanceLock;
+use super::open::{MaintenanceLock, OpenDatabase};
 use crate::cluster::admin::{AdminKind, Answer, Contents, Replacement};
 use crate::replies::replacements;
 use crate::request::Failure;
 use crate::timeline::NewContents;
 use crate::world::Instant;
+
+/// Fails if the replacement has a condition that the database does not meet now.
+pub(super) fn check_target(
+    database: &OpenDatabase,
+    replacement: &Replacement,
+) -> Result<(), Failure> {
+    match replacement.kind {
+        AdminKind::Fork if database.exists() => Err(Failure::database_exists(&database.name)),
+        AdminKind::DeleteAt(txid) if database.exists() && database.engine.txid() != txid => {
+            Err(Failure::database_changed(&database.name, txid))
+        }
+        _ => Ok(()),
+    }
+}
 
 pub(super) async fn replace(
     term: &Arc<Term>,
@@ -31,11 +45,7 @@ pub(super) async fn replace(
         return Err(Failure::retry("The request ran out of time"));
     }
     term.service.policy.authorize(replacement.caller, Some(payer))?;
-    let Some(existed) =
-        database.close_unless(|exists| exists && replacement.kind == AdminKind::Fork)
-    else {
-        return Err(Failure::database_exists(&database.name));
-    };
+    let existed = database.close_if(|| check_target(&database, replacement))?;
     let new = NewContents::new(replacement, contents, existed);
     let mut is_certain = false;
     let release = async {

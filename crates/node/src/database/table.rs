@@ -236,7 +236,7 @@ impl Table {
         };
         if !broken!(ResumeAfterASlowRelease) {
             // A job that was planned before this must not begin after it.
-            database.close_unless(|_| false);
+            database.close();
         }
         self.empty_seat(database, None, release, done).await;
     }

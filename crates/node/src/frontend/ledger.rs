@@ -277,7 +277,7 @@ impl Frontend {
         match run(self, quota, statements).await {
             Err(Failure::Damaged(_)) => {
                 self.policy.authorize(by, payer)?;
-                self.delete(&Account::own(&quota.ledger()), by, None).await?;
+                self.delete(&Account::own(&quota.ledger()), by, None, None).await?;
                 if !is_first {
                     let message =
                         "The ledger was damaged, and is now empty. Recount from the start.";

@@ -23,7 +23,7 @@ use roost_protocol::idempotency::LIFETIME;
 use roost_protocol::scheduler::Account;
 
 use super::write_off::read_marker;
-use crate::cluster::admin::{AdminKind, Replacement};
+use crate::cluster::admin::Replacement;
 use crate::cluster::messages::Call;
 use crate::replies::Finder;
 use crate::request::Failure;
@@ -91,7 +91,7 @@ pub(crate) async fn note_replacement(
     has_marker: bool,
     Replacement { key, kind, .. }: &Replacement,
 ) {
-    if key.is_made_up() || *kind == AdminKind::Fork {
+    if key.is_made_up() || !kind.is_unconditional() {
         return;
     }
     loop {

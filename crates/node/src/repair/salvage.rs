@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 use super::lost_keys;
 use super::remains::{Remains, unbound};
 use super::write_off::changing;
-use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin};
+use crate::cluster::admin::{AdminOp, Answer, Pin};
 use crate::cluster::messages::Call;
 use crate::cluster::policy::Policy;
 use crate::request::Failure;
@@ -79,11 +79,11 @@ impl Salvager<'_> {
         let (backend, account) = (&writer.backend, call.account());
         let (replacement, epoch) = match what {
             AdminOp::Announce(pin) | AdminOp::Stay(pin) => (None, Some(pin.epoch)),
-            AdminOp::Prepare(it) if it.kind != AdminKind::Fork => (Some(*it), None),
-            AdminOp::Replace(it, contents) if it.kind != AdminKind::Fork => {
+            AdminOp::Prepare(it) if it.kind.is_unconditional() => (Some(*it), None),
+            AdminOp::Replace(it, contents) if it.kind.is_unconditional() => {
                 (Some(*it), contents.epoch)
             }
-            AdminOp::Refuse(it, refusal) if it.kind != AdminKind::Fork => {
+            AdminOp::Refuse(it, refusal) if it.kind.is_unconditional() => {
                 return Err(unbound(refusal.clone()));
             }
             _ => return Err(damage),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use roost_format::IdempotencyRecord;
 
-use crate::cluster::admin::{AdminKind, Answer, Replacement};
+use crate::cluster::admin::{Answer, Replacement};
 use crate::request::Failure;
 
 /// The replies in a replacement's idempotency record. They tell nothing of the data, so no deletion erases them.
@@ -13,7 +13,7 @@ const WAS_MISSING: &[u8] = b"-";
 /// The idempotency record that a replacement leaves.
 pub(crate) fn own_record(replacement: &Replacement, existed: bool) -> IdempotencyRecord {
     // Deleting nothing binds its key too, or a late copy could delete what is made afterwards.
-    let reply = if existed || replacement.kind != AdminKind::Delete { DONE } else { WAS_MISSING };
+    let reply = if existed || !replacement.kind.is_deletion() { DONE } else { WAS_MISSING };
     IdempotencyRecord::new(replacement.key, replacement.request, Bytes::from(reply))
 }
 

@@ -15,6 +15,7 @@ use futures::future::join3;
 use roost_engine::{Caller, Engine};
 use roost_format::{
     Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Reason, Tenant,
+    TxId,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::cpu::Class;
@@ -169,7 +170,18 @@ impl Node {
         caller: Caller,
         key: Option<&str>,
     ) -> Result<(), Failure> {
-        self.0.frontend.delete(account, caller, key).await
+        self.0.frontend.delete(account, caller, key, None).await
+    }
+
+    /// Deletes the database only if `txid` is still its latest transaction.
+    pub async fn delete_at(
+        &self,
+        account: &Account,
+        caller: Caller,
+        key: Option<&str>,
+        txid: TxId,
+    ) -> Result<(), Failure> {
+        self.0.frontend.delete(account, caller, key, Some(txid)).await
     }
 
     /// The answer to SQL whose body is more than this node can ever hold.

@@ -13,7 +13,7 @@ use super::marker;
 use super::spill::Spill;
 use super::state::{AtCut, Timeline};
 use super::writer::{Contradicted, Writer};
-use crate::cluster::admin::{AdminKind, Contents, Replacement};
+use crate::cluster::admin::{Contents, Replacement};
 use crate::replies::replacements;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
@@ -79,12 +79,7 @@ impl Timeline {
 impl<'a> NewContents<'a> {
     pub fn new(replacement: &Replacement, contents: &'a Contents, existed: bool) -> Self {
         let idempotency_record = replacements::own_record(replacement, existed);
-        Self {
-            contents,
-            idempotency_record,
-            is_deletion: replacement.kind == AdminKind::Delete,
-            existed,
-        }
+        Self { contents, idempotency_record, is_deletion: replacement.kind.is_deletion(), existed }
     }
 
     /// The release that puts these contents in the place of a database's `last` state.

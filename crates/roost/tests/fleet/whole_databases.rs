@@ -157,6 +157,44 @@ async fn an_export_is_of_one_moment_though_writes_go_on_and_its_owner_dies() {
 }
 
 #[tokio::test]
+async fn a_deletion_at_a_txid_takes_no_later_write() {
+    let fleet = Fleet::start(2).await;
+    let delete_at =
+        |txid: &str| Call::new(Method::DELETE, fleet.address(1), &format!("/db/a/txid/{txid}"));
+    let txid = async || fleet.get(0, "/db/a").await.json()["txid"].to_string();
+    let db = fleet.db(0, "a");
+    let write = async |note: &str| {
+        let insert = format!("INSERT INTO notes VALUES ('{note}')");
+        db.run(&["BEGIN", "CREATE TABLE IF NOT EXISTS notes (body)", &insert, "COMMIT"]).await
+    };
+    let changed = (409, "DATABASE_CHANGED".to_owned());
+
+    write("seen").await;
+    let old = txid().await;
+    write("unseen").await;
+    assert_eq!(delete_at(&old).key("k").executed().await.refusal(), changed);
+    assert_eq!(delete_at("-1").executed().await.refusal(), (400, "BAD_REQUEST".into()));
+    let reuse = delete_at(&txid().await).key("k").executed().await;
+    assert_eq!(reuse.refusal().1, "IDEMPOTENCY_KEY_REUSED");
+    assert_eq!(db.notes().await, ["seen", "unseen"]);
+
+    let last = txid().await;
+    let deletion = delete_at(&last).key("deletion");
+    assert_eq!(deletion.executed().await.status, 200);
+    assert_eq!(delete_at(&last).executed().await.refusal(), (404, "NO_SUCH_DATABASE".into()));
+    write("new").await;
+    assert_eq!(deletion.executed().await.status, 200);
+    assert_eq!(delete_at(&last).executed().await.refusal(), changed);
+    assert_eq!(db.notes().await, ["new"]);
+
+    for round in 0..5 {
+        let (deletion, note) = (delete_at(&txid().await), round.to_string());
+        tokio::join!(deletion.executed(), write(&note));
+        assert!(db.notes().await.contains(&note));
+    }
+}
+
+#[tokio::test]
 async fn a_fork_and_its_source_go_their_own_ways() {
     let fleet = Fleet::start(2).await;
     assert_eq!(fleet.import(0, "a", file_of_notes("", 200)).executed().await.status, 200);

@@ -8,17 +8,15 @@ Two invariants:
 """
 
 import json
-import re
 import secrets
 from collections.abc import Sequence
 from typing import Any
 
 from .._databases import expect, inserts, or_empty, read
-from .._errors import Conflict, NotExecuted, OutcomeUnknown, Rejected, SqlError
-from .._fleet import Deadline
+from .._errors import Conflict, SqlError
 from .._hrana import Row, Statement, Value
 from .._operations import Operations
-from .._plan import Plan, Sleep
+from .._plan import Plan
 
 CHANGED = "SESSION_CHANGED"
 
@@ -36,14 +34,7 @@ _UNSEEN = """SELECT 1 FROM items WHERE id > coalesce((SELECT id FROM items WHERE
 _EXPECT_ALL_SEEN = expect(CHANGED, f"NOT EXISTS ({_UNSEEN})")
 _EXPECT_NEWEST_SEEN = expect(CHANGED, f"NOT EXISTS ({_UNSEEN} AND id = ({_NEWEST_ID}))")
 
-_FENCE = """CREATE TRIGGER IF NOT EXISTS fence BEFORE INSERT ON items
-  BEGIN SELECT RAISE(ABORT, 'this session is being cleared under the key {}'); END"""
-_READ_FENCE = "SELECT sql FROM sqlite_schema WHERE name = 'fence'"
-_FENCE_KEY = re.compile(r"being cleared under the key (\w+)")
-# A key is kept for ten minutes, and a call's last copy arrives within eight.
-_FENCE_TRUSTED_S = 60
-# An addition first leaves a clear to the worker that began it, since a key binds only one caller.
-_FENCE_PAUSES_S = (0.1, 0.2, 0.4, 0.8, 1.6)
+_CLEAR_TRIES = 10
 
 
 class Items:
@@ -79,19 +70,7 @@ class Items:
             *inserts("INSERT INTO items (item) VALUES {}", [], rows[1:]),
             _NEWEST_ID,
         ]
-        pauses = iter(_FENCE_PAUSES_S)
-        while True:
-            try:
-                results = yield from self._batch(statements)
-                break
-            except SqlError as error:
-                if not _FENCE_KEY.search(error.message):
-                    raise
-            if pause := next(pauses, None):
-                yield Sleep(pause)
-            else:
-                yield from self._require_right_to_delete("to finish another worker's clear")
-                yield from self._finish_clear()
+        results = yield from self._batch(statements)
         [(before,)], [(newest,)] = results[1 + len(first)], results[-1]
         if self._seen is None:
             self._baseline = before
@@ -121,49 +100,23 @@ class Items:
     def clear(self) -> Plan[None]:
         """Deletes the database, so that the conversation also leaves the bucket.
 
-        A deletion takes no condition. So one transaction first checks that every item has been
-        seen, empties the table, and adds a fence: a trigger that refuses additions. The fence goes
-        with the database. In case this worker dies, whoever meets the fence deletes the database
-        too, under the idempotency key that the fence names. So the deletion applies once, and a
-        late copy of it cannot take what is added afterwards.
+        The deletion names the `txid` from before the check for unseen items. So it applies only if
+        nothing has been committed since, however late it arrives.
         """
         if self._seen is None:
             yield from self._database.delete()
             return
-        yield from self._require_right_to_delete("to clear a session")
-        fence = _FENCE.format(secrets.token_hex(16))
         try:
-            checks = self._if_used(_EXPECT_ALL_SEEN)
-            yield from self._batch([_SCHEMA, *checks, "DELETE FROM items", fence])
+            for _ in range(_CLEAR_TRIES):
+                found = yield from self._database.describe()
+                yield from or_empty(self._batch(self._if_used(_EXPECT_ALL_SEEN)), [])
+                if (yield from self._database.delete_at(found.txid if found else 0)):
+                    self._was_clear_refused = False
+                    return
+            raise changed()
         except Conflict:
             self._was_clear_refused = True
             raise
-        self._was_clear_refused = False
-        try:
-            yield from self._finish_clear()
-        except NotExecuted as error:
-            message = f"the session is empty, but its database may remain: {error.message}"
-            raise OutcomeUnknown(error.code, message) from error
-
-    def _require_right_to_delete(self, purpose: str) -> Plan[None]:
-        """A fork needs the same right, and a fork onto the database itself can change nothing."""
-        try:
-            yield from self._database.fork(self._database.name)
-        except Rejected as error:
-            if error.code == "FORBIDDEN":
-                message = f"a token that may delete databases is needed {purpose}"
-                raise Rejected(error.code, message) from error
-
-    def _finish_clear(self) -> Plan[None]:
-        while True:
-            # After a long pause, the key may have been used and forgotten. Then it looks again.
-            trusted = Deadline(_FENCE_TRUSTED_S)
-            fences = yield from self._rows(_READ_FENCE, [])
-            if not fences or not (key := _FENCE_KEY.search(fences[0][0])):
-                return
-            if trusted.left_s() > 0:
-                yield from self._database.delete(key[1])
-                return
 
     def _note_seen(self, ids: list[int]) -> None:
         if self._seen is None:

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use roost_engine::Caller;
-use roost_format::DatabaseName;
+use roost_format::{DatabaseName, TxId};
 use roost_protocol::scheduler::Account;
 
 pub use self::export::Export;
@@ -44,9 +44,14 @@ impl Frontend {
         account: &Account,
         caller: Caller,
         key: Option<&str>,
+        only_at: Option<TxId>,
     ) -> Result<(), Failure> {
         let key = self.request_keys(key);
-        let replacement = Replacement::new(caller, &account.tenant, key, AdminKind::Delete, b"");
+        let (kind, source) = match only_at {
+            Some(txid) => (AdminKind::DeleteAt(txid), txid.0.to_le_bytes().to_vec()),
+            None => (AdminKind::Delete, Vec::new()),
+        };
+        let replacement = Replacement::new(caller, &account.tenant, key, kind, &source);
         let answer = ask(self, account, AdminOp::Replace(replacement, Arc::default())).await?;
         conclude(&account.database, &answer)?;
         self.policy.release_database(&account.database).await;
