@@ -181,7 +181,8 @@ async def test_an_entrypoint_runs_only_once_its_input_is_saved(
 async def test_a_tool_also_waits_for_a_result_that_came_from_a_cache(
     client: roost.Client, name: str, call: str
 ) -> None:
-    cache, cached_plan = InMemoryCache[Any](), task(plan, cache_policy=CachePolicy())
+    cached: Any = task(cache_policy=CachePolicy())
+    cache, cached_plan = InMemoryCache[Any](), cached(plan)
     entrypoint(cache=cache)(lambda _: cached_plan(0).result()).invoke(0)
 
     def build(saver: Any, tool: Tool) -> Any:

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from proxy import FORBIDDEN, Proxy
+from proxy import FORBIDDEN, Fault, Proxy
 from test_security import ROOST
 from test_session import said
 
@@ -135,6 +135,17 @@ async def test_a_clear_whose_worker_died_half_way_has_changed_nothing(
         assert client.database(other.database_name).describe() is None
     await other.add_items(said("new"))
     assert await other.get_items() == said("old", "new")[then == "clear" :]
+
+
+async def test_a_clear_that_meets_an_older_node_says_so_and_deletes_nothing(
+    proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    session, no_route = RoostSession(name, proxied), Fault(status=404, code="NOT_FOUND")
+    await session.add_items(said("old"))
+    proxy.after_each = lambda: proxy.faults.extend([no_route] * (len(proxy.seen) == 3))
+    with pytest.raises(roost.OutcomeUnknown, match="upgrade"):
+        await session.clear_session()
+    assert await session.get_items() == said("old")
 
 
 async def test_a_token_that_may_not_delete_neither_empties_nor_blocks_a_session(
