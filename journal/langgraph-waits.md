@@ -37,7 +37,14 @@ Seven methods were wrapped, and generators' frames were read. Now two classes ar
 Two of the five are `bulk_update_state` and its async twin, whose reads a saver cannot tell from `get_state`'s. Three belong to deprecated streams whose close drops errors.
 The subclasses rest on more private names than the wrappers did, so the extra and the import accept only releases on which the tests have run: 1.3.1 to 1.3.7.
 
+## What a tester found
+
+- LangGraph stores an answer by interrupt id only with its node's result, so a tool could run on an approval of which a death left no record.
+  Among the task's own answers, a repeat of it would answer the node's next question, and one that is not valid would stay for ever. So `_answers.py` keeps it beside them. That write is also the claim.
+- A `@task`'s result from a cache reached its caller before its save. The loop now waits for it too.
+- 22 programs with subgraphs, parallel questions, tasks, retries and time travel gave the same results as with `InMemorySaver`, sync and async, and again while a node was killed.
+
 ## Left open
 
+- In LangGraph.js an `entrypoint`'s own code gets a task's result before its save. The only public hook in between is a callback, which is shown `1` and `{ output: 1 }` alike, and so cannot save the result itself.
 - A worker that resumes *after* another's claim takes the thread over, and both may run the tool. Nothing tells a slow worker from a dead one. A lease would delay every recovery, and still not stop a paused worker.
-- LangGraph stores an answer by interrupt id only with its node's result. We do not store it earlier, since LangGraph would give a repeat of that answer to the node's next question.

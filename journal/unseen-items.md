@@ -9,20 +9,16 @@ or that its limit hides, count as seen. An object that has never been used clear
 **Wrong guess.** We began with "a session that has been *read*". The cache in the failing test never reads, so an addition counts as a use too.
 The price is a `Conflict` for a program that seeds a session through one object, talks through another, and clears through the first.
 
-## A clear deletes the database, and a deletion takes no condition
+## A clear deletes the database
 
 | option | |
 |---|---|
 | Check, then delete | A turn between the two requests is lost. |
 | Delete only the rows | Atomic, but the conversation stays in the bucket and the database counts against its quota. |
 | Check and fence, then delete; lift an old fence | The late deletion of a paused worker takes later turns. |
-| **Check and fence, then delete under a key that the fence names** | Chosen. Whoever meets an abandoned fence sends the same deletion, which applies once. |
-| A conditional `DELETE /db/NAME` | One request, and the right design. A node of the last release would ignore the condition. Once none is left, it should replace the fence. |
-
-A SQL-only token can make the fence but cannot delete, and would have blocked its own session. So a clear first asks for a fork of the database onto itself,
-which needs the same right and changes nothing. A used object's clear is four requests, where it was one.
-
-A key binds one caller, so an addition waits 3 s before it finishes another's clear. What that leaves is in [clear_finished_twice](bugs/clear_finished_twice.md).
+| Check and fence, then delete under a key that the fence names | Built in `45d44003`. It took four requests, one of them a fork that only probed the token, and [could still lose a turn](bugs/clear_finished_twice.md). |
+| A conditional deletion, by `If-Match` | An older node would ignore the header, and delete. |
+| **A conditional deletion, with the `txid` in its path** | Chosen. An older node has no such path, and an older owner cannot decode the call. A clear reads the `txid`, checks the items, and deletes. |
 
 ## Compaction without the stack
 

@@ -15,4 +15,8 @@ An exception that is both `Blocked` and `OutcomeUnknown` would keep their handle
 **Tests.** `test_the_refusal_of_a_proxys_own_repeat_is_not_taken_for_the_first_copys` in Python, whose case for a token was an expected failure;
 `a_refusal_says_that_nothing_applied_only_if_no_proxy_can_have_sent_another_copy` for the commands; and `retries.test.ts`.
 
+**Attacked.** A proxy sent every request to two nodes, and suspended the tenant in between. Python, TypeScript and the commands each reported an unknown outcome for a write or a `COMMIT` that had applied.
+By reading, one case is left: after `KEYS_LOST` a client takes a new key although a proxy's earlier copy may have applied. That needs [damage and a restore](keys_lost_with_damage.md) within one call.
+To refuse instead would keep every command behind a proxy from writing for twenty minutes after a restore.
+
 **Cost.** Behind a proxy or address translation, a query with an expired token is an unknown outcome too, since no client reads SQL. `fetch` hides its socket, so in TypeScript that is always so.
