@@ -57,7 +57,7 @@ export async function refreshFleet() {
   const fleet = await request(`/fleet?load&history=${seconds}`, { patienceMs: 5000 });
   askedAt = asking;
   const history = remember(fleet.history, fleet.now_ms);
-  charts.forEach((chart) => chart.show(history, fleet.takeovers, fleet.now_ms));
+  for (const chart of charts) chart.show(history, fleet.takeovers, fleet.now_ms);
   showHealth(fleet);
   showTotals(fleet);
   showNodes(fleet.nodes, fleet.now_ms);
