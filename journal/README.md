@@ -26,6 +26,7 @@ When you add a file, add its line here.
 - [erased-exports](erased-exports.md): An export zeroes unused bytes as it streams, and has SQLite merge only search indexes.
 - [libsql-sql](libsql-sql.md): Vector search as an exact scan, an `ALTER COLUMN` that keeps rows consistent, and a `REGEXP` that can be stopped.
 - [unaltered-values](unaltered-values.md): A value that JSON or its client cannot carry fails its statement.
+- [dumps](dumps.md): A dump is run on the client and imported as a file, and a script goes in batches.
 - [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.
 - [timeline](timeline.md): One type owns a database's storage, and knows nothing of tenants or requests.
 - [format-4](format-4.md): The design of the next format: history, shared forks, a key for each life of a database, and keys that begin with a hash.

@@ -34,7 +34,7 @@ pub enum Command {
     Shell(Args<sql::shell::Args>),
     /// Run SQL as one request, and print its results
     Sql(Args<sql::Args>),
-    /// Make a SQLite file a database, in place of any that has the name
+    /// Make a SQLite file or a SQL dump a database, in place of any that has the name
     Import(Args<files::import::Args>),
     /// Save a database as a SQLite file
     Export(Args<files::export::Args>),

@@ -1,33 +1,43 @@
 //! `roost import`.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::stream;
 use indicatif::HumanBytes;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder};
 use roost_format::DatabaseName;
 use serde::de::IgnoredAny;
 use serde_json::json;
-use tokio::fs::{self, File};
-use tokio_util::io::ReaderStream;
+use tempfile::TempDir;
+use tokio::fs;
 
-use super::{TRANSFER, confirm_loss, log_beside};
-use crate::client::{Connection, Miss};
+use super::{TRANSFER, confirm_loss, log_beside, reindex};
+use crate::client::{Client, Connection};
 use crate::error::{Error, Result};
 use crate::output::Output;
+use crate::sql::dump;
+use crate::unless_interrupted;
 
+const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
+const NO_SCRATCH: &str = "cannot make a temporary file; set TMPDIR";
 const CHUNK_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 #[command(after_help = "Nothing changes until the node has checked the whole file.
+A dump is first run on this machine, into a file in TMPDIR.
 
-Example:
-  roost import notes notes.sqlite")]
+Examples:
+  roost import notes notes.sqlite
+  roost import notes dump.sql")]
 pub struct Args {
     /// The database
     db: DatabaseName,
-    /// A SQLite file that nothing is writing to
+    /// A SQLite file that nothing is writing to, or a SQL dump
     file: PathBuf,
     // Gains an import that asks nothing. Off because a mistyped name would replace a database for
     // good. Turn it on in a script that runs on a terminal. The gain was not measured, and no
@@ -51,28 +61,103 @@ pub async fn run(Args { db, file, yes, connection }: Args, output: Output) -> Re
             log.display()
         )));
     }
-    let (client, size_bytes) = (connection.open()?, metadata.len());
+    let client = connection.open()?;
     if !yes {
         confirm_loss(&client, &db, "Replace", output).await?;
     }
+    let size_bytes = unless_interrupted(import(&client, &db, &file, output)).await?;
+    let text = || format!("Imported {} ({}) as {db}.", file.display(), HumanBytes(size_bytes));
+    output.show(&json!({"name": db, "size_bytes": size_bytes}), text)
+}
+
+/// Returns the size of the SQLite file that the node has accepted.
+async fn import(client: &Client, db: &DatabaseName, file: &Path, output: Output) -> Result<u64> {
+    let unreadable = Error::io(format!("cannot read {}", file.display()));
+    let mut source = File::open(file).map_err(&unreadable)?;
+    if is_dump(&source).map_err(&unreadable)? {
+        let path = file.to_owned();
+        let loaded = in_scratch_file(output, move |scratch| dump::load(&path, scratch)).await;
+        (source, ()) = loaded.map_err(|error| Error {
+            message: format!(
+                "{} was refused, and nothing changed: {}",
+                file.display(),
+                error.message
+            ),
+            ..error
+        })?;
+    }
+    match upload(client, db, &source, output).await {
+        Err(refusal)
+            if refusal.code == "BAD_FILE" && refusal.message.contains("integrity check") =>
+        {
+            let (mended, rebuilt) = in_scratch_file(output, |it| reindexed(source, it)).await?;
+            if rebuilt.is_empty() {
+                return Err(refusal);
+            }
+            let size_bytes = upload(client, db, &mended, output).await?;
+            output.note(format!("Reindexed for this version of SQLite: {}.", rebuilt.join(", ")));
+            Ok(size_bytes)
+        }
+        uploaded => uploaded,
+    }
+}
+
+/// An empty file is a SQLite file too.
+fn is_dump(file: &File) -> io::Result<bool> {
+    let mut start = Vec::new();
+    file.take(SQLITE_MAGIC.len() as u64).read_to_end(&mut start)?;
+    Ok(!SQLITE_MAGIC.starts_with(&start))
+}
+
+/// Copies a file that a node has refused, and returns the names of what it could [rebuild](reindex) there.
+fn reindexed(mut source: File, copy: &Path) -> Result<Vec<String>> {
+    let copied = source.rewind().and_then(|()| io::copy(&mut source, &mut File::create(copy)?));
+    copied.map_err(Error::io(NO_SCRATCH))?;
+    // SQLite fails here if the file is damaged, which the node has said better.
+    Ok(reindex::rebuild(copy).unwrap_or_default())
+}
+
+/// Has `work` make a temporary file. The file that is returned has no name, so nothing can leave it behind.
+async fn in_scratch_file<T: Send + 'static>(
+    output: Output,
+    work: impl FnOnce(&Path) -> Result<T> + Send + 'static,
+) -> Result<(File, T)> {
+    let _progress = output.progress("{spinner} preparing the file, {elapsed}");
+    let directory = TempDir::with_prefix("roost-import-").map_err(Error::io(NO_SCRATCH))?;
+    let path = directory.path().join("database");
+    let working = tokio::task::spawn_blocking(move || {
+        let made = work(&path)?;
+        Ok((File::open(&path).map_err(Error::io(NO_SCRATCH))?, made))
+    });
+    working.await.map_err(Error::failed)?
+}
+
+/// Returns the file's size.
+async fn upload(client: &Client, db: &DatabaseName, file: &File, output: Output) -> Result<u64> {
+    let unreadable = Error::io("cannot read the file");
+    let size_bytes = file.metadata().map_err(&unreadable)?.len();
+    let file = Arc::new(file.try_clone().map_err(unreadable)?);
     let progress = output.progress(TRANSFER);
     progress.set_length(size_bytes);
     let attempt = async |request: RequestBuilder| {
-        let opened = File::open(&file).await.map_err(|error| Miss::Final(unreadable(error)))?;
         progress.reset();
         progress.set_message("");
-        let sent = progress.clone();
-        let chunks = ReaderStream::with_capacity(opened, CHUNK_BYTES).inspect_ok(move |chunk| {
+        let (file, sent) = (file.clone(), progress.clone());
+        // By offset, since an attempt that was given up may still be reading.
+        let read = move |offset: u64| {
+            let mut chunk = vec![0; CHUNK_BYTES.min((size_bytes - offset) as usize)];
+            tokio::task::block_in_place(|| file.read_exact_at(&mut chunk, offset))?;
             sent.inc(chunk.len() as u64);
             if sent.position() == size_bytes {
                 sent.set_message("(the node is checking and storing it)");
             }
-        });
+            io::Result::Ok(chunk)
+        };
+        let chunks = stream::iter((0..size_bytes).step_by(CHUNK_BYTES).map(read));
         let request = request.header(CONTENT_LENGTH, size_bytes).body(Body::wrap_stream(chunks));
         client.send_long::<IgnoredAny>(request, &progress, async || true).await
     };
     client.persist(Method::PUT, &format!("db/{db}/file"), attempt).await?;
     progress.finish_and_clear();
-    let text = || format!("Imported {} ({}) as {db}.", file.display(), HumanBytes(size_bytes));
-    output.show(&json!({"name": db, "size_bytes": size_bytes}), text)
+    Ok(size_bytes)
 }

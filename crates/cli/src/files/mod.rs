@@ -3,6 +3,7 @@
 mod erase;
 pub mod export;
 pub mod import;
+mod reindex;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;

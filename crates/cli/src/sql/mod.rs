@@ -1,9 +1,13 @@
 //! `roost sql`, and what it shares with the shell.
 
+mod batch;
+pub mod dump;
+mod input;
 mod rows;
 pub mod shell;
 mod split;
 mod stream;
+mod text;
 
 use roost_format::DatabaseName;
 

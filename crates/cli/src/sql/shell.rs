@@ -8,6 +8,8 @@ use rustyline::error::ReadlineError;
 use rustyline::{Config, DefaultEditor};
 use tokio::time::Instant;
 
+use super::batch::Batch;
+use super::input::Input;
 use super::rows::{Rows, Value};
 use super::split;
 use super::stream::Stream;
@@ -17,6 +19,7 @@ use crate::output::{Output, count, one_line};
 
 const EXAMPLES: &str =
     "A script stops at its first error, and an open transaction is then rolled back.
+To load a dump, use `roost import`, which applies all of it or none.
 
 Examples:
   roost shell notes
@@ -52,13 +55,18 @@ struct Shell<'a> {
     is_typed: bool,
     /// The lines of a statement that has not ended.
     pending: String,
+    /// The number of the line that is being handled.
+    line: usize,
+    /// A script's statements that have not been sent yet.
+    batch: Batch,
     has_quit: bool,
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let client = args.connection.open()?;
     let (stream, is_typed) = (Stream::new(&client, &args.db), stdin().is_terminal());
-    let mut shell = Shell { stream, output, is_typed, pending: String::new(), has_quit: false };
+    let (pending, line, batch, has_quit) = Default::default();
+    let mut shell = Shell { stream, output, is_typed, pending, line, batch, has_quit };
     let ended = if is_typed {
         // So that a wrong address or token shows before anything has been typed.
         match client.get::<serde_json::Value>(&format!("db/{}", args.db)).await {
@@ -75,10 +83,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     } else {
         shell.run_script().await.map_err(|error| match error.exit {
             // Whoever took that for the whole script's outcome would run its start twice.
-            Exit::Unavailable if shell.stream.has_run() => Error::failed(format_args!(
-                "the script stopped part way, and what it had committed stays: {}",
-                error.message
-            )),
+            Exit::Unavailable if shell.stream.has_run() => stopped_part_way(error),
             _ => error,
         })
     };
@@ -86,6 +91,17 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     shell.stream.close().await;
     let left_open = "a transaction was left open, and has been rolled back; end it with COMMIT";
     ended.and(if was_open { Err(Error::failed(left_open)) } else { Ok(()) })
+}
+
+fn stopped_part_way(error: Error) -> Error {
+    let what = "the script stopped part way, and what it had committed stays";
+    Error::failed(format_args!("{what}: {}", error.message))
+}
+
+fn at_lines(first: usize, last: usize) -> impl Fn(Error) -> Error {
+    let place =
+        if first == last { format!("line {last}") } else { format!("lines {first} to {last}") };
+    move |error| Error { message: format!("{place}: {}", error.message), ..error }
 }
 
 impl Shell<'_> {
@@ -133,23 +149,21 @@ impl Shell<'_> {
     }
 
     async fn run_script(&mut self) -> Result<()> {
-        let at = |line: usize| {
-            move |error: Error| Error {
-                message: format!("line {line}: {}", error.message),
-                ..error
+        let mut input = Input::open()?;
+        while !self.has_quit {
+            match input.next().await {
+                Ok(Some(lines)) if lines.is_empty() => {}
+                Ok(Some(lines)) => self.handle_lines(&lines).await?,
+                Ok(None) => break,
+                Err(error) if self.stream.has_run() => return Err(stopped_part_way(error)),
+                Err(error) => return Err(Error::failed(error.message + ". Nothing was run")),
             }
-        };
-        let (mut line, mut number) = (String::new(), 0);
-        while !self.has_quit
-            && stdin().read_line(&mut line).map_err(Error::io("cannot read the script"))? > 0
-        {
-            number += 1;
-            self.handle_lines(&std::mem::take(&mut line)).await.map_err(at(number))?;
+            self.send_batch().await?;
         }
-        match std::mem::take(&mut self.pending) {
-            last if last.is_empty() => Ok(()),
-            last => self.execute(&last).await.map_err(at(number)),
+        if !self.pending.is_empty() {
+            self.batch.push(self.line, &self.pending);
         }
+        self.send_batch().await
     }
 
     /// What is pasted comes all at once, and stops at its first error as a script does.
@@ -158,8 +172,15 @@ impl Shell<'_> {
             if self.has_quit {
                 break;
             }
+            self.line += 1;
             if let Some(order) = line.trim().strip_prefix('.').filter(|_| self.pending.is_empty()) {
-                self.obey(order.trim_end_matches(';')).await?;
+                self.send_batch().await?;
+                match self.obey(order.trim_end_matches(';')).await {
+                    Err(error) if !self.is_typed => {
+                        return Err(at_lines(self.line, self.line)(error));
+                    }
+                    obeyed => obeyed?,
+                }
                 continue;
             }
             let is_midway = !self.pending.is_empty() && !line.contains(';') && !line.contains("*/");
@@ -171,7 +192,11 @@ impl Shell<'_> {
             let text = std::mem::take(&mut self.pending);
             let (statements, rest) = split::whole(&text);
             for statement in statements {
-                self.execute(statement).await?;
+                if self.is_typed {
+                    self.execute(statement).await?;
+                } else {
+                    self.add_to_batch(statement).await?;
+                }
             }
             self.pending = rest.into();
         }
@@ -183,16 +208,35 @@ impl Shell<'_> {
         let result = self.query(sql, &[]).await?;
         let took_ms = began.elapsed().as_millis();
         result.show(self.output)?;
-        if self.is_typed {
-            self.output.note(match result.changes {
-                _ if result.is_query() => {
-                    format!("({}, {took_ms} ms)", count(result.rows.len(), "row"))
-                }
-                0 => format!("(done, {took_ms} ms)"),
-                changes => format!("({} changed, {took_ms} ms)", count(changes, "row")),
-            });
-        }
+        self.output.note(match result.changes {
+            _ if result.is_query() => {
+                format!("({}, {took_ms} ms)", count(result.rows.len(), "row"))
+            }
+            0 => format!("(done, {took_ms} ms)"),
+            changes => format!("({} changed, {took_ms} ms)", count(changes, "row")),
+        });
         Ok(())
+    }
+
+    async fn add_to_batch(&mut self, sql: &str) -> Result<()> {
+        let goes_alone = self.batch.goes_alone(sql);
+        if goes_alone {
+            self.send_batch().await?;
+        }
+        self.batch.push(self.line, sql);
+        if goes_alone || self.batch.is_full() { self.send_batch().await } else { Ok(()) }
+    }
+
+    async fn send_batch(&mut self) -> Result<()> {
+        let (lines, statements): (Vec<usize>, Vec<&str>) =
+            self.batch.statements.iter().map(|(line, sql)| (line, sql.as_str())).unzip();
+        let (Some(&first), Some(&last)) = (lines.first(), lines.last()) else { return Ok(()) };
+        let began = Instant::now();
+        let ran = self.stream.run(&statements, &[]).await.map_err(at_lines(first, last))?;
+        self.batch.finish(began.elapsed(), ran.results.iter().map(|it| it.changes).sum());
+        ran.results.iter().try_for_each(|result| result.show(self.output))?;
+        let failed = *lines.get(ran.results.len()).unwrap_or(&last);
+        ran.error.map(at_lines(failed, failed)).map_or(Ok(()), Err)
     }
 
     async fn query(&mut self, sql: &str, args: &[String]) -> Result<Rows> {

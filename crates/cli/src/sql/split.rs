@@ -37,6 +37,20 @@ pub fn all(text: &str) -> Vec<&str> {
     statements
 }
 
+/// Every word, quoted text, comment and other character, up to a quote or a comment that is not closed.
+pub fn tokens(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let token;
+        (token, text) = text.split_at(token_bytes(text)?);
+        Some(token)
+    })
+}
+
+/// Of a statement that this module has found, in lower case.
+pub fn first_word(statement: &str) -> String {
+    tokens(statement).next().unwrap_or_default().to_ascii_lowercase()
+}
+
 /// Enough for `EXPLAIN QUERY PLAN CREATE TEMP TRIGGER`.
 const FIRST_WORDS: usize = 6;
 

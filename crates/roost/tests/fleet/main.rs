@@ -22,6 +22,7 @@ mod quarantine;
 mod quotas;
 mod read_only;
 mod revocation;
+mod scripts;
 mod sockets;
 mod stored_buckets;
 mod stored_data;
