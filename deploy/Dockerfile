@@ -3,16 +3,23 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN CARGO_PROFILE_RELEASE_STRIP=debuginfo cargo build --locked --release -p roost
+RUN CARGO_PROFILE_RELEASE_STRIP=debuginfo cargo build --locked --release -p roost \
+    && cp target/release/roost /roost
 
-FROM debian:bookworm-slim
+FROM debian:bookworm-slim AS system
 RUN apt-get update \
     && apt-get install -y --no-install-recommends ca-certificates \
-    && rm -rf /var/lib/apt/lists/* \
-    && install -d -o 65532 -g 65532 /var/cache/roost
-COPY --from=build /src/target/release/roost /usr/local/bin/roost
+    && rm -rf /var/lib/apt/lists/*
+
+# scripts/release builds this stage alone, with its own `system` and `build`. So keep every setting
+# of the image here, and add no RUN.
+FROM system
+COPY --from=build /roost /usr/local/bin/roost
+# /srv is empty, so this makes an empty folder that the node's user owns.
+COPY --from=system --chown=65532:65532 /srv /var/cache/roost
 USER 65532:65532
-ENV ROOST_LISTEN=0.0.0.0:8080 \
+ENV PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin \
+    ROOST_LISTEN=0.0.0.0:8080 \
     ROOST_PEER_LISTEN=0.0.0.0:7070 \
     ROOST_DATA=/var/cache/roost \
     ROOST_LOG_FORMAT=json

@@ -3,6 +3,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
+import { createRequire } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -23,12 +24,12 @@ export interface LocalFleet {
 /**
  * Runs `roost dev` with these flags, on free ports and an empty bucket.
  *
- * The command is `$ROOST_BIN`, or else `roost` on the path.
+ * The command is `$ROOST_BIN`, or else the roost-server package's, or else `roost` on the path.
  */
 export async function localFleet(...flags: string[]): Promise<LocalFleet> {
   const data = await mkdtemp(join(tmpdir(), "roost-"));
   const words = ["dev", "--port=0", `--data=${data}`, "--exit-with-stdin", ...flags];
-  const dev = spawn(process.env.ROOST_BIN ?? "roost", words, {
+  const dev = spawn(process.env.ROOST_BIN ?? packagedCommand() ?? "roost", words, {
     stdio: ["pipe", "pipe", "inherit"],
   });
   const ended = once(dev, "exit").catch((error: unknown) => error);
@@ -46,4 +47,14 @@ export async function localFleet(...flags: string[]): Promise<LocalFleet> {
   await stop();
   const advice = "is the roost command on the path, or named in ROOST_BIN?";
   throw new Error(`roost dev did not start; ${advice}`, { cause: await ended });
+}
+
+/** Finds the npm package's command, which is on the path only under `npm run` and `npx`. */
+function packagedCommand(): string | undefined {
+  try {
+    return createRequire(import.meta.url).resolve("roost-server/roost");
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code === "MODULE_NOT_FOUND") return undefined;
+    throw error;
+  }
 }

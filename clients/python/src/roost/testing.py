@@ -1,6 +1,7 @@
 """A real fleet on this machine, for tests and examples."""
 
 import contextlib
+import importlib.metadata
 import os
 import re
 import shutil
@@ -47,11 +48,13 @@ class LocalFleet:
 def local_fleet(*flags: str) -> Iterator[LocalFleet]:
     """Runs `roost dev` with these flags, on free ports and an empty bucket.
 
-    The command is `$ROOST_BIN`, or else `roost` on the path.
+    The command is `$ROOST_BIN`, or else the roost-server package's, or else `roost` on the path.
     """
-    roost = shutil.which(os.environ.get("ROOST_BIN", "roost"))
+    roost = shutil.which(os.environ.get("ROOST_BIN") or _packaged_command() or "roost")
     if roost is None:
-        raise FileNotFoundError("put the roost command on the path, or name it in ROOST_BIN")
+        raise FileNotFoundError(
+            "no roost command: install a release's wheel, put it on the path, or set ROOST_BIN"
+        )
     with tempfile.TemporaryDirectory(prefix="roost-") as data:
         command = [roost, "dev", "--port=0", f"--data={data}", "--exit-with-stdin", *flags]
         with subprocess.Popen(
@@ -63,6 +66,15 @@ def local_fleet(*flags: str) -> Iterator[LocalFleet]:
             finally:
                 dev.send_signal(signal.SIGINT)
                 dev.wait()
+
+
+def _packaged_command() -> str | None:
+    """Finds the wheel's command, which is on the path only while its environment is activated."""
+    try:
+        files = importlib.metadata.files("roost-server") or []
+    except importlib.metadata.PackageNotFoundError:
+        return None
+    return next((str(file.locate()) for file in files if file.name == "roost"), None)
 
 
 def _read_banner(lines: Iterator[str]) -> LocalFleet:
