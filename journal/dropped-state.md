@@ -60,4 +60,32 @@ None of 2,000 reads beside them was refused. A read transaction that begins with
 After an unused `OFF`, refusing at compile time would also stop the deletion of a parent with no children, and would miss cached statements. `key-actions.patch` asks the authorizer as the statement runs,
 once an action has changed a row.
 
-The caller's note is written at the `OFF`, and taken back when that stream writes. Writing it at the close would miss sockets, whose closes mostly never reach the owner.
+The caller's note is written at the `OFF`, and taken back when that stream commits a change. Writing it at the close would miss sockets, whose closes mostly never reach the owner.
+
+### How long an unused `OFF` lasts
+
+The note was first one idempotency record for each caller, renewed by that caller's requests. After ten silent minutes it expired, and the next `DELETE` cascaded.
+
+| option | result |
+|---|---|
+| A field in the database's record, or a table in the database | The first is a new stored layout. The second would be in the user's schema and exports. |
+| Date the record's block far ahead | Blocks expire in order, so every later reply would be kept too. |
+| Have the owner renew each caller's record | Records are found only by key, so a successor cannot list them. |
+| **One record that lists the callers, renewed by the maintenance round** | Chosen. It costs a commit in two minutes while the list is not empty and the database is awake. A sleeping database does not age. |
+
+The first three were rejected on paper. The list is capped, and an `OFF` beyond the cap is refused, since forgetting the oldest could lose rows.
+
+## What an independent attack found
+
+About fifty scripts were run with the real clients against `d96828e8` and against the fix. These forms were then mended.
+
+| form | what happened |
+|---|---|
+| `OFF`, then a write that changed nothing or was rolled back | The `OFF` counted as used, and a later `DELETE` cascaded. |
+| Two streams say `OFF`, and the first then writes | That took back the note of both. |
+| npm's `db.pragma("foreign_keys = OFF")`, then two deletes | The first shared the pragma's stream and closed it. The second cascaded. |
+| `OFF`, `ON` and `DROP TABLE` in one batch, as in a Drizzle migration of two tables | The `DROP` cascaded, although SQLite ignores an `ON` in a transaction. |
+| A TEMP table that hides a permanent one, made in an interactive transaction | The `COMMIT` succeeded, and the next `DELETE` emptied the permanent table. |
+| A TEMP trigger, then a write through any view or other trigger | The trigger counted as used. |
+| A setting or a TEMP object, then an unrelated error | The state counted as used. |
+| `INSERT ... RETURNING` into a TEMP table | It was refused as unread. |

@@ -48,4 +48,4 @@ The proof above stands: this breaks D24, which gives way because a refusal is be
 **Tests.** `foreign_keys.rs` in the engine and in the simulator, where the expected failure now passes; `rebuild_cascades.py`; Alembic and `drizzle-kit push` in `tests/clients`.
 
 **What is left.** A `DELETE` on a later stream still cascades if the `OFF`'s own stream wrote, which is what a dump does; after an `ON` from another client with the same subject;
-and once the record has expired, which takes ten minutes awake with no request from that caller. The last needs a place in the database's record, and so a new format.
+and if the owner [cannot renew the record](../dropped-state.md#how-long-an-unused-off-lasts) for eight minutes. The last needs a place in the database's record, and so a new format.

@@ -124,6 +124,18 @@ test("npm's libsql commits all of a transaction or none", async () => {
   assert.deepEqual(await notes(other), ["c", "d"]);
 });
 
+test("npm's libsql loses no child once it has closed the stream that turned foreign keys off", async () => {
+  const { name, 0: other } = await database("http");
+  await other.batch([insert("a"), insert("b"), "CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE)", "INSERT INTO tags VALUES (1), (2)"]);
+  const db = new Database(shared.url(name));
+  db.pragma("foreign_keys = OFF");
+  db.exec("DELETE FROM notes WHERE id = 1");
+  assert.throws(() => db.exec("DELETE FROM notes"), /foreign_keys = ON/);
+  db.pragma("foreign_keys = ON");
+  db.exec("DELETE FROM notes");
+  assert.equal((await other.execute("SELECT * FROM tags")).rows.length, 1);
+});
+
 test("drizzle-kit push rebuilds a table and keeps its children", async () => {
   const url = shared.url(randomUUID());
   const push = (env) => promisify(execFile)(

@@ -259,10 +259,6 @@ impl Request {
         self.expects_keys_off = true;
     }
 
-    pub fn expects_foreign_keys_off(&self) -> bool {
-        self.expects_keys_off
-    }
-
     /// Sets the date that the baton in its reply will bear.
     pub fn date_next_baton(&mut self, now: Age) {
         self.baton.issued = now;

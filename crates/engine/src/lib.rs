@@ -41,7 +41,7 @@ pub use import::{ImportError, Imported};
 pub use limits::Limits;
 pub use outside::{Environment, Offload, PageReader, PageSource, SourceError, Spool};
 pub use pages::Cut;
-pub use stream::{Executed, StreamId, Write, baton_holds_connection, continues_a_stream};
+pub use stream::{Executed, KeysNews, StreamId, Write, baton_holds_connection, continues_a_stream};
 pub use vfs::{Recycler, initialize as initialize_sqlite, report_crash_with};
 
 /// Whether this is a test build, in which SQL can crash the process on purpose.

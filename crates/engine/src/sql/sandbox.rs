@@ -161,6 +161,8 @@ pub struct Sandbox {
     pub may_have_changed_statistics: bool,
     used_temp: bool,
     pub(super) temp_names: TempNames,
+    /// The open transaction has made or renamed a TEMP table or view.
+    pub transaction_named_temp: bool,
     pub made_temp_search_table: bool,
     tainted: bool,
 }
@@ -245,12 +247,12 @@ impl Sandbox {
     }
 
     /// Updates [`Self::latest_usage`], unless the engine's own SQL is running.
-    pub fn note_usage(&mut self, code: c_int, texts: [Option<&CStr>; 3], is_indirect: bool) {
+    pub fn note_usage(&mut self, code: c_int, texts: [Option<&CStr>; 4]) {
         if !self.trusted {
             let usage = &mut self.asked.usage;
             usage.note(code, texts.map(Option::unwrap_or_default), &mut self.temp_names);
-            usage.is_indirect |= is_indirect;
-            usage.may_read_temp |= is_indirect && self.used_temp;
+            let [.., view_or_trigger] = texts;
+            usage.may_read_temp |= view_or_trigger.is_some() && self.used_temp;
         }
     }
 

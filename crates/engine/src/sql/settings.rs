@@ -110,14 +110,14 @@ impl Flags {
     }
 }
 
-/// A stream's latest `PRAGMA foreign_keys`, even if SQLite ignored it.
+/// A stream's latest `PRAGMA foreign_keys`. An `OFF` counts even if SQLite ignored it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeysPragma {
     Unsaid = 0,
     On = 1,
     Off = 2,
     /// It made its caller [expect them off](crate::Request::expect_foreign_keys_off), and the stream
-    /// has not written since.
+    /// has committed no change since.
     UnusedOff = 3,
 }
 

@@ -8,8 +8,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Kind, Setting};
 
-/// Hashes of the names of the TEMP objects that the present request has touched.
-pub(super) type TempNames = BTreeSet<u64>;
+/// The TEMP tables that the present request has touched, and the triggers that it has created.
+pub(super) type TempNames = BTreeSet<Name>;
+
+/// A hash of a name. Triggers have a namespace of their own.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Name {
+    Table(u64),
+    Trigger(u64),
+}
 
 /// Empty for a statement from the cache. That loses nothing, since a statement that touches a TEMP
 /// object is never cached, and a change of setting empties the cache.
@@ -29,15 +36,18 @@ pub struct Usage {
     pub changes_catalogue: bool,
     /// Any view or trigger counts, since SQLite does not say which schema it is in.
     pub may_read_temp: bool,
-    /// It goes through a view or a trigger.
-    pub is_indirect: bool,
+    /// It goes through a trigger that the present request has created.
+    pub has_new_trigger: bool,
 }
 
 impl Usage {
-    /// `texts` are the authorizer's two arguments and the schema.
-    pub(super) fn note(&mut self, code: c_int, texts: [&CStr; 3], temp_names: &mut TempNames) {
-        let [first, second, schema] = texts.map(CStr::to_bytes);
-        let name = || xxh3_64(&first.to_ascii_lowercase());
+    /// `texts` are the authorizer's two arguments, the schema, and the innermost view or trigger.
+    pub(super) fn note(&mut self, code: c_int, texts: [&CStr; 4], temp_names: &mut TempNames) {
+        let [first, second, schema, within] = texts.map(CStr::to_bytes);
+        let hash = |name: &[u8]| xxh3_64(&name.to_ascii_lowercase());
+        let name = || Name::Table(hash(first));
+        self.has_new_trigger |=
+            !within.is_empty() && temp_names.contains(&Name::Trigger(hash(within)));
         let is_temp = schema.eq_ignore_ascii_case(b"temp");
         if is_temp {
             temp_names.insert(name());
@@ -58,7 +68,8 @@ impl Usage {
             ffi::SQLITE_ALTER_TABLE => self.alters_a_table = true,
             // `CREATE TRIGGER temp.name` is announced as a permanent one.
             ffi::SQLITE_CREATE_TRIGGER | ffi::SQLITE_CREATE_TEMP_TRIGGER => {
-                self.creates_trigger = true
+                self.creates_trigger = true;
+                temp_names.insert(Name::Trigger(hash(first)));
             }
             _ => {}
         }

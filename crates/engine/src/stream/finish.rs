@@ -8,7 +8,7 @@ use roost_hrana::{Place, Reply, Unkept};
 use roost_protocol::scheduler::memory::Use;
 
 use super::baton::{Baton, Hold};
-use super::foreign_keys::ForeignKeys;
+use super::foreign_keys::{ForeignKeys, KeysNews};
 use super::runner::{Runner, Status, Trace, check_reply_size};
 use super::table::Answer;
 use super::ticket::{Destination, Ticket};
@@ -29,9 +29,8 @@ pub struct Executed {
     /// Present if the request committed, or tried to write in a transaction that has ended. The
     /// reply is true only once this is published.
     pub write: Option<Write>,
-    /// Whether its caller now takes foreign keys to be on for new streams, if the request has said.
-    /// See [`Request::expect_foreign_keys_off`].
-    pub foreign_keys: Option<bool>,
+    /// What must be remembered for [`Request::expect_foreign_keys_off`].
+    pub foreign_keys: Option<KeysNews>,
 }
 
 impl From<Answer> for Executed {

@@ -3,34 +3,50 @@
 //! A stream starts with foreign keys on, but programs are written for stock SQLite, where they start
 //! off and where a pragma lasts as long as the client. Two rules keep such programs from losing rows:
 //!
-//! - `DROP TABLE` ignores the table's children unless its own stream has said `ON`. Migration tools
-//!   rebuild a table by dropping it.
-//! - After an `OFF` whose stream has written nothing since, the caller presumably meant it for other
-//!   streams. Until it says `ON`, a statement of its fails if an action would change a row.
+//! - `DROP TABLE` ignores the table's children unless its own stream has said `ON` outside a
+//!   transaction. Migration tools rebuild a table by dropping it.
+//! - After an `OFF` whose stream has committed no change since, the caller presumably meant it for
+//!   other streams. Until it says `ON`, a statement of its fails if an action would change a row.
 
 use crate::sql::{KeyActions, KeysPragma, Ran};
+
+/// What a request has done to its caller's unused `OFF`s. The fields apply in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeysNews {
+    /// That ends them all.
+    pub said_on: bool,
+    /// The stream came with an unused `OFF`, and has now committed a change.
+    pub used_off: bool,
+    /// The stream leaves with a new one.
+    pub left_off: bool,
+    /// The stream has closed, and so will never use that one.
+    pub abandoned_off: bool,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct ForeignKeys {
     pragma: KeysPragma,
     /// See [`Request::expect_foreign_keys_off`](crate::Request::expect_foreign_keys_off).
     caller_expects_off: bool,
-    /// The request has set `caller_expects_off`, if only to what it was.
-    has_news: bool,
+    news: KeysNews,
 }
 
 impl ForeignKeys {
     pub fn new(pragma: KeysPragma, caller_expects_off: bool) -> Self {
-        Self { pragma, caller_expects_off, has_news: false }
+        let pragma = match pragma {
+            // The caller has said ON on another stream.
+            KeysPragma::UnusedOff if !caller_expects_off => KeysPragma::Off,
+            other => other,
+        };
+        Self { pragma, caller_expects_off, news: KeysNews::default() }
     }
 
     pub fn pragma(self) -> KeysPragma {
         self.pragma
     }
 
-    /// See [`Executed::foreign_keys`](crate::Executed::foreign_keys).
-    pub fn news(self) -> Option<bool> {
-        self.has_news.then_some(!self.caller_expects_off)
+    pub fn news(self) -> Option<KeysNews> {
+        (self.news != KeysNews::default()).then_some(self.news)
     }
 
     /// For the stream's next statement. After its own `OFF` this matters only if that was in a
@@ -43,21 +59,35 @@ impl ForeignKeys {
         }
     }
 
-    pub fn handle_success(&mut self, ran: Ran) {
-        match (ran.usage.foreign_keys, self.pragma) {
-            (Some(true), _) => self.set(KeysPragma::On, false),
-            (Some(false), KeysPragma::UnusedOff) => self.set(KeysPragma::UnusedOff, true),
-            // Another stream's OFF is unused, and a write on this one would not change that.
-            (Some(false), _) if self.caller_expects_off => self.set(KeysPragma::Off, true),
-            (Some(false), _) => self.set(KeysPragma::UnusedOff, true),
-            (None, KeysPragma::UnusedOff) if ran.writes && !ran.usage.adds_to_temp => {
-                self.set(KeysPragma::Off, false);
-            }
-            (None, _) => {}
-        }
+    pub fn handle_close(&mut self) {
+        self.news.abandoned_off = self.news.left_off;
     }
 
-    fn set(&mut self, pragma: KeysPragma, caller_expects_off: bool) {
-        *self = Self { pragma, caller_expects_off, has_news: true };
+    /// The client is closing the stream, and will go on with another as if it were the same. An `OFF`
+    /// that it had sent by itself was meant for more than the write that happened to share its stream.
+    pub fn handle_next_stream(&mut self) {
+        self.news.used_off = false;
+    }
+
+    /// `has_committed` says whether the statement committed a change to the database.
+    pub fn handle_success(&mut self, ran: Ran, in_transaction: bool, has_committed: bool) {
+        match (ran.usage.foreign_keys, self.pragma) {
+            (Some(true), before) => {
+                // SQLite ignores it in a transaction. Drizzle's migrations rely on that: they say
+                // ON after their first rebuild of a table, and go on to the next.
+                let is_ignored = in_transaction && before != KeysPragma::On;
+                self.pragma = if is_ignored { KeysPragma::Unsaid } else { KeysPragma::On };
+                self.caller_expects_off = false;
+                self.news = KeysNews { said_on: true, ..KeysNews::default() };
+            }
+            (Some(false), KeysPragma::Unsaid | KeysPragma::On | KeysPragma::Off) => {
+                (self.pragma, self.news.left_off) = (KeysPragma::UnusedOff, true);
+            }
+            (None, KeysPragma::UnusedOff) if has_committed => {
+                self.pragma = KeysPragma::Off;
+                self.news.used_off |= !std::mem::take(&mut self.news.left_off);
+            }
+            _ => {}
+        }
     }
 }

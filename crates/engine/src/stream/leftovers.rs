@@ -43,6 +43,11 @@ impl Origin {
         let commits = connection.context().view.own_changes();
         Self { place, commits, was_autocommit: connection.is_autocommit() }
     }
+
+    /// Whether the stream has committed a change since.
+    pub fn has_committed(self, connection: &Connection) -> bool {
+        connection.context().view.own_changes() != self.commits
+    }
 }
 
 #[derive(Default)]
@@ -57,6 +62,7 @@ pub struct Leftovers {
 impl Leftovers {
     pub fn handle_success(&mut self, connection: &Connection, origin: Origin, ran: Ran) {
         self.follow_transaction(connection, origin, ran);
+        self.follow_temp_names(connection, origin, ran);
         self.follow_temp(origin, ran);
         self.remove(|left, _| matches!(left, Leftover::Setting(it) if it.applies_to(ran)));
         if let Some(setting) = ran.usage.sets.filter(|it| it.changes_results()) {
@@ -67,20 +73,24 @@ impl Leftovers {
     /// Clients report a batch or a script by its first error, and take it to have failed as a whole. So
     /// its earlier steps are left alone, or they would hide the cause. A failed COMMIT likewise tells
     /// of its whole transaction.
-    pub fn handle_failure(&mut self, place: Place, kind: Kind) {
-        let commits = matches!(kind, Kind::Commit | Kind::Savepoint(SavepointOp::Release));
+    pub fn handle_failure(&mut self, place: Place, ran: Ran) {
+        let commits = matches!(ran.kind, Kind::Commit | Kind::Savepoint(SavepointOp::Release));
         self.remove(|left, origin| match left {
             _ if origin.request == place.request => true,
             Leftover::Uncommitted => commits,
             Leftover::TempName => false,
             // The failure may be just what the state was for, as with `query_only`.
-            _ => true,
+            Leftover::Setting(it) => it.applies_to(ran),
+            Leftover::TempTrigger => ran.usage.has_new_trigger,
+            Leftover::TempContent => ran.usage.touches_temp(),
+            // Closing after an error is how a client rolls back.
+            Leftover::Opening => true,
         });
     }
 
     /// The earliest statement whose effect a close would drop.
     pub fn first(&self, connection: &Connection) -> Result<Option<Unkept>, SqliteError> {
-        for &(left, Origin { place, commits, .. }) in &self.all {
+        for &(left, origin) in &self.all {
             let (exists, state) = match left {
                 Leftover::Opening | Leftover::Uncommitted => {
                     (!connection.is_autocommit(), StreamState::Transaction)
@@ -95,8 +105,8 @@ impl Leftovers {
                 Leftover::Setting(it) => (it.is_changed(connection)?, StreamState::Setting),
             };
             if exists {
-                let has_committed = connection.context().view.own_changes() != commits;
-                return Ok(Some(Unkept { state, place, has_committed }));
+                let has_committed = origin.has_committed(connection);
+                return Ok(Some(Unkept { state, place: origin.place, has_committed }));
             }
         }
         Ok(None)
@@ -131,16 +141,25 @@ impl Leftovers {
         }
     }
 
-    fn follow_temp(&mut self, origin: Origin, Ran { kind, writes, usage, .. }: Ran) {
-        let may_fire_trigger = usage.is_indirect && matches!(kind, Kind::Delete | Kind::Change);
+    /// The statement that commits a TEMP table's creation answers for it too, since clients send the
+    /// close with their COMMIT, long after the creation's reply.
+    fn follow_temp_names(&mut self, connection: &Connection, origin: Origin, ran: Ran) {
+        let names = ran.kind == Kind::Schema && ran.writes && ran.usage.adds_to_temp;
+        let is_autocommit = connection.is_autocommit();
+        let is_uncommitted = &mut connection.context().sandbox.transaction_named_temp;
+        *is_uncommitted = names || *is_uncommitted && !origin.was_autocommit;
+        if names || *is_uncommitted && is_autocommit && ran.kind != Kind::Rollback {
+            self.add(Leftover::TempName, origin);
+        }
+    }
+
+    fn follow_temp(&mut self, origin: Origin, Ran { kind, writes, usage, has_columns }: Ran) {
+        let may_fire_trigger = usage.has_new_trigger && matches!(kind, Kind::Delete | Kind::Change);
         if may_fire_trigger {
             self.remove(|left, _| matches!(left, Leftover::TempTrigger | Leftover::TempContent));
         } else if writes && usage.adds_to_temp && usage.creates_trigger {
             self.add(Leftover::TempTrigger, origin);
-        } else if writes && usage.adds_to_temp {
-            if kind == Kind::Schema {
-                self.add(Leftover::TempName, origin);
-            }
+        } else if writes && usage.adds_to_temp && !(has_columns && usage.may_read_temp) {
             self.add(Leftover::TempContent, origin);
         } else if usage.may_read_temp {
             self.remove(|left, _| left == Leftover::TempContent);

@@ -13,5 +13,6 @@ mod ticket;
 
 pub use baton::{Baton, BatonKey, Hold, StreamId, baton_holds_connection, continues_a_stream};
 pub use finish::{Executed, Write, run};
+pub use foreign_keys::KeysNews;
 pub use table::{RequestId, Streams};
 pub use ticket::{Admitted, Ticket};

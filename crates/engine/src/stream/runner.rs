@@ -170,6 +170,9 @@ impl<'a> Runner<'a> {
                 StreamRequest::GetAutocommit => {
                     // Clients ask just before they close, and keep the answer for their next stream.
                     let is_closing = close.is_some() && last < Some(index);
+                    if is_closing {
+                        self.trace.foreign_keys.handle_next_stream();
+                    }
                     reply
                         .autocommit(is_closing || self.refusal().is_some() || self.is_autocommit());
                 }
@@ -367,6 +370,7 @@ impl<'a> Runner<'a> {
             self.own("ROLLBACK");
         }
         self.trace.tried_to_write |= self.wrote_in_transaction;
+        self.trace.foreign_keys.handle_close();
         self.trace.status = Status::Closed;
     }
 
@@ -516,13 +520,14 @@ impl<'a> Runner<'a> {
             writes &= has_compiled || error.code != "SQLITE_ERROR";
             error
         });
+        let usage = connection.context().sandbox.latest_usage();
+        let ran = Ran { kind, writes, has_columns, usage };
         if outcome.is_ok() {
-            let usage = connection.context().sandbox.latest_usage();
-            let ran = Ran { kind, writes, has_columns, usage };
             self.leftovers.handle_success(connection, origin, ran);
-            self.trace.foreign_keys.handle_success(ran);
+            let has_committed = origin.has_committed(connection);
+            self.trace.foreign_keys.handle_success(ran, !connection.is_autocommit(), has_committed);
         } else {
-            self.leftovers.handle_failure(self.trace.place, kind);
+            self.leftovers.handle_failure(self.trace.place, ran);
         }
         self.wrote_in_transaction |= writes && connection.context().view.may_write();
         if self.may_have_diverged && !connection.context().view.caller_is_read_only {

@@ -119,11 +119,10 @@ unsafe extern "C" fn authorize(
         unsafe { with_context(data, |context| context.sandbox.handle_indirect()) };
     }
     // SAFETY: each is null or a string that lasts for this call.
-    let texts =
-        [first, second, schema].map(|it| (!it.is_null()).then(|| unsafe { CStr::from_ptr(it) }));
-    let is_indirect = !view_or_trigger.is_null();
+    let texts = [first, second, schema, view_or_trigger]
+        .map(|it| (!it.is_null()).then(|| unsafe { CStr::from_ptr(it) }));
     // SAFETY: SQLite passes back the data that it was given.
-    unsafe { with_context(data, |context| context.sandbox.note_usage(code, texts, is_indirect)) };
+    unsafe { with_context(data, |context| context.sandbox.note_usage(code, texts)) };
     let optimizer = match code {
         ffi::SQLITE_PRAGMA => Some((first, c"optimize")),
         ffi::SQLITE_READ => Some((first, c"pragma_optimize")),
@@ -145,7 +144,7 @@ unsafe extern "C" fn authorize(
     if matches!(code, ffi::SQLITE_READ | ffi::SQLITE_RECURSIVE) {
         return ffi::SQLITE_OK;
     }
-    let [first, second, schema] = texts.map(|text| text.map(CStr::to_string_lossy));
+    let [first, second, schema, _] = texts.map(|text| text.map(CStr::to_string_lossy));
     let is_vectors =
         |module: &str| module.as_bytes().eq_ignore_ascii_case(VECTOR_MODULE.to_bytes());
     if code == ffi::SQLITE_CREATE_VTABLE && second.as_deref().is_some_and(is_vectors) {

@@ -29,9 +29,14 @@ async fn a_drop_reaches_children_only_if_its_own_stream_said_on() {
         ("RESTRICT", ["SQLITE_CONSTRAINT", "1"]),
         ("NO ACTION", ["SQLITE_CONSTRAINT", "1"]),
     ] {
-        for (before, is_on) in
-            [(&[][..], false), (&[ON], true), (&[ON, "BEGIN", OFF, "COMMIT"], false)]
-        {
+        for (before, is_on) in [
+            (&[][..], false),
+            (&[ON], true),
+            (&[ON, "BEGIN", OFF, "COMMIT"], false),
+            // SQLite ignores the pragma in a transaction.
+            (&["BEGIN", OFF, ON, "COMMIT"], false),
+            (&[ON, "BEGIN", ON, "COMMIT"], true),
+        ] {
             let db = family(&format!("ON DELETE {action}")).await;
             let mut client = db.client();
             client.all_ok(before).await;

@@ -41,6 +41,7 @@ const IN_VAIN: &[&[&str]] = &[
     &["CREATE VIRTUAL TABLE temp.t USING fts5(x)", SUM],
     &[TRIGGER, "SELECT count(*) FROM t"],
     &["CREATE TRIGGER temp.g AFTER DELETE ON t BEGIN SELECT 1; END", INSERT],
+    &[TRIGGER, "WITH none AS (SELECT x FROM t WHERE 0) DELETE FROM t WHERE x IN none"],
     &["PRAGMA temp.user_version = 1"],
     &[READ_ONLY],
     &[READ_ONLY, "SELECT 1", "PRAGMA query_only"],
@@ -62,6 +63,8 @@ const HARMLESS: &[(&[&str], &str)] = &[
     (&["SAVEPOINT s", INSERT, "RELEASE s"], "3"),
     (&["SAVEPOINT s", INSERT, "ROLLBACK TO s"], "1"),
     (&["EXPLAIN BEGIN", "EXPLAIN CREATE TEMP TABLE t(x)"], "1"),
+    (&[SCRATCH, "INSERT INTO s VALUES (1) RETURNING x"], "1"),
+    (&["CREATE TRIGGER temp.G BEFORE INSERT ON t BEGIN SELECT raise(IGNORE); END", INSERT], "1"),
     (&[SCRATCH, "SELECT count(*) FROM s"], "1"),
     (&[SCRATCH, "SELECT * FROM s", "INSERT INTO s VALUES (1)", "SELECT * FROM s"], "1"),
     (&[SCRATCH, "INSERT INTO s VALUES (2)", "INSERT INTO t SELECT * FROM s"], "3"),
@@ -173,6 +176,42 @@ async fn an_earlier_transaction_may_be_closed_after_a_read_but_not_after_a_write
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_failure_uses_only_the_state_that_could_have_caused_it() {
+    let refuser = "CREATE TEMP TRIGGER g BEFORE INSERT ON t BEGIN SELECT raise(ABORT, 'no'); END";
+    for (state, failing, told) in [
+        (READ_ONLY, "SELECT absent", [DROPPED; 2]),
+        (TRIGGER, "SELECT absent", [DROPPED; 2]),
+        (SCRATCH, "SELECT absent", [DROPPED; 2]),
+        (READ_ONLY, INSERT, ["", "SQLITE_READONLY"]),
+        (refuser, INSERT, ["", "SQLITE_CONSTRAINT"]),
+        ("CREATE TEMP TABLE s(x CHECK (x))", "INSERT INTO s VALUES (0)", ["", "SQLITE_CONSTRAINT"]),
+    ] {
+        let db = TestDatabase::with_table().await;
+        let results = db.client().send(&[execute(state), execute(failing), plain("close")]).await;
+        assert_eq!(Vec::from_iter(results[..2].iter().map(outcome)), told, "{state}; {failing}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_fails_if_its_close_drops_a_table_that_it_put_before_a_permanent_one() {
+    let hider = "CREATE TEMP TABLE t(x)";
+    for (earlier, told, sum) in [
+        (&["BEGIN", INSERT, hider][..], DROPPED, "1"),
+        (&["BEGIN", INSERT, hider, "DROP TABLE t"], "", "3"),
+        (&["BEGIN", INSERT, SCRATCH], "", "3"),
+        (&[hider, "BEGIN", "INSERT INTO main.t VALUES (2)"], "", "3"),
+    ] {
+        let db = TestDatabase::with_table().await;
+        let mut client = db.client();
+        for sql in earlier {
+            client.all_ok(&[sql]).await;
+        }
+        let results = client.send(&[execute("COMMIT"), plain("close")]).await;
+        assert_eq!([outcome(&results[0]), db.client().sql(SUM).await], [told, sum], "{earlier:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_committed_before_the_dropped_statement_stays() {
     for (answers, db) in in_every_form(&[INSERT, "BEGIN", "DELETE FROM t"]).await {
         assert!(answers.contains(DROPPED), "{answers}");
@@ -189,6 +228,14 @@ async fn a_failed_commit_keeps_its_own_error_and_leaves_no_transaction() {
         assert!(answers.contains(r#""is_autocommit":true"#), "{answers}");
         assert!(answers.contains("rolled back") || !answers.starts_with("http"), "{answers}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_arrives_with_a_late_close_still_uses_the_state() {
+    let mut socket = Socket::new(&TestDatabase::with_table().await);
+    let meanwhile = [execute("SELECT 'a' LIKE 'A'"), plain("close_stream")];
+    let answers = socket.send_during(&[execute(CASE)], &meanwhile).await;
+    assert_eq!(Vec::from_iter(answers[..2].iter().map(outcome)), ["", "0"]);
 }
 
 #[tokio::test(start_paused = true)]

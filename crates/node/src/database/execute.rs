@@ -37,10 +37,13 @@ impl OpenDatabase {
         let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
         let executed = self.engine.execute_in(running, patience, request, key, offload).await?;
         let mut needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
-        if executed.foreign_keys.is_some() || request.expects_foreign_keys_off() {
-            let remember =
-                foreign_keys::remember(term, self, request, executed.foreign_keys, deadline);
-            needs = needs.max(Box::pin(remember).await?);
+        if let Some(news) = executed.foreign_keys.filter(|_| !request.caller().read_only) {
+            if !first.may_commit {
+                drop(executed);
+                return Err(read_for_next_copy(term, self, request.holder()).await);
+            }
+            let remember = foreign_keys::remember(term, self, request, news, deadline);
+            needs = needs.max(Some(Box::pin(remember).await?));
         }
         let Some(write) = executed.write else {
             return Ok(Ungated { reply: executed.reply, needs, committed: false });

@@ -2,63 +2,102 @@
 //!
 //! The pragma lasts as long as its stream, but stock clients end streams unasked, and their users take
 //! it to last as long as the client. Their next DELETE would then cascade. So when the engine reports
-//! an unused `OFF`, we keep that as an idempotency record, which outlasts a failover or a sleep. Until
-//! the caller's `ON`, the engine refuses its statements whose actions would change rows.
+//! an unused `OFF`, we add its caller to the database's [`UnusedOffs`]. Until the caller's `ON`, the
+//! engine refuses its statements whose actions would change rows.
+//!
+//! The list is committed as an idempotency record, and so outlasts a failover or a sleep. Such a record
+//! expires once its database has been awake for ten minutes, so the owner [renews](renew) it.
 
-use std::time::Duration;
-
-use bytes::Bytes;
-use roost_engine::Request;
-use roost_format::{Age, IdempotencyRecord, RequestKey, TxId};
-use roost_protocol::idempotency::has_expired;
+use futures::FutureExt;
+use roost_engine::{Caller, KeysNews, Request};
+use roost_format::TxId;
+use roost_protocol::scheduler::memory::Holder;
 
 use super::open::OpenDatabase;
 use super::{Term, repeats};
-
+use crate::replies::UnusedOffs;
 use crate::request::Failure;
 use crate::world::Instant;
 
-/// The record's reply is the setting, in JSON.
-const OFF: &[u8] = b"false";
-const ON: &[u8] = b"true";
-/// A caller that keeps them off costs a commit only this often.
-const RENEWED_AFTER: Duration = Duration::from_secs(30);
-
-/// When the request's caller turned them off, if it has not turned them on since.
-pub(super) async fn off_since(
+/// Whether the request's caller has an unused `OFF`.
+pub(super) async fn are_expected_off(
     term: &Term,
     database: &OpenDatabase,
     request: &Request,
-) -> Result<Option<Age>, Failure> {
-    let record = repeats::find(term, database, request.holder(), key(request)).await?;
-    let since = record.filter(|it| it.reply == OFF).map(|it| Age(Duration::from_secs(it.request)));
-    Ok(since.filter(|&since| !has_expired(since, database.age(term.tasks.now()))))
+) -> Result<bool, Failure> {
+    read(term, database, request.holder(), |offs| offs.has(request.caller())).await
 }
 
 /// Records what a request has said of them, and returns the commit that its reply must wait for.
-///
-/// A request that has said nothing renews its caller's `OFF`, since records expire after ten minutes.
+/// No layer may be unread.
 pub(super) async fn remember(
     term: &Term,
     database: &OpenDatabase,
     request: &Request,
-    are_on: Option<bool>,
+    news: KeysNews,
     deadline: Instant,
-) -> Result<Option<TxId>, Failure> {
-    let Age(now) = database.age(term.tasks.now());
-    let setting = match (are_on, off_since(term, database, request).await?) {
-        _ if request.caller().read_only => return Ok(None),
-        (Some(true) | None, None) => return Ok(None),
-        (Some(true), Some(_)) => ON,
-        (_, Some(Age(since))) if now.saturating_sub(since) < RENEWED_AFTER => {
-            return Ok(are_on.map(|_| database.engine.txid()));
+) -> Result<TxId, Failure> {
+    let by @ (caller, holder) = (request.caller(), request.holder());
+    let _held = database.keys.hold(&term.tasks, UnusedOffs::key()).await?;
+    let before = read(term, database, holder, UnusedOffs::clone).await?;
+    let after = before.after(caller, news)?;
+    if after != before {
+        if news.left_off {
+            let record = UnusedOffs::record_for_older_nodes(caller, database.age(term.tasks.now()));
+            database.bind_key(term, record, by, deadline).await?;
         }
-        (Some(false) | None, _) => OFF,
-    };
-    let record = IdempotencyRecord::new(key(request), now.as_secs(), Bytes::from_static(setting));
-    database.bind_key(term, record, (request.caller(), request.holder()), deadline).await.map(Some)
+        commit(term, database, after, by, deadline).await?;
+    }
+    Ok(database.engine.txid())
 }
 
-fn key(request: &Request) -> RequestKey {
-    RequestKey::of_client(xxhash_rust::xxh3::xxh3_128(&request.caller().to_bytes()).to_le_bytes())
+/// For the maintenance round, before it lets records expire. If this fails, the next round tries again.
+pub(super) fn renew(term: &Term, database: &OpenDatabase, now: Instant) {
+    let is_due = |offs: &UnusedOffs| offs.needs_renewal(database.age(now));
+    let is_recorded = || database.timeline.look_up(UnusedOffs::key()).is_some();
+    let known_due = database.unused_offs.lock().as_ref().map(is_due);
+    if !known_due.unwrap_or_else(is_recorded) {
+        return;
+    }
+    let holder = term.service.memory.holder(&database.account);
+    let renewal = async {
+        let _held = database.keys.hold(&term.tasks, UnusedOffs::key()).await.ok()?;
+        let offs = read(term, database, &holder, UnusedOffs::clone).await.ok().filter(is_due)?;
+        let deadline = now + term.service.config.patience;
+        commit(term, database, offs, (Caller::ANY_WRITER, &holder), deadline).await.ok()
+    };
+    renewal.now_or_never();
+}
+
+/// The list seems empty while its record is in an unread layer. No request commits until that is read.
+async fn read<T>(
+    term: &Term,
+    database: &OpenDatabase,
+    holder: &Holder,
+    ask: impl Fn(&UnusedOffs) -> T,
+) -> Result<T, Failure> {
+    if let Some(offs) = &*database.unused_offs.lock() {
+        return Ok(ask(offs));
+    }
+    let may_be_unread = !database.timeline.unread_layers().is_empty();
+    let offs = match repeats::find(term, database, holder, UnusedOffs::key()).await? {
+        Some(record) => UnusedOffs::from_record(&record),
+        None if may_be_unread => return Ok(ask(&UnusedOffs::default())),
+        None => UnusedOffs::default(),
+    };
+    Ok(ask(database.unused_offs.lock().get_or_insert(offs)))
+}
+
+/// The list's key must be held.
+async fn commit(
+    term: &Term,
+    database: &OpenDatabase,
+    mut offs: UnusedOffs,
+    by: (Caller, &Holder),
+    deadline: Instant,
+) -> Result<(), Failure> {
+    let record = offs.record_at(database.age(term.tasks.now()));
+    database.bind_key(term, record, by, deadline).await?;
+    *database.unused_offs.lock() = Some(offs);
+    Ok(())
 }

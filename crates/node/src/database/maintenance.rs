@@ -10,11 +10,11 @@ use roost_engine::Caller;
 use roost_format::{IdempotencyRecord, RequestKey};
 use roost_protocol::maintenance::{self, Home, Job, Limits};
 
-use super::Term;
 use super::checkpoint::{checkpoint, has_large_merge_due, room_for};
 use super::handover::{QUIESCING, hand_over};
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::reclaim::reclaim;
+use super::{Term, foreign_keys};
 use crate::storage::store::Store;
 use crate::tenants::hoarding;
 use crate::timeline::Then;
@@ -89,6 +89,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     term.service.storage.warm_layers.expire(now);
     let mut uncheckpointed_bytes = 0;
     let take_stock = |database: &Arc<OpenDatabase>| {
+        foreign_keys::renew(term, database, now);
         database.expire(now, config.retried_for());
         let (standing, backlog) = (database.standing(now), database.timeline.backlog());
         uncheckpointed_bytes += backlog.uncheckpointed_bytes;

@@ -15,7 +15,7 @@ use roost_protocol::scheduler::memory::{Charge, Holder, OverShare};
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use tokio::sync::Notify;
 
-use crate::replies::KeyLocks;
+use crate::replies::{KeyLocks, UnusedOffs};
 use crate::request::Failure;
 use crate::runtime::scheduler::{Permit, Semaphores};
 use crate::runtime::tasks::{Tasks, until};
@@ -36,6 +36,8 @@ pub(super) struct OpenDatabase {
     pub timeline: Timeline,
     pub quota: DatabaseQuota,
     pub keys: Arc<KeyLocks>,
+    /// `None` until its idempotency record has been looked for.
+    pub unused_offs: Mutex<Option<UnusedOffs>>,
     /// A quota is asked about the next transaction, so no commit without pages may take that number meanwhile.
     pub asking_quota: tokio::sync::Mutex<()>,
     /// Held around each commit, so that none comes between a decision to close and the closing.
@@ -106,6 +108,7 @@ impl OpenDatabase {
             timeline,
             quota,
             keys: Arc::default(),
+            unused_offs: Mutex::default(),
             asking_quota: tokio::sync::Mutex::new(()),
             state: Mutex::new(State {
                 executing: 0,

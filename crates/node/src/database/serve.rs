@@ -80,7 +80,7 @@ pub(super) async fn run(
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
                 request.date_next_baton(in_use.age(term.tasks.now()));
-                if foreign_keys::off_since(term, &in_use, &request).await?.is_some() {
+                if foreign_keys::are_expected_off(term, &in_use, &request).await? {
                     request.expect_foreign_keys_off();
                 }
                 let admitted = unless(&mut hang_up, admit_run(term, &account, &request, call));

@@ -14,7 +14,9 @@ mod finder;
 mod kept;
 mod key_locks;
 pub(crate) mod replacements;
+mod unused_offs;
 
 pub(crate) use self::finder::{Finder, KeyUse};
 pub(crate) use self::kept::KeptReplies;
 pub(crate) use self::key_locks::{HeldKey, KeyLocks};
+pub(crate) use self::unused_offs::UnusedOffs;

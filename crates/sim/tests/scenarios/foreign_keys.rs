@@ -9,6 +9,7 @@ const OFF: &str = "PRAGMA foreign_keys = OFF";
 const ON: &str = "PRAGMA foreign_keys = ON";
 const DROP: &str = "DROP TABLE parent";
 const DELETE: &str = "DELETE FROM parent";
+const NEW_PARENT: &str = "INSERT INTO parent DEFAULT VALUES";
 const NO_EFFECT: &str = "PRAGMA_WITHOUT_EFFECT";
 
 impl Stage {
@@ -21,6 +22,11 @@ impl Stage {
 
     async fn is_told(&self, statements: &[&str]) -> String {
         told(&self.send(&batch(None, NEW, statements)).await).to_owned()
+    }
+
+    async fn tells(&self, subject: &str, statements: &[&str]) -> String {
+        let caller = Caller { subject: Subject::of(None, Some(subject)), ..Caller::ANY_WRITER };
+        told(&self.send(&Request { caller, ..batch(None, NEW, statements) }).await).to_owned()
     }
 }
 
@@ -94,6 +100,18 @@ fn actions_fire_for_a_caller_that_has_no_unused_off() {
 }
 
 #[test]
+fn an_unused_off_stops_no_other_work() {
+    play(1, config(), async |stage| {
+        stage.make_family("CASCADE").await;
+        stage.must(&[OFF]).await;
+        let tree = "CREATE TABLE tree(id PRIMARY KEY, up REFERENCES TREE ON DELETE CASCADE)";
+        stage.must(&[tree, "INSERT INTO tree VALUES (1, NULL), (2, 1)"]).await;
+        stage.must(&["CREATE VIRTUAL TABLE search USING fts5(x)"]).await;
+        stage.must(&["DROP TABLE Tree", "DROP TABLE search", "DROP TABLE t", DROP]).await;
+    });
+}
+
+#[test]
 fn an_unused_off_costs_few_commits_and_outlasts_its_record() {
     play(1, config(), async |stage| {
         stage.make_family("CASCADE").await;
@@ -106,6 +124,71 @@ fn an_unused_off_costs_few_commits_and_outlasts_its_record() {
             stage.must(&["SELECT * FROM parent"]).await;
         }
         assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
+    });
+}
+
+#[test]
+fn an_unused_off_lasts_while_its_caller_is_silent() {
+    play(3, config(), async |stage| {
+        stage.make_family("CASCADE").await;
+        stage.must(&[OFF]).await;
+        for _owner in 0..2 {
+            for _ in 0..35 {
+                stage.sim.sleep(seconds(20)).await;
+                assert_eq!(stage.tells("another", &[NEW_PARENT]).await, "ok");
+            }
+            stage.replace_the_owner(0).await;
+        }
+        assert_eq!(stage.tells("another", &[ON]).await, "ok");
+        assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
+        stage.must(&[ON]).await;
+        stage.must(&[DELETE]).await;
+        assert_eq!(stage.rows().await, "0");
+    });
+}
+
+#[test]
+fn an_off_stays_unused_until_its_stream_commits_a_change() {
+    for stream in [
+        &[OFF, "DELETE FROM parent WHERE id = 7"][..],
+        &[OFF, "CREATE TABLE IF NOT EXISTS parent(id)", "DROP TABLE IF EXISTS absent"],
+        &[OFF, "BEGIN", NEW_PARENT, "ROLLBACK"],
+        &[OFF, "CREATE TEMP TABLE scratch(x)", "DROP TABLE scratch"],
+    ] {
+        play(1, config(), move |stage| async move {
+            stage.make_family("CASCADE").await;
+            stage.must(stream).await;
+            assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT, "{stream:?}");
+        });
+    }
+}
+
+#[test]
+fn a_stream_that_uses_its_off_later_settles_only_its_own() {
+    for (between, delete) in [("SELECT 1", "ok"), (OFF, NO_EFFECT)] {
+        play(1, config(), move |stage| async move {
+            stage.make_family("CASCADE").await;
+            let baton = stage.must(&["BEGIN", "COMMIT", OFF]).await["baton"].take();
+            stage.must(&[between]).await;
+            assert_eq!(told(&stage.send(&batch(None, &baton, &[NEW_PARENT])).await), "ok");
+            assert_eq!(stage.is_told(&[DELETE]).await, delete);
+        });
+    }
+}
+
+#[test]
+fn an_off_that_cannot_be_remembered_is_refused() {
+    play(2, config(), async |stage| {
+        stage.make_family("CASCADE").await;
+        for subject in 0..400 {
+            assert_eq!(stage.tells(&subject.to_string(), &[OFF]).await, "ok");
+        }
+        assert_eq!(stage.is_told(&[OFF]).await, NO_EFFECT);
+        stage.must(&[OFF, NEW_PARENT]).await;
+        stage.replace_the_owner(0).await;
+        assert_eq!(stage.tells("0", &[DELETE]).await, NO_EFFECT);
+        assert_eq!(stage.tells("0", &[ON]).await, "ok");
+        stage.must(&[OFF]).await;
     });
 }
 
