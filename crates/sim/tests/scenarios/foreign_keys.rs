@@ -1,9 +1,9 @@
 //! A client that turns foreign keys off on one stream, and drops a table or deletes a parent on another.
 
-use roost_node::{Caller, Request, Subject};
+use roost_node::{Caller, Config, Request, Subject};
 
 use crate::repeats::{NEW, batch, told};
-use crate::stage::{Stage, config, play, seconds, sleepy};
+use crate::stage::{Stage, config, name, play, seconds, sleepy};
 
 const OFF: &str = "PRAGMA foreign_keys = OFF";
 const ON: &str = "PRAGMA foreign_keys = ON";
@@ -144,6 +144,40 @@ fn an_unused_off_lasts_while_its_caller_is_silent() {
         stage.must(&[ON]).await;
         stage.must(&[DELETE]).await;
         assert_eq!(stage.rows().await, "0");
+    });
+}
+
+#[test]
+fn an_unused_off_outlasts_a_long_sleep_and_many_short_wakes() {
+    play(2, Config { sleep_after: seconds(20), ..config() }, async |stage| {
+        stage.make_family("CASCADE").await;
+        stage.must(&[OFF]).await;
+        stage.until_asleep(0).await;
+        stage.sim.sleep(seconds(900)).await;
+        // Together they keep it awake for longer than a record lasts, and none of them writes.
+        for _wake in 0..40 {
+            assert_eq!(stage.tells("another", &["SELECT * FROM parent"]).await, "ok");
+            stage.until_asleep(0).await;
+        }
+        assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
+    });
+}
+
+#[test]
+fn an_unused_off_and_its_end_move_with_the_database() {
+    play(3, config(), async |stage| {
+        stage.make_family("CASCADE").await;
+        let home = stage.owner(0);
+        for (pragma, delete) in [(OFF, NO_EFFECT), (ON, "ok")] {
+            stage.replace_the_owner(0).await;
+            stage.must(&[pragma]).await;
+            stage.start(home);
+            while stage.audit.owner(&name(0)) != Some(home) {
+                stage.sim.sleep(seconds(1)).await;
+                assert_eq!(stage.tells("another", &[NEW_PARENT]).await, "ok");
+            }
+            assert_eq!(stage.is_told(&[DELETE]).await, delete);
+        }
     });
 }
 
