@@ -30,6 +30,7 @@ Only the last was built. The announcement rewrites the stored record and is no c
 
 A name's first use had the same bug, for `GET /db/NAME` too: its claim landed after the 504, and left an empty database. It already took two writes, the claim and the creation marker, so the marker now decides.
 No claim can make a late marker lose. So a successor that finds none writes its own, and the first to land wins. Merely voiding the record would leave a moment in which a listing sees the late marker, and the database then disappears.
+A claim that borrows commits writes the record as it found it, and at first left the marker's verdict out. If its node then died before a checkpoint, the sweep brought an abandoned creation back as an empty database. That claim now writes the verdict too.
 Making every database exist only from its first page would be simpler, but breaks "its first use creates it", and would have a listing ask about every database that has had no checkpoint.
 
 **Cost.** A deletion takes one more read and one more write, to the same key, so on a store that allows one write a second to a key it takes a second longer. A read that creates its database waits for the marker.

@@ -113,6 +113,11 @@ impl<'a> Claim<'a> {
         if self.record.owner.is_some() && self.record.rests_on_marker() {
             let store = &self.writer.backend.store;
             Box::pin(settle_creation(store, self.why, &mut self.record, is_wanted)).await;
+            // A claim that borrows writes this record instead. If that left the question open, a
+            // sweep would take the marker of an abandoned creation for that of a database.
+            if let Some(found) = &mut self.abandoned {
+                (found.has_marker, found.is_void_if_empty) = (true, self.record.is_void_if_empty);
+            }
         }
     }
 

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use futures::future::join;
 use roost_format::{DatabaseName, keys};
-use roost_node::{Account, Caller, Failure, Inspector, ListingQuery, Node};
+use roost_node::{Account, Caller, Config, Failure, Inspector, ListingQuery, Node};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
-use roost_sim::world::{BucketFault, Machine, Requests};
+use roost_sim::world::{BucketFault, Machine, Refuser, Requests};
 use serde_json::json;
 
+use crate::repeats::batch;
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds};
 
 const CREATE: &str = "CREATE TABLE t (x)";
@@ -127,6 +128,38 @@ fn a_listing_settles_a_creation() {
             list_after_each_stall(Change::Sql(sql), prefix, 3);
         }
     }
+}
+
+#[test]
+fn an_abandoned_creation_stays_so_when_the_claim_that_borrowed_its_commit_dies() {
+    play(3, Config { borrow_from: (0, Duration::ZERO), ..config() }, async |stage| {
+        let creator = stage.home();
+        let no_marker = BucketFault::Hang(Requests::WritesUnder(keys::CREATION_MARKERS));
+        let _no_marker = stage.bucket.inject(Some(creator), no_marker);
+        // It commits a record, and no page.
+        let first_use = batch(Some("k"), &json!(null), &["PRAGMA foreign_keys = OFF"]);
+        let die = async {
+            stage.sim.sleep(seconds(1)).await;
+            stage.crash(creator);
+        };
+        join(stage.request(creator, first_use), die).await.0.unwrap_err();
+
+        let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+        let stop_checkpoints = async {
+            stage.until(|| stage.times(Moment::Borrowed) > 0).await;
+            let writes = Requests::WritesUnder(keys::DATABASES);
+            stage.bucket.inject(None, BucketFault::Errors(writes, Refuser::Policy))
+        };
+        let (first, fault) = join(stage.call(stage.running()[0], describe), stop_checkpoints).await;
+        assert!(first.unwrap().is_none());
+        stage.crash(stage.owner(0));
+        drop(fault);
+        let record = || stage.audit.record(&name(0)).unwrap();
+        assert_eq!(record().borrowed.len(), 1);
+
+        stage.until(|| record().owner.is_none()).await;
+        assert!(stage.call(stage.running()[0], describe).await.unwrap().is_none(), "it came back");
+    });
 }
 
 #[test]
