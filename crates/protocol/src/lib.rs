@@ -16,6 +16,7 @@ pub mod padding;
 pub mod pauses;
 pub mod peer_clock;
 pub mod placement;
+pub mod progress;
 pub mod quarantine;
 pub mod quota;
 pub mod read_lease;

@@ -18,6 +18,7 @@ use rustc_hash::FxHashSet;
 
 use crate::Instant;
 use crate::health::Wait;
+use crate::progress::{ProgressClock, Reading};
 use crate::scheduler::bucket::LinkState;
 
 /// The owner never uses a slot more than this far past the newest that it knows has landed, so a
@@ -61,8 +62,6 @@ const RESEND_BYTES_PER_S: f64 = 20e6;
 /// When nothing has landed for this long, more writes will not help, and the pace slackens.
 const STALL: Duration = Duration::from_millis(400);
 const SLOWEST_GAP: Duration = Duration::from_millis(500);
-/// A longer wait for any write to land ends a spell of good health.
-const HEALTH_GAP: Duration = Duration::from_millis(1500);
 
 /// `T` is the caller's tag on a record, handed back when the record is durable.
 pub struct Log<T> {
@@ -91,8 +90,7 @@ pub struct Log<T> {
     last_heartbeat: Option<Instant>,
     /// The first send since anything landed.
     unanswered_since: Option<Instant>,
-    /// The first and the latest landing of the current spell of good health.
-    health: Option<(Instant, Instant)>,
+    progress: ProgressClock,
     link: LinkState,
     /// The bytes of copies in each slot from the watermark on that has any, and their sum. A seal has to
     /// read them all, so the sum has a limit.
@@ -160,7 +158,7 @@ impl<T> Log<T> {
             last_sent: None,
             last_heartbeat: None,
             unanswered_since: None,
-            health: None,
+            progress: ProgressClock::default(),
             link: LinkState::default(),
             tail_copies: VecDeque::new(),
             tail_copy_bytes: 0,
@@ -215,7 +213,9 @@ impl<T> Log<T> {
             return Step::Pace(next_beat);
         }
         let chosen = self.choose(now);
-        if !chosen.is_empty() || self.landed_to < self.wanted_to {
+        // Without a read lease an idle log tries as often as a busy one, since its watchers now count its silence.
+        let has_lapsed = self.read_lease.is_some_and(|sent| now - sent >= READ_LEASE);
+        if !chosen.is_empty() || self.landed_to < self.wanted_to || has_lapsed {
             // A timer that fires a little late must not slow the pace.
             self.last_sent = Some(if now - next_beat < gap / 2 { next_beat } else { now });
             return self.send(&chosen, now);
@@ -232,8 +232,7 @@ impl<T> Log<T> {
         let duration = Duration::from_millis(flight.segment.read_lease_ms.into());
         self.lease_expiry = self.lease_expiry.max(flight.first_sent + duration);
         self.unanswered_since = None;
-        let spell = self.health.filter(|&(_, latest)| now - latest <= HEALTH_GAP);
-        self.health = Some((spell.map_or(now, |(first, _)| first), now));
+        self.progress.handle_landed(slot, flight.first_sent, now);
         self.forget_needless_flights();
 
         if self.pending.iter().any(|pending| !pending.landed && flight.holds(pending)) {
@@ -334,9 +333,8 @@ impl<T> Log<T> {
         })
     }
 
-    /// Since when this node's writes have been landing without a break, if they are.
-    pub fn healthy_since(&self, now: Instant) -> Option<Instant> {
-        self.health.filter(|&(_, latest)| now - latest <= HEALTH_GAP).map(|(first, _)| first)
+    pub fn progress(&self, now: Instant) -> Reading {
+        self.progress.read(now)
     }
 
     /// The indexes of the pending records that the next segment should hold.

@@ -1,5 +1,8 @@
 //! When to take over from a peer. Sealing is always safe, so all of this is about time: soon enough
 //! for a node that is dead, and never for one that only shares our own troubles.
+//!
+//! A peer has failed if its log lands nothing while the watcher's own log does. So its silence is
+//! measured on the watcher's [progress clock](crate::progress).
 
 use std::time::Duration;
 
@@ -8,6 +11,7 @@ use roost_format::{Slot, TermId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Instant;
+use crate::progress::Reading;
 
 /// Each node is watched by this many.
 pub const WATCHERS: usize = 3;
@@ -15,8 +19,7 @@ pub const WATCHERS: usize = 3;
 pub const RANK_STEP: Duration = Duration::from_secs(2);
 
 /// An idle log's heartbeats, on a bucket that is slow, are no further apart than this.
-const SILENCE_IF_UNREACHABLE: Duration = Duration::from_millis(1400);
-const SILENCE_IF_UNPROVEN: Duration = Duration::from_secs(3);
+const SILENCE: Duration = Duration::from_millis(1400);
 const ISOLATION: Duration = Duration::from_millis(3500);
 /// For a peer whose answers have been late. It leaves time for a failover.
 const LONGEST_ISOLATION: Duration = Duration::from_secs(10);
@@ -31,12 +34,10 @@ const TIEBREAK_STEP: Duration = Duration::from_millis(3500);
 /// What came of asking a peer how it is, directly and through others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Probe {
-    /// Or no worse off than its peers.
+    /// It has a read lease, or its ring is full because of a fault that a peer shares.
     Healthy,
-    /// It answers, but its writes are not landing.
-    Unleased,
-    /// The same, but the bucket does answer it, with 503s.
-    Throttled,
+    /// It answers, but has no read lease. It knows its log to have landed up to this slot.
+    Unleased(Slot),
     Unreachable,
     /// Nothing listens at its address, or a firewall makes it seem so.
     Refused,
@@ -49,7 +50,7 @@ pub enum Probe {
 impl Probe {
     /// Whether the term's holder answered, and still holds it.
     pub fn is_answer(self) -> bool {
-        matches!(self, Self::Healthy | Self::Unleased | Self::Throttled)
+        matches!(self, Self::Healthy | Self::Unleased(_))
     }
 
     /// Whether the term is over, and only wants its seal.
@@ -65,6 +66,24 @@ pub struct Sighting {
     pub at: Instant,
 }
 
+/// How long a log has stayed at one position, by the watcher's progress clock.
+#[derive(Debug, Default)]
+struct Silence {
+    /// The furthest position that is known, and when it was first learnt.
+    furthest: Option<(Option<Slot>, Reading)>,
+    lasted: Duration,
+    observed_at: Instant,
+}
+
+impl Silence {
+    /// The log was at `position` at some moment between `asked` and `answered`.
+    fn observe(&mut self, position: Option<Slot>, asked: Reading, answered: Reading) {
+        let unmoved = self.furthest.filter(|&(furthest, _)| position <= furthest);
+        let (_, since) = *self.furthest.insert(unmoved.unwrap_or((position, answered)));
+        (self.lasted, self.observed_at) = (asked.progress_since(since), answered.at);
+    }
+}
+
 /// The evidence against one term.
 #[derive(Debug)]
 pub struct Suspicion {
@@ -72,23 +91,35 @@ pub struct Suspicion {
     /// Since when, and how many counts in a row have found it outnumbered.
     unreachable: Option<(Instant, u32)>,
     sighting: Option<Sighting>,
-    silence: Duration,
+    /// By what the bucket holds. It judges a peer that does not answer.
+    seen: Silence,
+    /// By the peer's own answers. A peer whose writes land without its knowing can acknowledge nothing.
+    reported: Silence,
     /// How long it may be unreachable while its log is alive.
     isolation: Duration,
 }
 
 impl Suspicion {
-    pub fn new(probe: Probe, now: Instant) -> Self {
-        let (silence, isolation) = (Duration::ZERO, ISOLATION);
-        let mut new = Self { probe, unreachable: None, sighting: None, silence, isolation };
-        new.handle_probe(probe, now);
+    pub fn new(probe: Probe, now: Reading) -> Self {
+        let (seen, reported) = Default::default();
+        let mut new =
+            Self { probe, unreachable: None, sighting: None, seen, reported, isolation: ISOLATION };
+        new.handle_probe(probe, now, now);
         new
     }
 
-    pub fn handle_probe(&mut self, probe: Probe, now: Instant) {
+    pub fn handle_probe(&mut self, probe: Probe, asked: Reading, answered: Reading) {
         self.probe = probe;
-        let spell = self.unreachable.unwrap_or((now, 0));
+        if let Probe::Unleased(landed_to) = probe {
+            self.reported.observe(Some(landed_to), asked, answered);
+        }
+        let spell = self.unreachable.unwrap_or((answered.at, 0));
         self.unreachable = (probe == Probe::Unreachable).then_some(spell);
+    }
+
+    /// Whether it answered the latest probe.
+    pub fn has_answered(&self) -> bool {
+        self.probe.is_answer()
     }
 
     pub fn is_unreachable(&self) -> bool {
@@ -117,55 +148,54 @@ impl Suspicion {
         }
     }
 
-    /// A look costs dozens of reads, so there is one at first, and then only when silence would convict.
-    pub fn is_look_due(&self, now: Instant, healthy_since: Instant, lease: Duration) -> bool {
-        let Some(sighting) = self.sighting else { return true };
-        now - sighting.at.max(healthy_since) >= self.silence_allowed(lease)
+    /// A look costs dozens of reads. A peer that does not answer gets one at first, and then only when
+    /// silence would convict it.
+    ///
+    /// One that answers is judged without a look. It gets one halfway to its verdict, because a seal's
+    /// wait for the last read lease runs from the first sight of the newest segment.
+    pub fn is_look_due(&self, now: Reading, lease: Duration) -> bool {
+        let allowed = self.silence_allowed(now, lease);
+        if let Some((_, since)) = self.reported.furthest.filter(|_| self.probe.is_answer()) {
+            return self.reported.lasted >= allowed / 2 && self.seen.observed_at <= since.at;
+        }
+        self.seen.furthest.is_none_or(|(_, since)| now.progress_since(since) >= allowed)
     }
 
-    /// A look at the log was begun at `asked`.
-    ///
-    /// Silence counts only while our own writes were landing, so a stall of the whole bucket, or a
-    /// pause of this node, accuses nobody. Returns the first sight of the newest segment.
-    pub fn handle_look(
-        &mut self,
-        found: Sighting,
-        asked: Instant,
-        healthy_since: Option<Instant>,
-    ) -> Sighting {
+    /// Returns the first sight of the newest segment.
+    pub fn handle_look(&mut self, found: Sighting, asked: Reading, answered: Reading) -> Sighting {
+        self.seen.observe(found.newest, asked, answered);
         let earlier = self.sighting.filter(|earlier| found.newest <= earlier.newest);
-        let sighting = *self.sighting.insert(earlier.unwrap_or(found));
-        self.silence = healthy_since.map_or(Duration::ZERO, |since| asked - since.max(sighting.at));
-        sighting
+        *self.sighting.insert(earlier.unwrap_or(found))
     }
 
     pub fn sighting(&self) -> Option<Sighting> {
         self.sighting
     }
 
-    pub fn verdict(&self, now: Instant, lease: Duration) -> Option<Reason> {
-        let is_silent = self.silence >= self.silence_allowed(lease);
+    pub fn verdict(&self, now: Reading, lease: Duration) -> Option<Reason> {
+        let silence = if self.probe.is_answer() { &self.reported } else { &self.seen };
+        let is_silent = silence.lasted >= self.silence_allowed(now, lease);
         let isolated =
-            |(since, counts)| now - since >= self.isolation && counts >= ISOLATION_COUNTS;
+            |(since, counts)| now.at - since >= self.isolation && counts >= ISOLATION_COUNTS;
         match self.probe {
             Probe::Gone => Some(Reason::Gone),
             Probe::GivenUp => Some(Reason::Unwell),
             Probe::Unreachable | Probe::Refused if is_silent => Some(Reason::Silent),
             Probe::Refused => Some(Reason::Refusing),
             Probe::Unreachable if self.unreachable.is_some_and(isolated) => Some(Reason::Isolated),
-            Probe::Unleased | Probe::Throttled if is_silent => Some(Reason::Unleased),
+            Probe::Unleased(_) if is_silent => Some(Reason::Unleased),
             _ => None,
         }
     }
 
-    fn silence_allowed(&self, lease: Duration) -> Duration {
-        lease.min(match self.probe {
-            Probe::Unreachable | Probe::Refused | Probe::Gone | Probe::GivenUp => {
-                SILENCE_IF_UNREACHABLE
-            }
-            Probe::Unleased => SILENCE_IF_UNPROVEN,
-            Probe::Throttled | Probe::Healthy => lease,
-        })
+    /// Silence is the only evidence against a peer that answers, so it takes more. The slower the bucket,
+    /// the less evenly a log lands.
+    fn silence_allowed(&self, now: Reading, lease: Duration) -> Duration {
+        if self.probe.is_answer() {
+            lease.min(SILENCE * 2) + now.round_trip
+        } else {
+            lease.min(SILENCE)
+        }
     }
 }
 
@@ -255,40 +285,52 @@ mod tests {
         Instant::from_origin(Duration::from_secs(seconds))
     }
 
-    fn look(suspicion: &mut Suspicion, newest: u64, now: u64, healthy_since: Option<u64>) {
-        let found = Sighting { newest: Some(Slot(newest)), at: at(now) };
-        suspicion.handle_look(found, at(now), healthy_since.map(at));
+    /// At the second `now`, the watcher's progress clock shows `progress` seconds.
+    fn reading(now: u64, progress: u64) -> Reading {
+        Reading { at: at(now), progress: Duration::from_secs(progress), round_trip: Duration::ZERO }
     }
 
     #[test]
     fn an_unreachable_node_is_sealed_after_a_short_silence() {
-        let mut suspicion = Suspicion::new(Probe::Unreachable, at(1));
-        for (newest, now) in [(7, 1), (8, 2), (8, 3)] {
-            look(&mut suspicion, newest, now, Some(0));
-            assert_eq!(suspicion.verdict(at(now), LEASE), None);
-        }
-        look(&mut suspicion, 8, 4, Some(0));
-        assert_eq!(suspicion.verdict(at(4), LEASE), Some(Reason::Silent));
+        let mut suspicion = Suspicion::new(Probe::Unreachable, reading(1, 1));
+        let verdicts = [(7, 1), (8, 2), (8, 3), (8, 4)].map(|(newest, now)| {
+            let now = reading(now, now);
+            suspicion.handle_look(Sighting { newest: Some(Slot(newest)), at: now.at }, now, now);
+            suspicion.verdict(now, LEASE)
+        });
+        assert_eq!(verdicts, [None, None, None, Some(Reason::Silent)]);
+    }
+
+    /// The verdict after each answer, which is a reported slot and the two times of a [`reading`].
+    fn verdicts<const N: usize>(answers: [(u64, u64, u64); N]) -> [Option<Reason>; N] {
+        let mut suspicion = Suspicion::new(Probe::Unleased(Slot(7)), reading(0, 0));
+        answers.map(|(landed_to, now, progress)| {
+            let now = reading(now, progress);
+            suspicion.handle_probe(Probe::Unleased(Slot(landed_to)), now, now);
+            suspicion.verdict(now, LEASE)
+        })
     }
 
     #[test]
-    fn silence_during_a_stall_of_the_bucket_does_not_count() {
-        let mut suspicion = Suspicion::new(Probe::Unleased, at(1));
-        for (now, healthy_since) in [(1, Some(0)), (15, None), (17, Some(16))] {
-            look(&mut suspicion, 7, now, healthy_since);
-            assert_eq!(suspicion.verdict(at(now), LEASE), None);
-        }
+    fn a_stall_of_the_bucket_neither_counts_as_silence_nor_ends_it() {
+        let answers = [(7, 2, 2), (7, 60, 2), (7, 61, 3)];
+        assert_eq!(verdicts(answers), [None, None, Some(Reason::Unleased)]);
+    }
+
+    #[test]
+    fn a_node_without_a_read_lease_is_left_alone_while_its_log_moves() {
+        assert_eq!(verdicts([(7, 2, 2), (8, 4, 4), (8, 6, 6), (9, 8, 8)]), [None; 4]);
     }
 
     #[test]
     fn a_node_whose_own_cut_has_just_healed_calls_nobody_isolated() {
-        let mut suspicion = Suspicion::new(Probe::Unreachable, at(0));
+        let mut suspicion = Suspicion::new(Probe::Unreachable, reading(0, 0));
         for outnumbered in [true, true, false, false, true, true] {
             suspicion.handle_count(outnumbered);
-            assert_eq!(suspicion.verdict(at(60), LEASE), None);
+            assert_eq!(suspicion.verdict(reading(60, 60), LEASE), None);
         }
         suspicion.handle_count(true);
-        assert_eq!(suspicion.verdict(at(60), LEASE), Some(Reason::Isolated));
+        assert_eq!(suspicion.verdict(reading(60, 60), LEASE), Some(Reason::Isolated));
     }
 
     #[test]

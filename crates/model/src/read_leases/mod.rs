@@ -13,6 +13,7 @@ use std::time::Duration;
 use roost_format::Slot;
 use roost_protocol::Instant;
 use roost_protocol::log::READ_LEASE_OUTLASTED;
+use roost_protocol::progress::ProgressClock;
 use roost_protocol::suspicion::{Probe, Sighting, Suspicion};
 use stateright::Property;
 
@@ -380,11 +381,12 @@ impl ReadLeases {
 
 /// The sighting after one more look at the log.
 fn look(s: &State, found: Option<u8>) -> (Option<u8>, Age) {
-    let mut suspicion = Suspicion::new(Probe::Unreachable, OLDEST.instant());
+    let long_ago = ProgressClock::default().read(OLDEST.instant());
+    let mut suspicion = Suspicion::new(Probe::Unreachable, long_ago);
     for (newest, age) in s.sighting.into_iter().chain([(found, Age(0))]) {
         let found = Sighting { newest: newest.map(|slot| Slot(slot.into())), at: age.instant() };
         // It may have been begun long before it found anything.
-        suspicion.handle_look(found, OLDEST.instant(), None);
+        suspicion.handle_look(found, long_ago, long_ago);
     }
     let sighting = suspicion.sighting().expect("it has had a look");
     let ticks = (Age(0).instant() - sighting.at).div_duration_f64(TICK);

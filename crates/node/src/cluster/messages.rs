@@ -107,10 +107,12 @@ fn from_stored<'de, D: Deserializer<'de>>(from: D) -> Result<DatabaseRecord, D::
 pub(crate) struct Pong {
     pub term: Option<TermId>,
     pub has_read_lease: bool,
-    /// Where a sealer should begin to look, should this be the last answer.
+    /// Its progress, and where a sealer should begin to look if this is the last answer.
     pub landed_to: Slot,
+    /// Only watchers of earlier builds read this.
     pub throttled: bool,
-    /// A peer has just failed the same trial as this node.
+    /// Its log may send nothing, because its ring is full, and a peer has just failed the same trial as this
+    /// node. The watcher's own segments prove nothing about the pack or renewal that it waits for.
     pub excused: bool,
     /// The term that this node last gave up for its health, having shut its output gate.
     pub gave_up: Option<TermId>,

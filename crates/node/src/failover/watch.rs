@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use roost_format::TermId;
+use roost_protocol::progress::Reading;
 use roost_protocol::suspicion;
 use roost_protocol::suspicion::{Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS};
 
@@ -124,7 +125,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     // A peer that answers is left to its watchers. In a stall, everyone would look into everyone.
     let is_cleared = |found| match found {
         Probe::Healthy => true,
-        Probe::Unleased | Probe::Throttled => {
+        Probe::Unleased(_) => {
             rank(watcher, &failover.cluster.roster.open_terms(), subject) >= WATCHERS
         }
         Probe::Unreachable | Probe::Refused | Probe::Gone | Probe::GivenUp => false,
@@ -133,13 +134,13 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     if is_cleared(first) {
         return None;
     }
-    let began = watcher.tasks.now();
-    let suspicion = Mutex::new(Suspicion::new(first, began));
+    let (began, progress) = (watcher.tasks.now(), || watcher.wal.log.progress());
+    let suspicion = Mutex::new(Suspicion::new(first, progress()));
     let tiebreak = Tiebreak::new(watcher.id, subject, began);
     let is_padded = padding_for(&failover.cluster, peer) > 0;
     let tiebreak = Mutex::new(if is_padded { tiebreak.found_late() } else { tiebreak });
-    if let Some((found, asked)) = glimpse {
-        suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.healthy_since());
+    if let Some((found, seen)) = glimpse {
+        suspicion.lock().handle_look(found.sighting, seen, seen);
     }
     // Whoever answers at its address now, or was asked to take over, is the first in line.
     let line_opens = if first.is_over() { began + RANK_STEP } else { began };
@@ -147,11 +148,12 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let keep_probing = async {
         loop {
             watcher.tasks.sleep(PING_EVERY).await;
+            let asked = progress();
             let found = probe(&failover.cluster, peer).await;
             if is_cleared(found) {
                 return None;
             }
-            suspicion.lock().handle_probe(found, watcher.tasks.now());
+            suspicion.lock().handle_probe(found, asked, progress());
         }
     };
     let keep_counting = async {
@@ -185,7 +187,11 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         let mut leads = Leads::default();
         loop {
             if is_our_turn(watcher, subject, line_opens) {
-                let verdict = suspicion.lock().verdict(watcher.tasks.now(), failover.config.lease);
+                // The heartbeats of an idle log alone would make a coarse clock, which luck could decide.
+                if suspicion.lock().has_answered() {
+                    watcher.wal.log.want_segment();
+                }
+                let verdict = suspicion.lock().verdict(progress(), failover.config.lease);
                 match verdict {
                     Some(Reason::Refusing) if !refuses_alone(watcher, peer, &tiebreak).await => {
                         watcher.tasks.sleep(PING_EVERY / 2).await;
@@ -197,14 +203,9 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
                     Some(reason) => return Some((reason, Leads::default())),
                     None => {}
                 }
-                let is_due = |since| {
-                    suspicion.lock().is_look_due(watcher.tasks.now(), since, failover.config.lease)
-                };
-                if watcher.wal.log.healthy_since().is_some_and(is_due) {
+                if suspicion.lock().is_look_due(progress(), failover.config.lease) {
                     leads = listen_to_log(watcher, subject, &suspicion).await;
-                    if verdict
-                        != suspicion.lock().verdict(watcher.tasks.now(), failover.config.lease)
-                    {
+                    if verdict != suspicion.lock().verdict(progress(), failover.config.lease) {
                         continue;
                     }
                 }
@@ -282,8 +283,8 @@ async fn tell_watchers(watcher: &Watcher, subject: &Peer) {
 }
 
 /// Silence is counted from the first sight of a log's newest segment. So the first in line looks as
-/// soon as an answer is late, and does not wait for the probe to give up. Also returns when it began to.
-async fn probe_and_glimpse(watcher: &Watcher, peer: &Peer) -> (Probe, Option<(Look, Instant)>) {
+/// soon as an answer is late, and does not wait for the probe to give up. Also returns when the look ended.
+async fn probe_and_glimpse(watcher: &Watcher, peer: &Peer) -> (Probe, Option<(Look, Reading)>) {
     let (failover, subject) = (&watcher.failover, peer.member.term);
     let mut glimpse = None;
     let look_if_late = async {
@@ -296,8 +297,8 @@ async fn probe_and_glimpse(watcher: &Watcher, peer: &Peer) -> (Probe, Option<(Lo
             && rank(watcher, &failover.cluster.roster.open_terms(), subject) == 0
             && let Some(record) = failover.cluster.roster.record(subject)
         {
-            let asked = watcher.tasks.now();
-            glimpse = Some((look(&failover.cluster, &record, None).await, asked));
+            glimpse =
+                Some((look(&failover.cluster, &record, None).await, watcher.wal.log.progress()));
         }
         std::future::pending::<()>().await;
     };
@@ -310,11 +311,10 @@ async fn listen_to_log(watcher: &Watcher, subject: TermId, suspicion: &Mutex<Sus
     let failover = &watcher.failover;
     let Some(record) = failover.cluster.roster.record(subject) else { return Leads::default() };
     let known = suspicion.lock().sighting().and_then(|sighting| sighting.newest);
-    let asked = watcher.tasks.now();
+    let asked = watcher.wal.log.progress();
     let (found, record) =
         join(look(&failover.cluster, &record, known), failover.cluster.read_term(subject)).await;
-    let sighting =
-        suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.healthy_since());
+    let sighting = suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.progress());
     Leads { record, look: Some(Look { sighting, ..found }), ..Leads::default() }
 }
 

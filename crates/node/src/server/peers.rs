@@ -73,10 +73,11 @@ impl Node {
                     offer: (term.as_ref()).and_then(|term| term.offer(placement_revision)),
                     term: term.as_ref().map(|term| term.id),
                     landed_to: term.as_ref().map_or(Slot(0), |term| term.wal.log.landed_to()),
+                    excused: server.failover.health.is_excused(server.tasks.now())
+                        && term.as_ref().is_some_and(|term| term.wal.log.room() == 0),
                     has_read_lease: term.is_some_and(|term| term.wal.log.has_read_lease()),
                     throttled: server.store.writes.is_throttled(),
                     gave_up: server.failover.health.gave_up(),
-                    excused: server.failover.health.is_excused(server.tasks.now()),
                     padding,
                 })
             }

@@ -11,6 +11,7 @@ use roost_format::{Cell, LogRecord, Slot, Tenant, TermRecord};
 use roost_protocol::health::Wait;
 use roost_protocol::intake::Intake;
 use roost_protocol::log::{Log, Step, fillable};
+use roost_protocol::progress::Reading;
 use roost_protocol::read_lease::{Needed, ReadLease};
 use roost_protocol::suspicion::Sighting;
 use tokio::sync::Notify;
@@ -20,7 +21,7 @@ use super::cells::{Cells, Fate};
 use super::gate::Gate;
 use crate::runtime::tasks::{Tasks, unless, until};
 use crate::storage::store::Store;
-use crate::world::{Condition, Instant, Runtime};
+use crate::world::{Condition, Runtime};
 
 /// How long a watermark may wait for news of the writes that were left in doubt.
 const SETTLING_TIME: Duration = Duration::from_millis(300);
@@ -103,9 +104,13 @@ impl Shipper {
     /// What a request that arrives now needs of a read lease. A strict one trusts no clock, and asks for
     /// a segment that is sent after it.
     pub fn need_read_lease(&self, strict: bool) -> Needed {
-        let landed_to =
-            if strict { self.give_work(|state| state.log.want_segment()) } else { Slot(0) };
+        let landed_to = if strict { self.want_segment() } else { Slot(0) };
         Needed { arrived: self.tasks.now(), landed_to }
+    }
+
+    /// See [`Log::want_segment`].
+    pub fn want_segment(&self) -> Slot {
+        self.give_work(|state| state.log.want_segment())
     }
 
     /// Whether the log has landed lately. A read may need a fresher read lease than this does.
@@ -125,8 +130,8 @@ impl Shipper {
         self.read_lease.lock().renounce();
     }
 
-    pub fn healthy_since(&self) -> Option<Instant> {
-        self.state.lock().log.healthy_since(self.tasks.now())
+    pub fn progress(&self) -> Reading {
+        self.state.lock().log.progress(self.tasks.now())
     }
 
     pub fn oldest_wait(&self) -> Option<Wait> {

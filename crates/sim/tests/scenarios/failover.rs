@@ -290,9 +290,7 @@ fn a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_do
     }
 }
 
-/// A known issue: while the bucket loses replies, nobody takes over from an owner that cannot reach it.
 #[test]
-#[should_panic(expected = "the database is back late")]
 fn an_owner_that_is_cut_off_is_replaced_though_the_bucket_loses_replies() {
     play(3, config(), async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;

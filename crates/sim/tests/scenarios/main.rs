@@ -27,6 +27,7 @@ mod newer;
 mod overlaps;
 mod partitions;
 mod parts;
+mod progress;
 mod quarantine;
 mod rebalancing;
 mod repeats;
