@@ -33,9 +33,8 @@ use crate::{crash, purge};
 
 const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CLIENT_CONNECTIONS: u64 = 100_000;
-/// Together these stay under the 30 s that orchestrators commonly allow before they kill.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 const SETTINGS_TIMEOUT: Duration = Duration::from_secs(3);
+/// With the drain before it, this stays under the 30 s that orchestrators commonly allow before they kill.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -230,9 +229,7 @@ async fn report_settings(bucket: Location, endpoint: Option<String>) -> Finding 
 
 /// Cutting either step short is as safe as a crash, and costs only what a failover costs.
 async fn leave(node: Node, clients: roost_api::Server, peers: PeerServer) {
-    if timeout(DRAIN_TIMEOUT, node.drain()).await.is_err() {
-        tracing::warn!("could not hand over in time; peers will take over");
-    }
+    node.drain().await;
     let finished = async { tokio::join!(clients.finish(), peers.finish()) };
     if timeout(FINISH_TIMEOUT, finished).await.is_err() {
         tracing::warn!("closing connections that are still in use");

@@ -22,7 +22,7 @@ pub(crate) use scrub::scrub;
 pub(crate) use seal::{resign, seal_predecessors};
 pub(crate) use searches::make_deferred_searches;
 pub(crate) use sweep::{follow_members, sweep_own};
-pub(crate) use watch::watch;
+pub(crate) use watch::{follow_suspects, watch};
 
 pub(crate) struct Failover {
     pub config: Arc<Config>,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use roost_breaks::broken;
-use roost_format::{SealNote, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{SealNote, Slot, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::suspicion::Reason;
 
@@ -36,6 +36,8 @@ const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
 pub(crate) struct Leads {
     pub record: Option<(TermRecord, Version)>,
     pub look: Option<Look>,
+    /// From a holder: the first slot that it has sent nothing to. Its look may be wrong about those before.
+    pub sent_to: Slot,
     pub remembered: Remembered,
 }
 
@@ -44,10 +46,9 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
     let Some(known) = failover.cluster.roster.record(term) else { return };
     // The wait runs from the first sight of the newest segment, so that is not left until later.
     let sight = async {
-        match leads.look {
-            Some(look) => look,
-            None => look(&failover.cluster, &known, None).await,
-        }
+        let Some(mut look) = leads.look else { return look(&failover.cluster, &known, None).await };
+        look.settle(&failover.cluster, &known, leads.sent_to).await;
+        look
     };
     let (look, sealing) = join(sight, swap_to_sealing(failover, term, reason, leads.record)).await;
     let Some((mut record, mut version)) = sealing else { return };
@@ -201,7 +202,10 @@ async fn swap(
 
 /// Stops admitting, lets the log drain, and seals the term just as a peer would.
 pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason) {
-    term.tasks.within(DRAIN, term.admission.close()).await;
+    // A seal that lost to the term's own renewal would take three round trips to find out and begin again.
+    let renewal_time = DRAIN + failover.store.link().round_trip;
+    let last_renewal = term.tasks.within(renewal_time, term.wal.lease.stop_renewing());
+    join(term.tasks.within(DRAIN, term.admission.close()), last_renewal).await;
     term.wal.log.renounce();
     term.tasks.end();
     let mut leads = Leads::default();
@@ -213,8 +217,8 @@ pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason
         term.wal.serials.lock().publish_in(&mut record);
         // Nothing in those slots was acknowledged, so no sealer need miss a cell of theirs.
         record.unwritten = look.free.keys().map(|&slot| record.ring.cell(slot)).collect();
-        (leads.record, leads.look, leads.remembered) =
-            (Some((record, version)), Some(look), remembered);
+        let sent_to = term.wal.log.next_slot();
+        leads = Leads { record: Some((record, version)), look: Some(look), sent_to, remembered };
     }
     seal(failover, term.id, reason, leads).await;
 }

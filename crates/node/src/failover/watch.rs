@@ -39,6 +39,9 @@ const READ_EVERY: Duration = Duration::from_secs(1);
 const READS_PER_ROUND: usize = 4;
 /// How long a sealer that says nothing is left alone, before the first in rank does its work again.
 pub(super) const SEAL_TIME: Duration = Duration::from_secs(3);
+/// On a slow bucket it is left alone for this many of the rescuer's own round trips. That is the rest of a
+/// seal, and the read that learns of its end.
+const SEAL_ROUND_TRIPS: u32 = 5;
 
 /// This node, for as long as its term lasts.
 struct Watcher {
@@ -88,6 +91,25 @@ pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
     }
 }
 
+/// Reads the records of suspected peers for a node whose term has ended, and its [`watch`] with it.
+///
+/// Such a node still forwards requests, but seals are announced only to open terms. Without this it
+/// would keep calling a peer that has left.
+pub(crate) async fn follow_suspects(failover: Arc<Failover>) {
+    let Failover { cluster, config, tasks, .. } = &*failover;
+    loop {
+        let mut suspects = cluster.roster.open_terms();
+        suspects.retain(|peer| {
+            peer.member.address != config.address && peer.suspected.load(Ordering::Relaxed)
+        });
+        suspects.sort_by_cached_key(|_| tasks.random());
+        suspects.truncate(READS_PER_ROUND);
+        suspects.iter().for_each(|peer| peer.suspected.store(false, Ordering::Relaxed));
+        let reads = join_all(suspects.iter().map(|peer| cluster.read_term(peer.member.term)));
+        join(reads, tasks.sleep(ROUND * suspects.len().max(1) as u32)).await;
+    }
+}
+
 fn rank(watcher: &Watcher, peers: &[Arc<Peer>], subject: TermId) -> usize {
     let able = peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
     suspicion::rank(watcher.id, subject, able)
@@ -100,15 +122,17 @@ fn is_our_turn(watcher: &Watcher, subject: TermId, since: Instant) -> bool {
 
 /// The line of those who would finish a seal is the same, but the node that began it stands last.
 /// That is usually the first in rank, and the others would wait for it to rescue itself.
-fn is_our_turn_to_rescue(watcher: &Watcher, subject: TermId, since: Instant) -> bool {
-    let Failover { cluster, config, .. } = &*watcher.failover;
+fn is_our_turn_to_rescue(watcher: &Watcher, subject: TermId, heard: Instant) -> bool {
+    let Failover { cluster, config, store, .. } = &*watcher.failover;
     let Some(record) = cluster.roster.record(subject) else { return false };
     let began_it = |name: &str| record.seal_note.as_ref().is_some_and(|note| note.by == name);
     let mut rescuers = cluster.roster.open_terms();
     rescuers.retain(|peer| peer.is_reachable() && !began_it(&peer.member.name));
     let rank =
         if began_it(&config.name) { rescuers.len() } else { rank(watcher, &rescuers, subject) };
-    watcher.tasks.now() >= since + suspicion::wait_at(rank)
+    let slowness =
+        (store.link().round_trip * SEAL_ROUND_TRIPS).div_duration_f64(SEAL_TIME).max(1.0);
+    watcher.tasks.now() >= heard + (SEAL_TIME + suspicion::wait_at(rank)).mul_f64(slowness)
 }
 
 /// Returns when the peer turns out to be well, or its term is over.
@@ -360,7 +384,7 @@ async fn see_seal_through(watcher: &Watcher, subject: TermId) {
     while is_sealing() {
         let heard =
             failover.cluster.roster.sealer_last_at_work(subject).map_or(began, |at| at.max(began));
-        if is_our_turn_to_rescue(watcher, subject, heard + SEAL_TIME) {
+        if is_our_turn_to_rescue(watcher, subject, heard) {
             seal(failover, subject, Reason::Unfinished, Leads::default()).await;
             watcher.tasks.sleep_about(READ_EVERY).await;
         }

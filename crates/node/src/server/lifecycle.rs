@@ -41,6 +41,8 @@ impl Server {
                 unless(listed.over.cancelled(), unless(term.tasks.ended(), look_again)).await;
             }
             term.tasks.end();
+            let between_terms = self.tasks.subgroup();
+            between_terms.spawn(Runtime::Log, failover::follow_suspects(self.failover.clone()));
             if self.is_draining() {
                 // Peers that found no term here would seal it too, and wait out its read leases.
                 return std::future::pending().await;
@@ -60,6 +62,7 @@ impl Server {
             (_, next) =
                 join(membership::refresh(&self.cluster), Reserved::new(&self.cluster)).await;
             health::until_fit_to_join(&self.failover, next.member(), joiner).await;
+            between_terms.end();
         }
     }
 

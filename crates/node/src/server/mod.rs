@@ -7,6 +7,7 @@ mod tenants;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
@@ -42,6 +43,10 @@ use crate::storage::Storage;
 use crate::storage::prefetch::prefetch;
 use crate::storage::store::Store;
 use crate::world::{Runtime, World};
+
+/// A seal that is cut short is as safe as a crash, but a peer must begin it again. So it gets what the host
+/// can spare of the 25 s in which a node exits.
+const DRAIN_LIMIT: Duration = Duration::from_secs(14);
 
 #[derive(Clone)]
 pub struct Node(Arc<Server>);
@@ -303,15 +308,12 @@ impl Node {
 
     /// Gives up this node's databases for good. It goes on forwarding requests.
     pub async fn drain(&self) {
-        self.0.draining.store(true, Ordering::SeqCst);
-        if let Some(term) = self.0.service.term() {
-            self.0
-                .tasks
-                .within(
-                    self.0.config.lease,
-                    failover::resign(&self.0.failover, &term, Reason::Draining),
-                )
-                .await;
+        let server = &self.0;
+        server.draining.store(true, Ordering::SeqCst);
+        let Some(term) = server.service.term() else { return };
+        let resigned = failover::resign(&server.failover, &term, Reason::Draining);
+        if server.tasks.within(DRAIN_LIMIT, resigned).await.is_none() {
+            tracing::warn!("could not hand over in time; peers will take over");
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{Stored, TermRecord, keys};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use super::Wal;
 use crate::runtime::purpose::Purpose;
@@ -21,6 +21,8 @@ pub(crate) struct Lease {
     state: Mutex<State>,
     changed: Notify,
     renewed: Notify,
+    /// Held while a renewal is in flight.
+    renewing: Semaphore,
 }
 
 struct State {
@@ -32,7 +34,12 @@ struct State {
 impl Lease {
     pub fn new(record: &TermRecord, version: Version) -> Self {
         let state = State { next: record.revised(), published: (record.clone(), version) };
-        Self { state: Mutex::new(state), changed: Notify::new(), renewed: Notify::new() }
+        Self {
+            state: Mutex::new(state),
+            changed: Notify::new(),
+            renewed: Notify::new(),
+            renewing: Semaphore::new(1),
+        }
     }
 
     /// Returns once a swap of the record has made the change known.
@@ -55,6 +62,12 @@ impl Lease {
         until(&self.renewed, || self.has_published(revision).then_some(())).await;
     }
 
+    /// Waits for a renewal that is in flight, and lets no other begin. [`Self::published`] is then final.
+    pub async fn stop_renewing(&self) {
+        let _last = self.renewing.acquire().await;
+        self.renewing.close();
+    }
+
     pub fn has_published(&self, revision: u64) -> bool {
         self.state.lock().published.0.revision >= revision
     }
@@ -74,6 +87,7 @@ pub(super) async fn keep(wal: Arc<Wal>) {
     loop {
         wal.tasks.sleep(MIN_GAP).await;
         unless(lease.changed.notified(), wal.tasks.sleep(period(cluster.config.lease))).await;
+        let Ok(_renewing) = lease.renewing.acquire().await else { return };
         let record = {
             let next = &mut lease.state.lock().next;
             std::mem::replace(next, next.revised())

@@ -146,6 +146,10 @@ impl Shipper {
         self.read_lease.lock().age(self.tasks.now())
     }
 
+    pub fn next_slot(&self) -> Slot {
+        self.state.lock().log.next_slot()
+    }
+
     pub fn room(&self) -> u64 {
         self.state.lock().log.room()
     }

@@ -11,6 +11,7 @@ mod damage;
 mod deletion;
 mod dialling;
 mod disks;
+mod drains;
 mod failover;
 mod foreign_keys;
 mod garbage;

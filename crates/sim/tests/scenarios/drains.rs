@@ -1,0 +1,55 @@
+//! A drain must cost clients less than a crash, on a slow bucket and beside other drains too.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use roost_sim::clients::Manner;
+use roost_sim::world::{BucketFault, Machine};
+
+use crate::stage::{ROUND_TRIP, Stage, config, play_seeds, seconds};
+
+const DATABASES: usize = 20;
+const RESCUED: &str = "node: sealing: its seal was left unfinished";
+
+/// Drains and restarts the first database's owner, as a deploy does, while every request to the bucket takes
+/// `delay` longer. Returns the longest wait for a write that was sent as the drain began.
+async fn deploy_on_a_slow_bucket(stage: &Stage, delay: Duration) -> Duration {
+    stage.write_all(DATABASES, Manner::DOGGED).await;
+    let leaver = stage.owner(0);
+    let manner = Manner { via: Some(stage.all_but(leaver)[0]), ..Manner::DOGGED };
+    let _slow = stage.bucket.inject(None, BucketFault::SlowRoute { by: delay, over: seconds(10) });
+    let drains_after = stage.sim.dice().seconds(25.0..35.0);
+    let deploy = async {
+        stage.sim.sleep(drains_after).await;
+        let restart = async {
+            stage.drain(leaver).await;
+            stage.crash(leaver);
+            stage.start(leaver);
+        };
+        join(restart, stage.write_all(DATABASES, manner)).await.1
+    };
+    join(deploy, stage.keep_writing(DATABASES, drains_after, manner)).await.0
+}
+
+#[test]
+fn a_drain_on_a_slow_bucket_is_left_to_one_sealer_and_ends_in_time() {
+    play_seeds(8, 5, config(), async |stage| {
+        let wait = deploy_on_a_slow_bucket(&stage, seconds(2)).await;
+        assert!(wait < seconds(20), "too late for P5: {wait:?}");
+        assert_eq!(stage.sim.times_reached(RESCUED), 0);
+        stage.read_back(DATABASES).await;
+    });
+}
+
+#[test]
+fn a_node_that_has_sealed_itself_still_learns_of_the_drains_of_others() {
+    play_seeds(8, 6, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        stage.drain(Machine(0)).await;
+        let drains = join_all([1, 2].map(|leaver| stage.drain(Machine(leaver))));
+        let load = stage.keep_writing(DATABASES, seconds(2), Manner::once_via(Machine(0)));
+        let (_, longest) = join(drains, load).await;
+        assert!(longest < ROUND_TRIP * 20, "{longest:?}");
+        stage.read_back(DATABASES).await;
+    });
+}
