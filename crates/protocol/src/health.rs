@@ -13,9 +13,14 @@
 //! in a cumulative sum (Page's CUSUM test). If each request of either node fails independently, with
 //! any one probability, the sum reaches its limit from zero about three times in a million.
 //!
-//! A peer's failure excuses only a failure of the same kind. That the bucket is throttling everyone
-//! does not explain a request that hangs or is forbidden. So unless the node's own [`Attempt`] was
-//! throttled, a peer that is throttled tries again for as long as the trial allows.
+//! A bucket that is slow or lossy for everyone fails the peer's trial too, and must not hide a node
+//! that gets nothing through at all. So a round in which both failed is decided by progress, in a
+//! *race*: the node sends several tiny requests of the trial's kind at once, and the peer two in a
+//! row. The peer does better if both of its own land before any of the node's.
+//!
+//! Nor does a bucket that throttles everyone explain a request that hangs or is forbidden. So unless
+//! the node's own [`Attempt`] was throttled, a peer that is throttled tries again for as long as the
+//! trial allows.
 
 use roost_breaks::broken;
 use std::time::Duration;
@@ -26,6 +31,8 @@ use crate::Instant;
 /// has failed. A wake is three round trips, so on a slower route its client gives up before it ends.
 /// A bucket that is this slow for everyone convicts nobody, since the peer's trial then fails too.
 pub const ALLOWED: Duration = Duration::from_secs(1);
+/// A request of the peer's in a race is given up after this. On a slower bucket a failover takes too long to help.
+pub const ALLOWED_IN_A_RACE: Duration = Duration::from_secs(3);
 /// A node that wants to join is held to less (hysteresis). One whose route only just passed would
 /// take databases, and at the first change for the worse cost them a failover.
 pub const ALLOWED_TO_JOIN: Duration = Duration::from_millis(500);
@@ -58,9 +65,9 @@ const SETTLED_ROUND: Duration = Duration::from_secs(1);
 const LIMIT: u32 = 10;
 /// A pause counts as the rounds that it has cost, but one alone never reaches the limit.
 const PAUSE_WEIGHT: u32 = 6;
-/// A peer's failure excuses the node for this long. When a shared fault ends, a request that it
+/// How long a round's outcome still describes the node. When a shared fault ends, a request that it
 /// swallowed may take ten seconds to be sent again.
-const EXCUSED_FOR: Duration = Duration::from_secs(13);
+const ROUND_COUNTS_FOR: Duration = Duration::from_secs(13);
 
 /// A request to the bucket that has made no progress for a while.
 #[derive(Clone, Copy, Debug)]
@@ -92,8 +99,11 @@ pub enum Attempt {
 pub enum Round {
     /// This node's trial passed, or it had nothing overdue and was running.
     Passed,
-    /// It failed, and so did the peer's.
+    /// It failed, and so did the peer's, but the bucket does answer this node.
     BothFailed,
+    /// Both failed, and neither finished the race. That says nothing about this node, so the evidence from
+    /// between stalls of the whole bucket adds up.
+    NeitherLanded,
     /// It failed, and no peer answered.
     NoPeer,
     /// Or no peer could be asked, because this node alone cannot dial.
@@ -109,19 +119,24 @@ pub struct Health {
     sum: u32,
     is_unwell: bool,
     both_failed_at: Option<Instant>,
+    /// When a peer last did better.
+    outdone_at: Instant,
 }
 
 impl Health {
     pub fn handle_round(&mut self, round: Round, now: Instant) {
         self.sum = match round {
             Round::Passed => self.sum.saturating_sub(2),
-            Round::BothFailed | Round::NoPeer => self.sum.saturating_sub(1),
+            Round::NeitherLanded if now - self.outdone_at < ROUND_COUNTS_FOR => self.sum,
+            Round::BothFailed | Round::NeitherLanded | Round::NoPeer => self.sum.saturating_sub(1),
             Round::OnlyPeerPassed => LIMIT.min(self.sum + 1),
             Round::Paused => LIMIT.min(self.sum + PAUSE_WEIGHT),
         };
         self.is_unwell = self.sum == LIMIT || self.is_unwell && self.sum > 0;
-        if round == Round::BothFailed {
-            self.both_failed_at = Some(now);
+        match round {
+            Round::BothFailed | Round::NeitherLanded => self.both_failed_at = Some(now),
+            Round::OnlyPeerPassed => self.outdone_at = now,
+            Round::Passed | Round::NoPeer | Round::Paused => {}
         }
     }
 
@@ -137,7 +152,7 @@ impl Health {
 
     /// Whether what ails this node has just been shown to ail a peer too, so that a seal would not help.
     pub fn is_excused(&self, now: Instant) -> bool {
-        self.is_clear() && self.both_failed_at.is_some_and(|at| now - at < EXCUSED_FOR)
+        self.is_clear() && self.both_failed_at.is_some_and(|at| now - at < ROUND_COUNTS_FOR)
     }
 
     /// The time from a round to the next, given its trial's size and the time that those bytes take.
@@ -191,6 +206,20 @@ mod tests {
         for percent in [10, 30, 50, 70, 90, 100] {
             assert_eq!(convicted_at(percent, percent, 20_000), None, "{percent}%");
         }
+    }
+
+    #[test]
+    fn evidence_outlasts_a_short_stall_of_the_whole_bucket_and_not_a_long_one() {
+        let sum_after = |stall_s| {
+            let mut health = Health::default();
+            health.handle_round(Round::OnlyPeerPassed, Instant::default());
+            health.handle_round(
+                Round::NeitherLanded,
+                Instant::from_origin(Duration::from_secs(stall_s)),
+            );
+            health.sum
+        };
+        assert_eq!([5, 20].map(sum_after), [1, 0]);
     }
 
     #[test]

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Cell, Member, Reason, TermId, keys};
 use roost_protocol::health::{
-    ALLOWED, ALLOWED_TO_JOIN, Attempt, Health, MAX_BACKLOG_BYTES, PAUSE, PEERS_FOR_A_DECISION,
-    ROUND, Round, THREADS_STUCK,
+    ALLOWED, ALLOWED_IN_A_RACE, ALLOWED_TO_JOIN, Attempt, Health, MAX_BACKLOG_BYTES, PAUSE,
+    PEERS_FOR_A_DECISION, ROUND, Round, THREADS_STUCK,
 };
 use tokio::sync::Notify;
 
@@ -27,7 +27,7 @@ use crate::cluster::envelope::ask;
 use crate::cluster::membership::{Joiner, wait_until_reachable};
 use crate::cluster::messages::{Comparison, Message};
 use crate::cluster::roster::Peer;
-use crate::runtime::tasks::until;
+use crate::runtime::tasks::{unless, until};
 use crate::storage::store::{TimeLimit, Trial};
 use crate::world::{Instant, Runtime};
 
@@ -186,7 +186,7 @@ fn take_any<T>(failover: &Failover, items: &mut Vec<T>) -> Option<T> {
 /// Makes the trial. If it fails, asks so many `peers`, and records the round.
 async fn play_round(
     failover: &Arc<Failover>,
-    trial: Trial,
+    mut trial: Trial,
     for_a_round_trip: Duration,
     peers: usize,
 ) -> Round {
@@ -198,16 +198,54 @@ async fn play_round(
     let (round, peer) = if failover.cluster.outbound.is_blocked() {
         (Round::OnlyPeerPassed, None)
     } else {
-        let backlog = failover.store.bytes_in_flight().min(MAX_BACKLOG_BYTES);
+        let backlog = backlog_bytes(failover);
         let mut trials = vec![trial.clone()];
         trials.extend((backlog > trial.upload_bytes()).then(|| trial.with_upload(backlog)));
         // On a bucket that throttles everyone, one of several would get through by luck.
         let peers = if was_throttled { 1 } else { peers };
-        ask_peers(failover, peers, Comparison { trials, limit, was_throttled }).await
+        match ask_peers(failover, peers, Comparison { trials, limit, was_throttled }).await {
+            // A bucket that throttles this node does answer it, and has asked for fewer requests.
+            (Round::BothFailed, _) if !was_throttled => {
+                trial = trial.smallest();
+                race(failover, &trial, peers).await
+            }
+            decided => decided,
+        }
     };
     tracing::debug!(?round, ?trial, ?limit, was_throttled, "a trial failed");
     record(failover, round, Some(trial).filter(|_| round == Round::OnlyPeerPassed), peer);
     round
+}
+
+fn backlog_bytes(failover: &Failover) -> u64 {
+    failover.store.bytes_in_flight().min(MAX_BACKLOG_BYTES)
+}
+
+/// Decides a round in which both trials failed. [`roost_protocol::health`] has the rule.
+async fn race(failover: &Arc<Failover>, trial: &Trial, peers: usize) -> (Round, Option<Arc<Peer>>) {
+    let store = &failover.store;
+    // If even its segments are late, this node's link may merely be full.
+    let second = if failover.service.is_serving() {
+        trial.clone()
+    } else {
+        trial.with_upload(backlog_bytes(failover))
+    };
+    let ask_for = |trial: Trial| {
+        let limit = store.time_limit(&trial, ALLOWED_IN_A_RACE);
+        ask_peers(failover, peers, Comparison { trials: vec![trial], limit, was_throttled: false })
+    };
+    let theirs = async {
+        match ask_for(trial.clone()).await {
+            (Round::OnlyPeerPassed, _) => ask_for(second).await,
+            failed => failed,
+        }
+    };
+    let ours = store.until_any_passes(trial, store.time_limit(trial, ALLOWED_IN_A_RACE * 2));
+    match unless(ours, join(theirs, failover.tasks.sleep(ALLOWED))).await {
+        None => (Round::BothFailed, None),
+        Some(((Round::BothFailed, _), ())) => (Round::NeitherLanded, None),
+        Some((decided, ())) => decided,
+    }
 }
 
 async fn report_pause(failover: Arc<Failover>) {

@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, pending, ready};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roost_format::{Cell, DatabaseName, TermId, bundle, keys};
 use roost_protocol::health::{Attempt, CUT_TRIAL_BYTES, MAX_TRIAL_BYTES, TRIAL_REPEATS, Wait};
@@ -101,6 +103,11 @@ impl Trial {
     /// A write of this size, beside the same key.
     pub fn with_upload(&self, bytes: u64) -> Self {
         Self::once(true, &self.key, bytes)
+    }
+
+    /// One request of the same verb and key, so small that no link is too narrow for it.
+    pub fn smallest(&self) -> Self {
+        Self::once(self.is_write, &self.key, 1)
     }
 
     fn range(&self) -> Option<Range<u64>> {
@@ -267,6 +274,15 @@ impl Store {
         let repeats = join_all((0..TRIAL_REPEATS).map(|_| self.try_once(&small, limit))).await;
         // They look for requests that are lost. One that is throttled was not.
         if repeats.contains(&Attempt::Failed) { Attempt::Failed } else { Attempt::Passed }
+    }
+
+    /// Sends [`TRIAL_REPEATS`] copies of a trial at once. Returns when one passes, and otherwise never.
+    pub async fn until_any_passes(&self, trial: &Trial, limit: TimeLimit) {
+        let copies: FuturesUnordered<_> =
+            (0..TRIAL_REPEATS).map(|_| self.try_once(trial, limit)).collect();
+        if !copies.any(|attempt| ready(attempt == Attempt::Passed)).await {
+            pending::<()>().await;
+        }
     }
 
     /// On the log's runtime, which no load on the node can hold up.
