@@ -108,9 +108,17 @@ pub enum Round {
     NoPeer,
     /// Or no peer could be asked, because this node alone cannot dial.
     OnlyPeerPassed,
+    /// Both failed, and the peer won the race. Luck does that far more seldom, so it counts double.
+    OnlyPeerLanded,
     /// The process did not run for longer than a [`PAUSE`], or its background threads are stuck,
     /// and a peer says that it is well. Or its request threads are stuck, and it has a peer.
     Paused,
+}
+
+impl Round {
+    pub fn shows_a_better_route(self) -> bool {
+        matches!(self, Self::OnlyPeerPassed | Self::OnlyPeerLanded)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -130,12 +138,13 @@ impl Health {
             Round::NeitherLanded if now - self.outdone_at < ROUND_COUNTS_FOR => self.sum,
             Round::BothFailed | Round::NeitherLanded | Round::NoPeer => self.sum.saturating_sub(1),
             Round::OnlyPeerPassed => LIMIT.min(self.sum + 1),
+            Round::OnlyPeerLanded => LIMIT.min(self.sum + 2),
             Round::Paused => LIMIT.min(self.sum + PAUSE_WEIGHT),
         };
         self.is_unwell = self.sum == LIMIT || self.is_unwell && self.sum > 0;
         match round {
             Round::BothFailed | Round::NeitherLanded => self.both_failed_at = Some(now),
-            Round::OnlyPeerPassed => self.outdone_at = now,
+            Round::OnlyPeerPassed | Round::OnlyPeerLanded => self.outdone_at = now,
             Round::Passed | Round::NoPeer | Round::Paused => {}
         }
     }

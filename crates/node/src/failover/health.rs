@@ -92,7 +92,7 @@ pub(crate) async fn until_fit_to_join(failover: &Arc<Failover>, us: &Member, joi
         trials.extend(state.lock().gave_up_over.clone());
         let play = |trial| play_round(failover, trial, ALLOWED_TO_JOIN, PEERS_FOR_A_DECISION);
         let rounds = join_all(trials.into_iter().map(play)).await;
-        if !rounds.contains(&Round::OnlyPeerPassed) && failover.health.is_clear() {
+        if !rounds.into_iter().any(Round::shows_a_better_route) && failover.health.is_clear() {
             return;
         }
         if attempt % JOIN_ATTEMPTS_PER_WARNING == 0 {
@@ -168,14 +168,18 @@ fn background_lag(failover: &Arc<Failover>) -> Duration {
     Duration::ZERO
 }
 
+/// On a slow bucket every request is overdue, and the one that has waited longest is the likeliest to be
+/// stuck. The choice is still random, or a request that fails for everyone would hide the others.
 fn choose_trial(failover: &Failover) -> Option<Trial> {
     let of_log = failover.service.term().and_then(|term| {
         let wait = term.wal.log.oldest_wait()?;
-        failover.store.trial_of_log(&keys::cell(term.id, Cell(0)), wait)
+        Some((wait.since, failover.store.trial_of_log(&keys::cell(term.id, Cell(0)), wait)?))
     });
-    let mut trials = failover.store.trials();
-    trials.extend(of_log);
-    take_any(failover, &mut trials)
+    let now = failover.tasks.now();
+    let draw = |(since, _): &(Instant, Trial)| {
+        (now - *since).min(failover.config.patience) * (failover.tasks.random() % 1024) as u32
+    };
+    failover.store.trials().into_iter().chain(of_log).max_by_key(draw).map(|(_, trial)| trial)
 }
 
 fn take_any<T>(failover: &Failover, items: &mut Vec<T>) -> Option<T> {
@@ -213,7 +217,7 @@ async fn play_round(
         }
     };
     tracing::debug!(?round, ?trial, ?limit, was_throttled, "a trial failed");
-    record(failover, round, Some(trial).filter(|_| round == Round::OnlyPeerPassed), peer);
+    record(failover, round, Some(trial).filter(|_| round.shows_a_better_route()), peer);
     round
 }
 
@@ -241,10 +245,11 @@ async fn race(failover: &Arc<Failover>, trial: &Trial, peers: usize) -> (Round, 
         }
     };
     let ours = store.until_any_passes(trial, store.time_limit(trial, ALLOWED_IN_A_RACE * 2));
-    match unless(ours, join(theirs, failover.tasks.sleep(ALLOWED))).await {
+    match unless(ours, join(theirs, failover.tasks.sleep(ALLOWED))).await.map(|(round, ())| round) {
         None => (Round::BothFailed, None),
-        Some(((Round::BothFailed, _), ())) => (Round::NeitherLanded, None),
-        Some((decided, ())) => decided,
+        Some((Round::OnlyPeerPassed, peer)) => (Round::OnlyPeerLanded, peer),
+        Some((Round::BothFailed, _)) => (Round::NeitherLanded, None),
+        Some(no_peer) => no_peer,
     }
 }
 
@@ -319,7 +324,7 @@ fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Op
         tracing::info!("this node does as well as its peers again");
     }
     if is_unwell
-        && matches!(round, Round::OnlyPeerPassed | Round::Paused)
+        && (round.shows_a_better_route() || round == Round::Paused)
         && let Some(term) = failover.service.term().filter(|term| !term.tasks.has_ended())
     {
         let fault = match &trial {

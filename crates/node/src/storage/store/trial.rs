@@ -208,11 +208,11 @@ impl Overdue {
 }
 
 impl Store {
-    /// One for each overdue request that a database may be waiting for.
-    pub fn trials(&self) -> Vec<Trial> {
+    /// One for each overdue request that a database may be waiting for, with the start of its wait.
+    pub fn trials(&self) -> Vec<(Instant, Trial)> {
         let entries = self.overdue.0.lock();
         let trials = entries.requests.values().filter_map(|(_, wait, trial)| {
-            Some(self.sized_for(*wait, trial.clone()?, entries.cut_trial_passed))
+            Some((wait.since, self.sized_for(*wait, trial.clone()?, entries.cut_trial_passed)))
         });
         trials.collect()
     }
