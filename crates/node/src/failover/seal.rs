@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use roost_breaks::broken;
-use roost_format::{SealNote, Slot, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{SealNote, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::suspicion::Reason;
 
@@ -36,8 +36,6 @@ const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
 pub(crate) struct Leads {
     pub record: Option<(TermRecord, Version)>,
     pub look: Option<Look>,
-    /// From a holder: the first slot that it has sent nothing to. Its look may be wrong about those before.
-    pub sent_to: Slot,
     pub remembered: Remembered,
 }
 
@@ -46,9 +44,10 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
     let Some(known) = failover.cluster.roster.record(term) else { return };
     // The wait runs from the first sight of the newest segment, so that is not left until later.
     let sight = async {
-        let Some(mut look) = leads.look else { return look(&failover.cluster, &known, None).await };
-        look.settle(&failover.cluster, &known, leads.sent_to).await;
-        look
+        match leads.look {
+            Some(look) => look,
+            None => look(&failover.cluster, &known, None).await,
+        }
     };
     let (look, sealing) = join(sight, swap_to_sealing(failover, term, reason, leads.record)).await;
     let Some((mut record, mut version)) = sealing else { return };
@@ -217,8 +216,8 @@ pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason
         term.wal.serials.lock().publish_in(&mut record);
         // Nothing in those slots was acknowledged, so no sealer need miss a cell of theirs.
         record.unwritten = look.free.keys().map(|&slot| record.ring.cell(slot)).collect();
-        let sent_to = term.wal.log.next_slot();
-        leads = Leads { record: Some((record, version)), look: Some(look), sent_to, remembered };
+        (leads.record, leads.look, leads.remembered) =
+            (Some((record, version)), Some(look), remembered);
     }
     seal(failover, term.id, reason, leads).await;
 }

@@ -24,15 +24,17 @@ pub(super) async fn fence(
     look: Look,
     remembered: Remembered,
 ) -> Result<(TermRecord, Instant), Damaged> {
-    let Look { sighting, free } = look;
+    let Look { sighting, mut free } = look;
+    // A seal that lost in such a slot would take two round trips to find the segment, and a read takes one.
+    let in_flight = free.extract_if(remembered.in_flight, |_, _| true).map(|(slot, _)| slot);
+    let sighted = sighting.newest.max(in_flight.max());
     let term = sealing.member.term;
     let mut tail = Tail::new(term, sealing.ring, sealing.watermark, sighting.newest);
     tail.handle_remembered(remembered.landed, remembered.records);
     let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
     let newest_seen = if is_sighted { sighting.at } else { failover.tasks.now() };
     let mut found = Found { tail, newest_seen, versions: BTreeMap::new() };
-    let taker =
-        Taker { cluster: &failover.cluster, sealing: &sealing, sighted: sighting.newest, free };
+    let taker = Taker { cluster: &failover.cluster, sealing: &sealing, sighted, free };
 
     let (read, to_pack) = oneshot::channel();
     // The slots past the sighting seldom hold anything new, so the pack does not wait for them.

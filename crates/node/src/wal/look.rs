@@ -47,13 +47,6 @@ impl Look {
         Self { sighting: Sighting { newest: None, at: cluster.tasks.now() }, free: BTreeMap::new() }
     }
 
-    /// Reads again the slots before `sent_to` that are taken to be free, since segments were on their way there.
-    pub async fn settle(&mut self, cluster: &Cluster, record: &TermRecord, sent_to: Slot) {
-        let unsent = self.free.split_off(&sent_to);
-        let in_doubt = std::mem::replace(&mut self.free, unsent);
-        self.read(cluster, record, in_doubt.into_keys().map(|slot| slot.0), |_| false).await;
-    }
-
     /// Two samples side by side tell that, so the slowest of the others need not be waited for.
     fn has_found_the_end(&self) -> bool {
         self.sighting.newest.is_some_and(|Slot(used)| self.free.contains_key(&Slot(used + WINDOW)))

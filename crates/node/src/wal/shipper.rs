@@ -1,6 +1,7 @@
 //! Runs a term's [`Log`] against the bucket.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -146,10 +147,6 @@ impl Shipper {
         self.read_lease.lock().age(self.tasks.now())
     }
 
-    pub fn next_slot(&self) -> Slot {
-        self.state.lock().log.next_slot()
-    }
-
     pub fn room(&self) -> u64 {
         self.state.lock().log.room()
     }
@@ -195,13 +192,14 @@ impl Shipper {
         let state = self.state.lock();
         let (landed, free) = self.cells.recall(watermark);
         let sighting = Sighting { newest: landed.last().copied(), at: self.tasks.now() };
-        let mut remembered = Remembered::default();
+        let in_flight = state.log.landed_to()..state.log.next_slot();
+        let mut remembered = Remembered { in_flight, ..Remembered::default() };
         if state.log.is_all_durable() {
             let unpublished = state.unpublished.iter().filter(|_| !broken!(ADrainForgetsAPack));
             let recent = unpublished.chain(state.unpacked.iter().map(|(_, record)| record));
             let needed = recent.filter(|(record, gate)| gate.needs_log_for(record.txid));
-            remembered =
-                Remembered { landed, records: needed.map(|(record, _)| record.clone()).collect() };
+            remembered.records = needed.map(|(record, _)| record.clone()).collect();
+            remembered.landed = landed;
         }
         (Look { sighting, free }, remembered)
     }
@@ -294,4 +292,6 @@ pub(crate) struct Remembered {
     pub landed: Vec<Slot>,
     /// All that those slots hold and that neither a published pack nor a checkpoint does.
     pub records: Vec<LogRecord>,
+    /// The slots that segments were still on their way to. Most will have landed when the seal comes to them.
+    pub in_flight: Range<Slot>,
 }

@@ -44,6 +44,7 @@ impl Found {
 pub(crate) struct Taker<'a> {
     pub cluster: &'a Cluster,
     pub sealing: &'a TermRecord,
+    /// The slots up to this one are expected to be full. That decides only how they are read.
     pub sighted: Option<Slot>,
     pub free: BTreeMap<Slot, Condition>,
 }
