@@ -34,6 +34,8 @@ When you add a file, add its line here.
 ## Failover
 
 - [suspicion](suspicion.md): The failure detector: what evidence justifies a takeover.
+- [progress-clock](progress-clock.md): Judging a node beside its peers while the whole bucket is in trouble too.
+- [slow-drains](slow-drains.md): A drain on a slow bucket, and several at once.
 - [health-is-progress](health-is-progress.md): A node that cannot serve finds out whether a peer could, and hands over.
 - [overlapping-faults](overlapping-faults.md): A sick node is judged and sealed in time although its peers are sick or throttled too.
 - [cannot-dial](cannot-dial.md): How a node knows that it, and not its peers, is the one that cannot connect.

@@ -1,0 +1,10 @@
+# failover_on_a_troubled_bucket: a failover can take over 20 s while the whole bucket is also slow, stalling or lossy
+
+**Status:** open. **Kind:** broken promise (P5). **Found by** measuring the fix of [lost_replies_excuse_an_owner](lost_replies_excuse_an_owner.md).
+
+**How it shows.** With 2 s added to every request of every node, a killed node's databases waited 30 s on real nodes. With 1 s added, with stalls of 3 s in every 7, or with three replies in ten lost,
+the simulator's longest waits are [15 to 19 s](../progress-clock.md#results), which leaves P5 no slack. Nothing is lost.
+
+**Cause.** A failover is about ten round trips in a row, and finding a gray failure takes several more.
+
+**Test.** The simulator's `progress.rs` holds the milder cases to 20 s if the node lands nothing, and to 25 s if only one kind of request fails.
