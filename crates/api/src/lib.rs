@@ -2,7 +2,6 @@
 //! to the node unread: it knows no SQL, no bucket and no peers. `docs/api.md` is its reference.
 
 mod accept;
-mod admit;
 mod authorize;
 mod base;
 mod route;

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_node::world::{Runtime, World};
-use roost_node::{Config, Damaged, Failure, Inspector, Node, Request};
+use roost_node::{Account, Config, Damaged, Failure, Inspector, Node, Request};
+use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
 
 use crate::Sim;
 use crate::check::{Audit, require};
@@ -39,6 +40,9 @@ pub enum Unanswered {
 }
 
 impl Fleet {
+    /// What a run reaches each time that a node sheds a request.
+    pub const SHED: &str = "client: shed";
+
     pub fn new(sim: &Sim, config: Config, climate: Climate) -> Arc<Self> {
         let audit = Audit::new(sim);
         let (bucket, network) = (Bucket::new(sim, audit.clone(), climate), Network::new(sim));
@@ -203,7 +207,24 @@ impl Fleet {
 
     /// Dropping this is a client that hangs up: the node drops its work on the request.
     pub async fn request(&self, via: Machine, request: Request) -> Result<Bytes, Unanswered> {
-        self.call(via, async move |node| node.request(request).await).await
+        let enter = async move |node: Node| {
+            let account =
+                Account { tenant: request.tenant.clone(), database: request.name.clone() };
+            let attempt = node.begin_attempt(&account);
+            if !attempt.admits(&request.body) {
+                return Ok(None);
+            }
+            let answer = node.request(request).await;
+            attempt.end();
+            answer.map(Some)
+        };
+        if let Some(reply) = self.call(via, enter).await? {
+            return Ok(reply);
+        }
+        self.sim.reach(Self::SHED);
+        // As over HTTP/2: the node has forgotten the request, and only its refusal is held back.
+        self.sim.sleep(SURPLUS_HELD).await;
+        Err(Unanswered::Failed(Failure::Overloaded("The request was shed".into())))
     }
 
     /// The same for any request of a client's.

@@ -2,7 +2,7 @@
 //!
 //! Keeping a request for some seconds costs several times what reading it did, since all that belongs to
 //! it has left the processor's caches when it is dropped. So the library refuses a
-//! [surplus](crate::admit::shedding) request at once and drops it, and only the 13 bytes that say so wait here.
+//! [surplus](roost_protocol::scheduler::shedding) request at once and drops it, and only the 13 bytes that say so wait here.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};

@@ -73,7 +73,7 @@ impl Server {
     ) -> Self {
         let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
         tokio::spawn(look_for_pauses(node.clone()));
-        let handler = Arc::new(Handler::new(node, guard, origins, threads()));
+        let handler = Arc::new(Handler::new(node, guard, origins));
         tokio::spawn(closing.clone().run_until_cancelled_owned(look_for_deficits(handler.clone())));
         let accept = accept(listener, tls, handler, closing.clone(), tasks.clone());
         tasks.spawn(closing.clone().run_until_cancelled_owned(accept));

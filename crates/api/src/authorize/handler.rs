@@ -16,7 +16,7 @@ use http_body_util::{Either, Full, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
 use roost_format::DatabaseName;
 use roost_hrana::{Endpoint, with_finite_floats};
-use roost_node::{Account, Failure, Node, Request, continues_a_stream};
+use roost_node::{Account, Attempt, Failure, Node, Request};
 use roost_protocol::scheduler::memory::{Holder, Use};
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use serde::Serialize;
@@ -27,7 +27,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::origins::{self, Origin};
 use super::paths::Route;
 use super::socket;
-use crate::admit::shedding::{Attempt, Shedder};
 use crate::base::access::{Access, Denied, Guard};
 use crate::base::body;
 use crate::base::connections::{Connection, OpenRequest};
@@ -79,7 +78,6 @@ pub struct Handler {
     /// It changes now and then while a tenant waits for memory.
     pub deficit: watch::Sender<()>,
     origins: Vec<Arc<Origin>>,
-    shedder: Arc<Shedder>,
     refused_heads: Semaphore,
 }
 
@@ -135,15 +133,15 @@ impl Job {
 }
 
 impl Handler {
-    pub fn new(node: Node, guard: Guard, origins: Vec<Origin>, threads: usize) -> Self {
+    pub fn new(node: Node, guard: Guard, origins: Vec<Origin>) -> Self {
         if let Guard::Tokens(verifier) = &guard {
             let verifier = verifier.clone();
             node.follow_keys(move |signer| verifier.was_removed(signer));
         }
-        let (shedder, refused_heads) = (Shedder::new(threads), Semaphore::new(MAX_REFUSED_HEADS));
+        let refused_heads = Semaphore::new(MAX_REFUSED_HEADS);
         let (errors, deficit) = Default::default();
         let origins = origins.into_iter().map(Arc::new).collect();
-        Self { node, guard, errors, deficit, origins, shedder, refused_heads }
+        Self { node, guard, errors, deficit, origins, refused_heads }
     }
 
     pub fn receive(
@@ -175,8 +173,13 @@ impl Handler {
             .transpose()?;
         if let Ok(Job::Sql(pass, head)) = &received.job
             && head.attempt.is_surplus()
-            && let Err(problem) =
-                pass_if_a_step(&pass.holder, received.open.connection(), &mut received.body).await
+            && let Err(problem) = pass_if_a_step(
+                &head.attempt,
+                &pass.holder,
+                received.open.connection(),
+                &mut received.body,
+            )
+            .await
         {
             if let Problem::Surplus = problem {
                 if head.is_http2 {
@@ -269,7 +272,7 @@ impl Handler {
                     wants_route: headers.contains_key(&ROOST_ROUTE),
                     finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
                     is_http2: head.version == Version::HTTP_2,
-                    attempt: self.shedder.begin(account, || self.node.is_throttled(account)),
+                    attempt: self.node.begin_attempt(account),
                 };
                 Job::Sql(pass, sql)
             }
@@ -406,6 +409,7 @@ impl Handler {
 /// A surplus request may go on if it is a step of a transaction, for which all that have places may be
 /// waiting. Then `body` is as if it had not been read.
 async fn pass_if_a_step(
+    attempt: &Attempt,
     holder: &Holder,
     connection: &Connection,
     body: &mut Body,
@@ -417,7 +421,7 @@ async fn pass_if_a_step(
         Err(_) | Ok(Err(Problem::TooLargeForNode)) => return Err(Problem::Surplus),
         Ok(read) => read?,
     };
-    if !continues_a_stream(&bytes) {
+    if !attempt.admits(&bytes) {
         return Err(Problem::Surplus);
     }
     *body = Either::Right(Full::new(bytes));

@@ -1,5 +1,6 @@
 //! What a node does for its own clients, wherever their databases are: routing and transfers.
 
+pub(crate) mod door;
 pub(crate) mod files;
 pub(crate) mod ledger;
 mod router;
@@ -15,6 +16,7 @@ use roost_protocol::pauses::Pauses;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
+use self::door::{Attempt, Door};
 use self::files::{Space, Turns};
 use crate::cluster::Cluster;
 use crate::cluster::admin::Keys;
@@ -38,6 +40,7 @@ pub(crate) struct Frontend {
     space: Arc<Space>,
     transfers: Turns,
     audits: ledger::Audits,
+    door: Door,
     /// The requests that are inside.
     clients: Admission,
     pauses: Mutex<Pauses>,
@@ -55,11 +58,16 @@ impl Frontend {
             space: Space::new(disk, service.tasks.clone()),
             transfers: Turns::default(),
             audits: Mutex::default(),
+            door: Door::new(service.config.threads, service.tasks.now()),
             clients: Admission::default(),
             pauses: Mutex::default(),
         });
         service.quotas.set_ledgers(Arc::downgrade(&frontend) as _);
         frontend
+    }
+
+    pub fn begin_attempt(&self, account: &Account) -> Attempt {
+        self.door.begin_attempt(account, &self.cluster, self.tasks.now())
     }
 
     /// Runs a request wherever its database is, and returns the body of the response.

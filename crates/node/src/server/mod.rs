@@ -19,7 +19,6 @@ use roost_format::{
     TxId,
 };
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::cpu::Class;
 use roost_protocol::scheduler::memory::Ledger;
 
 use self::observe::{History, LatestRanking};
@@ -32,6 +31,7 @@ use crate::database::Service;
 use crate::failover;
 use crate::failover::{Failover, health};
 use crate::frontend::Frontend;
+use crate::frontend::door::Attempt;
 use crate::frontend::files::Export;
 use crate::inspector;
 use crate::inspector::{Listing, ListingQuery, Outline};
@@ -123,6 +123,11 @@ impl Node {
         });
         server.spawn_loops(first_listing);
         Ok(Self(server))
+    }
+
+    /// Judges a client's SQL by its account alone. The attempt is held through [`Self::request`].
+    pub fn begin_attempt(&self, account: &Account) -> Attempt {
+        self.0.frontend.begin_attempt(account)
     }
 
     /// Runs a request wherever its database is, and returns the body of the response.
@@ -291,14 +296,6 @@ impl Node {
     pub fn way_to(&self, name: &DatabaseName) -> Option<[String; 2]> {
         let home = self.0.cluster.roster.view().home(name)?.member.name.to_string();
         Some([self.0.config.name.clone(), home])
-    }
-
-    /// Whether the account's requests wait here, since they want more than its share of its home's CPU.
-    pub fn is_throttled(&self, account: &Account) -> bool {
-        let view = self.0.cluster.roster.view();
-        let now = self.0.tasks.now();
-        let class = view.home(&account.database).and_then(|it| it.throttle.class_of(account, now));
-        class == Some(Class::Throttled)
     }
 
     /// Whether a client would do well to send its requests here.

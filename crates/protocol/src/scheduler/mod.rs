@@ -8,6 +8,7 @@ pub mod bucket;
 pub mod cpu;
 mod fair;
 pub mod memory;
+pub mod shedding;
 pub mod tuning;
 
 use roost_format::{DatabaseName, Tenant};

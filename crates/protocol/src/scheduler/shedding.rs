@@ -8,23 +8,19 @@
 //!
 //! Each request is judged by its own account, so it does not matter who shares its connection.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use roost_format::{DatabaseName, Tenant};
-use roost_node::Account;
-use roost_protocol::scheduler::tuning::cpu::{
-    FEWEST_PLACES, FLOOD_MEMORY, FLOOD_PER_THREAD_S, PLACES_PER_THREAD,
-};
-use tokio::time::Instant;
+use rustc_hash::FxHashMap;
+
+use super::Account;
+use super::tuning::cpu::{FEWEST_PLACES, FLOOD_MEMORY, FLOOD_PER_THREAD_S, PLACES_PER_THREAD};
+use crate::time::Instant;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-pub struct Shedder(Mutex<State>);
-
-struct State {
+pub struct Shedder {
     threads: usize,
     /// The requests that were given up or surplus since `counted_from`.
     wasted: usize,
@@ -36,7 +32,7 @@ struct State {
 struct Flood {
     seen: Instant,
     places: Places,
-    throttled: HashMap<Tenant, HashMap<DatabaseName, Throttled>>,
+    throttled: FxHashMap<Tenant, FxHashMap<DatabaseName, Throttled>>,
 }
 
 struct Throttled {
@@ -46,7 +42,7 @@ struct Throttled {
 
 /// Each clone is a place that is taken.
 #[derive(Clone, Default)]
-struct Places(Arc<()>);
+pub struct Places(Arc<()>);
 
 impl Places {
     fn taken(&self) -> usize {
@@ -54,43 +50,44 @@ impl Places {
     }
 }
 
-/// One request. If this is dropped before it is answered, its client has given up.
-pub struct Attempt {
-    shedder: Arc<Shedder>,
-    standing: Standing,
-    is_answered: bool,
-}
-
-enum Standing {
+pub enum Verdict {
     NeedsNoPlace,
-    Placed(#[expect(dead_code, reason = "they are held")] [Places; 2]),
+    /// The request holds one of the flood's places and one of its account's, until this is dropped.
+    Placed([Places; 2]),
     Surplus,
 }
 
-impl Shedder {
-    pub fn new(threads: usize) -> Arc<Self> {
-        let state = State { threads, wasted: 0, counted_from: Instant::now(), flood: None };
-        Arc::new(Self(Mutex::new(state)))
-    }
-
-    /// `is_throttled` says whether the account is, and is asked only in a flood.
-    pub fn begin(
-        self: &Arc<Self>,
-        account: &Account,
-        is_throttled: impl FnOnce() -> bool,
-    ) -> Attempt {
-        let (mut state, now) = (self.0.lock(), Instant::now());
-        state.advance(now);
-        let all_places = PLACES_PER_THREAD * state.threads;
-        let standing = match &mut state.flood {
-            Some(flood) => flood.admit(account, is_throttled(), all_places, now),
-            None => Standing::NeedsNoPlace,
-        };
-        Attempt { shedder: self.clone(), standing, is_answered: false }
+impl Verdict {
+    pub fn is_surplus(&self) -> bool {
+        matches!(self, Self::Surplus)
     }
 }
 
-impl State {
+impl Shedder {
+    pub fn new(threads: usize, now: Instant) -> Self {
+        Self { threads, wasted: 0, counted_from: now, flood: None }
+    }
+
+    /// `is_throttled` says whether the account is, and is asked only in a flood.
+    pub fn judge(
+        &mut self,
+        account: &Account,
+        is_throttled: impl FnOnce() -> bool,
+        now: Instant,
+    ) -> Verdict {
+        self.advance(now);
+        let all_places = PLACES_PER_THREAD * self.threads;
+        match &mut self.flood {
+            Some(flood) => flood.admit(account, is_throttled(), all_places, now),
+            None => Verdict::NeedsNoPlace,
+        }
+    }
+
+    /// A request has ended unanswered: its client gave up, or it was surplus.
+    pub fn handle_wasted(&mut self) {
+        self.wasted += 1;
+    }
+
     fn advance(&mut self, now: Instant) {
         if now - self.counted_from < SECOND {
             return;
@@ -120,95 +117,77 @@ impl Flood {
         is_throttled: bool,
         all_places: usize,
         now: Instant,
-    ) -> Standing {
+    ) -> Verdict {
         if is_throttled {
             let databases = self.throttled.entry(tenant.clone()).or_default();
             let new = || Throttled { seen: now, places: Places::default() };
             databases.entry(database.clone()).or_insert_with(new).seen = now;
         }
-        let Some(databases) = self.throttled.get(tenant) else { return Standing::NeedsNoPlace };
-        let Some(own) = databases.get(database) else { return Standing::NeedsNoPlace };
+        let Some(databases) = self.throttled.get(tenant) else { return Verdict::NeedsNoPlace };
+        let Some(own) = databases.get(database) else { return Verdict::NeedsNoPlace };
         let part = (all_places / self.throttled.len() / databases.len()).max(FEWEST_PLACES);
         if self.places.taken() < all_places || own.places.taken() < part {
-            Standing::Placed([self.places.clone(), own.places.clone()])
+            Verdict::Placed([self.places.clone(), own.places.clone()])
         } else {
-            Standing::Surplus
-        }
-    }
-}
-
-impl Attempt {
-    pub fn is_surplus(&self) -> bool {
-        matches!(self.standing, Standing::Surplus)
-    }
-
-    pub fn end(mut self) {
-        self.is_answered = true;
-    }
-}
-
-impl Drop for Attempt {
-    fn drop(&mut self) {
-        if !self.is_answered {
-            self.shedder.0.lock().wasted += 1;
+            Verdict::Surplus
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
-
     use super::*;
 
     fn account(tenant: &str, database: impl ToString) -> Account {
         Account { tenant: tenant.parse().unwrap(), database: database.to_string().parse().unwrap() }
     }
 
+    fn at(second: u32) -> Instant {
+        Instant::from_origin(second * SECOND)
+    }
+
     /// Those of `count` requests that are not surplus.
-    fn begin(
-        shedder: &Arc<Shedder>,
+    fn admitted(
+        shedder: &mut Shedder,
         account: &Account,
         throttled: bool,
         count: usize,
-    ) -> Vec<Attempt> {
-        let attempts = (0..count).map(|_| shedder.begin(account, || throttled));
-        attempts.filter(|attempt| !attempt.is_surplus()).collect()
+        now: Instant,
+    ) -> Vec<Verdict> {
+        let verdicts = (0..count).map(|_| shedder.judge(account, || throttled, now));
+        verdicts.filter(|verdict| !verdict.is_surplus()).collect()
     }
 
-    async fn in_a_flood() -> Arc<Shedder> {
-        let shedder = Shedder::new(1);
-        drop(begin(&shedder, &account("greedy", 0), true, FLOOD_PER_THREAD_S));
-        sleep(SECOND).await;
-        shedder
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_backlog_is_limited_only_while_clients_give_up_in_thousands() {
-        let (shedder, hot, mut limited) = (Shedder::new(1), account("greedy", 0), Vec::new());
+    #[test]
+    fn a_backlog_is_limited_only_while_clients_give_up_in_thousands() {
+        let (mut shedder, hot, mut limited) =
+            (Shedder::new(1, at(0)), account("greedy", 0), Vec::new());
         for second in 0..30 {
-            let mut backlog = begin(&shedder, &hot, true, PLACES_PER_THREAD + 1);
+            let backlog = admitted(&mut shedder, &hot, true, PLACES_PER_THREAD + 1, at(second));
             limited.extend((backlog.len() == PLACES_PER_THREAD).then_some(second));
-            let given_up = FLOOD_PER_THREAD_S - if (5..10).contains(&second) { 0 } else { 2 };
-            backlog.drain(given_up..).for_each(Attempt::end);
-            drop(backlog);
-            sleep(SECOND).await;
+            let wasted = FLOOD_PER_THREAD_S - if (5..10).contains(&second) { 0 } else { 1 };
+            (0..wasted).for_each(|_| shedder.handle_wasted());
         }
         assert_eq!(limited, Vec::from_iter(6..19));
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_calm_account_is_never_surplus_and_a_throttled_one_has_its_tenants_part() {
-        let shedder = in_a_flood().await;
-        let flood = |database| begin(&shedder, &account("greedy", database), true, 1000);
-        let mut backlog = Vec::from_iter((0..100).flat_map(flood));
+    #[test]
+    fn a_calm_account_is_never_surplus_and_a_throttled_one_has_its_tenants_part() {
+        let mut shedder = Shedder::new(1, at(0));
+        (0..FLOOD_PER_THREAD_S).for_each(|_| shedder.handle_wasted());
+        let mut begin = |account: &Account, throttled, count| {
+            admitted(&mut shedder, account, throttled, count, at(1))
+        };
+        let mut backlog = Vec::from_iter(
+            (0..100).flat_map(|database| begin(&account("greedy", database), true, 1000)),
+        );
         assert!(backlog.len() < 5 * PLACES_PER_THREAD, "each came when its part was larger");
         for calm in [account("calm", 0), account("greedy", "cold")] {
-            assert_eq!(begin(&shedder, &calm, false, 10_000).len(), 10_000);
+            assert_eq!(begin(&calm, false, 10_000).len(), 10_000);
         }
-        assert_eq!(begin(&shedder, &account("busy", 0), true, 10_000).len(), PLACES_PER_THREAD / 2);
-        assert!(begin(&shedder, &account("greedy", 0), false, 1).is_empty());
+        assert_eq!(begin(&account("busy", 0), true, 10_000).len(), PLACES_PER_THREAD / 2);
+        assert!(begin(&account("greedy", 0), false, 1).is_empty());
         backlog.clear();
-        assert_eq!(flood(0).len(), 1000);
+        assert_eq!(begin(&account("greedy", 0), true, 1000).len(), 1000);
     }
 }
