@@ -1,4 +1,4 @@
-//! Keeps the crate's modules in the layers that `lib.rs` draws.
+//! Keeps the modules of `node` and of `api` in the order that each one's `lib.rs` draws.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -25,8 +25,13 @@ const LAYERS: [&str; 17] = [
     "server",
 ];
 
-fn root() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("src")
+/// Those of `api`, from the bottom up.
+const STAGES: [&str; 6] = ["token", "base", "route", "admit", "authorize", "accept"];
+/// Every stage may use the lowest so many.
+const SHARED_BY_STAGES: usize = 2;
+
+fn root(package: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name(package).join("src")
 }
 
 fn files_under(path: PathBuf) -> Vec<PathBuf> {
@@ -34,10 +39,6 @@ fn files_under(path: PathBuf) -> Vec<PathBuf> {
         Ok(entries) => entries.flat_map(|entry| files_under(entry.unwrap().path())).collect(),
         Err(_) => vec![path],
     }
-}
-
-fn height(module: &str) -> Option<usize> {
-    LAYERS.iter().position(|&layer| layer == module)
 }
 
 /// The first segment of each path that begins with `prefix`, outside comments.
@@ -49,7 +50,20 @@ fn named_after<'a>(prefix: &'a str, source: &'a str) -> impl Iterator<Item = &'a
 
 #[test]
 fn no_layer_uses_one_above_it() {
-    let root = root();
+    assert_order("node", &LAYERS, |own, used| used <= own);
+}
+
+#[test]
+fn each_stage_of_the_api_uses_only_the_next() {
+    assert_order("api", &STAGES, |own, used| {
+        used <= own && (used + 1 >= own || used < SHARED_BY_STAGES)
+    });
+}
+
+/// `may_use` is given the heights of a layer and of one that it names.
+fn assert_order(package: &str, layers: &[&str], may_use: impl Fn(usize, usize) -> bool) {
+    let root = root(package);
+    let height = |module: &str| layers.iter().position(|&layer| layer == module);
     for file in files_under(root.clone()).iter().filter(|file| !file.ends_with("lib.rs")) {
         let path = file.strip_prefix(&root).unwrap().with_extension("");
         let layer = path.iter().next().unwrap().to_str().unwrap();
@@ -60,21 +74,32 @@ fn no_layer_uses_one_above_it() {
         let to_root = "super::".repeat(depth);
         let outside_tests = source.split("#[cfg(test)]").next().unwrap();
         for used in named_after("crate::", &source).chain(named_after(&to_root, outside_tests)) {
-            let is_allowed = height(used).is_some_and(|used| used <= own);
+            let is_allowed = height(used).is_some_and(|used| may_use(own, used));
             assert!(is_allowed, "{} may not use `crate::{used}`", path.display());
         }
     }
 }
 
 /// The code of each file in a layer, without its comments and tests, by the file's stem.
-fn code_of(layer: &str) -> BTreeMap<String, String> {
-    let read = |file: PathBuf| {
-        let source = fs::read_to_string(&file).unwrap();
+/// A folder within the layer counts as one file.
+fn code_of(package: &str, layer: &str) -> BTreeMap<String, String> {
+    let code_in = |file: PathBuf| {
+        let source = fs::read_to_string(file).unwrap();
         let lines = source.split("#[cfg(test)]").next().unwrap().lines();
         let code = Vec::from_iter(lines.filter(|line| !line.trim_start().starts_with("//")));
-        (file.file_stem().unwrap().to_str().unwrap().to_owned(), code.join("\n"))
+        code.join("\n")
     };
-    files_under(root().join(layer)).into_iter().map(read).collect()
+    let read = |path: PathBuf| {
+        let mut code = String::new();
+        for file in files_under(path.clone()) {
+            // There `super` is the folder, and not the layer.
+            let is_nested = file != path && !file.ends_with("mod.rs");
+            code += &code_in(file).replace("super::", if is_nested { "" } else { "super::" });
+        }
+        let stem = path.file_stem().unwrap().to_str().unwrap().to_owned();
+        (stem, code.replace(&format!("crate::{layer}::"), "super::"))
+    };
+    fs::read_dir(root(package).join(layer)).unwrap().map(|it| read(it.unwrap().path())).collect()
 }
 
 fn words(code: &str) -> impl Iterator<Item = &str> {
@@ -105,23 +130,33 @@ fn siblings_used<'a>(code: &'a str, files: &'a BTreeMap<String, String>) -> BTre
 #[test]
 fn the_files_that_own_and_store_a_database_form_no_cycle() {
     for layer in ["replies", "timeline", "tenants", "repair", "database"] {
-        let files = code_of(layer);
-        let uses = files.iter().map(|(file, code)| (file.as_str(), siblings_used(code, &files)));
-        let mut left = BTreeMap::from_iter(uses);
-        // A file is in no cycle if it uses none of those left, or if none of them uses it.
-        while let Some((&file, _)) = left.iter().find(|(file, used)| {
-            !used.iter().any(|it| left.contains_key(it))
-                || !left.values().any(|it| it.contains(*file))
-        }) {
-            left.remove(file);
-        }
-        assert!(left.is_empty(), "these files of {layer} use each other in a cycle: {left:#?}");
+        assert_no_cycle("node", layer);
     }
 }
 
 #[test]
+fn the_files_of_the_apis_stages_form_no_cycle() {
+    for stage in &STAGES[1..] {
+        assert_no_cycle("api", stage);
+    }
+}
+
+fn assert_no_cycle(package: &str, layer: &str) {
+    let files = code_of(package, layer);
+    let uses = files.iter().map(|(file, code)| (file.as_str(), siblings_used(code, &files)));
+    let mut left = BTreeMap::from_iter(uses);
+    // A file is in no cycle if it uses none of those left, or if none of them uses it.
+    while let Some((&file, _)) = left.iter().find(|(file, used)| {
+        !used.iter().any(|it| left.contains_key(it)) || !left.values().any(|it| it.contains(*file))
+    }) {
+        left.remove(file);
+    }
+    assert!(left.is_empty(), "these files of {layer} use each other in a cycle: {left:#?}");
+}
+
+#[test]
 fn a_timeline_knows_nothing_of_tenants_quotas_or_requests() {
-    for (file, code) in code_of("timeline") {
+    for (file, code) in code_of("node", "timeline") {
         let is_foreign = |word: &&str| {
             ["tenant", "quota", "policy"].iter().any(|it| word.to_lowercase().contains(it))
                 || ["Failure", "Call", "Caller", "Request"].contains(word)

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
-use roost_api::token::{PublicKeys, Verifier};
-use roost_api::{Guard, Origin, Tls};
+use roost_api::token::PublicKeys;
+use roost_api::{Guard, Origin, Tls, Verifier};
 
 /// Files are read again rather than watched, which also works for a mounted secret or over NFS.
 const LOOK_EVERY: Duration = Duration::from_millis(500);

@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
-use super::server::MAX_STREAMS;
 use super::tls;
 use crate::base::connections::{Connection, Held};
+use crate::base::limits::{HEAD_BYTES, MAX_STREAMS};
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
@@ -41,8 +41,6 @@ const CONNECTION_BYTES: usize = 32 << 10;
 /// The keys of TLS, and its empty buffer.
 const IDLE_TLS_BYTES: usize = 10 << 10;
 const TLS_BYTES: usize = IDLE_TLS_BYTES + tls::BUFFERS_BYTES;
-/// The largest head, decoded, with the frames that it came in. Two kilobytes can stand for it.
-pub const HEAD_BYTES: usize = 256 << 10;
 /// A stream's place in the library's tables, which never shrink.
 const STREAM_BYTES: usize = 1 << 10;
 /// It remembers up to so many streams that it has reset, each in half a place, and for five seconds.

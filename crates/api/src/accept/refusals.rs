@@ -16,8 +16,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::http2::{Frame, Frames, Meter, RST_STREAM};
-use super::server::MAX_STREAMS;
 use crate::base::connections::{Connection, Held};
+use crate::base::limits::MAX_STREAMS;
 
 /// RST_STREAM with REFUSED_STREAM, by which a client knows that its request was never begun.
 type Refusal = [u8; 13];

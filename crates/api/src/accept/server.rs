@@ -15,7 +15,7 @@ use roost_host::Listener;
 use roost_node::{Account, Node};
 use roost_protocol::pauses::LOOK_EVERY;
 use roost_protocol::scheduler::tuning::memory::LOOK_AT_SOCKETS_EVERY;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -25,12 +25,14 @@ use super::cork::Corked;
 use super::http2::{Meter, Metered, PREFACE};
 use super::read_buffer::{Counted, ReadBuffer};
 use super::refusals::SlowToRefuse;
-use super::tls::Tls;
+use super::tls::{Stream, Tls};
 use super::turns::{Executor, Turns};
-use crate::authorize::handler::Handler;
+use crate::authorize::authorizer::Authorizer;
+use crate::authorize::guard::Guard;
 use crate::authorize::origins::Origin;
-use crate::base::access::Guard;
+use crate::authorize::socket;
 use crate::base::connections::{Connection, Connections};
+use crate::base::limits::{MAX_STREAMS, STREAM_WINDOW_BYTES};
 
 /// A connection that starts no request in one whole such period is closed. That one rule, with no
 /// timer for each request, ends idle clients, those that dribble headers and those that never read.
@@ -43,9 +45,6 @@ const CLOSING_TIMEOUT: Duration = Duration::from_secs(60);
 const REFUSING_PERIOD: Duration = Duration::from_secs(1);
 
 const MAX_HEAD_BYTES: u32 = 64 << 10;
-/// A proxy may put all its clients on one connection, and in a failover they all wait at once.
-pub const MAX_STREAMS: u32 = 1 << 17;
-pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// The largest that there is, so that bodies which have to wait hold up no others. What they take in
 /// is [charged](crate::base::body::unread_bytes) or [suspected](super::http2).
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -53,10 +52,6 @@ const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 /// On a refusal, the two ends of the connection as this node sees them. A client that sees the same
 /// two knows that no proxy stands between, and so that no other copy of its request can have run.
 static ROOST_CONNECTION: HeaderName = HeaderName::from_static("roost-connection");
-
-/// A client's connection, plain or TLS.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 
 pub struct Server {
     closing: CancellationToken,
@@ -73,9 +68,11 @@ impl Server {
     ) -> Self {
         let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
         tokio::spawn(look_for_pauses(node.clone()));
-        let handler = Arc::new(Handler::new(node, guard, origins));
-        tokio::spawn(closing.clone().run_until_cancelled_owned(look_for_deficits(handler.clone())));
-        let accept = accept(listener, tls, handler, closing.clone(), tasks.clone());
+        let authorizer = Arc::new(Authorizer::new(node, guard, origins));
+        tokio::spawn(
+            closing.clone().run_until_cancelled_owned(look_for_deficits(authorizer.clone())),
+        );
+        let accept = accept(listener, tls, authorizer, closing.clone(), tasks.clone());
         tasks.spawn(closing.clone().run_until_cancelled_owned(accept));
         Self { closing, tasks }
     }
@@ -101,10 +98,10 @@ async fn look_for_pauses(node: Node) {
 }
 
 /// On behalf of idle sockets, which then need no timers for it.
-async fn look_for_deficits(handler: Arc<Handler>) {
+async fn look_for_deficits(authorizer: Arc<Authorizer>) {
     loop {
         sleep(LOOK_AT_SOCKETS_EVERY).await;
-        handler.deficit.send_if_modified(|()| handler.node.memory().is_in_deficit());
+        authorizer.deficit.send_if_modified(|()| authorizer.node.memory().is_in_deficit());
     }
 }
 
@@ -121,21 +118,21 @@ struct Generation {
 async fn accept(
     listener: Listener,
     tls: Option<Tls>,
-    handler: Arc<Handler>,
+    authorizer: Arc<Authorizer>,
     closing: CancellationToken,
     tasks: TaskTracker,
 ) {
     let account = Account::own(&"read-buffers".parse().expect("a valid name"));
-    let memory = handler.node.memory().holder(&account);
+    let memory = authorizer.node.memory().holder(&account);
     let connections = Connections::new(listener.max_connections(), memory);
     let turns = Turns::new(threads());
     let generation_after = |pauses| Generation { pauses, closing: closing.child_token() };
-    let mut generation = generation_after(handler.node.pauses());
+    let mut generation = generation_after(authorizer.node.pauses());
     let (mut last_pauses, mut taken_since) = (generation.pauses, 0);
     let mut looks = interval(LOOK_EVERY);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let pauses = handler.node.pauses();
+        let pauses = authorizer.node.pauses();
         if pauses != last_pauses {
             tracing::warn!(
                 "this process was paused, so it refuses the requests that waited for it"
@@ -161,7 +158,7 @@ async fn accept(
         let client = Client {
             ends: [from, to],
             connection: connections.add(from.ip(), generation.pauses),
-            handler: handler.clone(),
+            authorizer: authorizer.clone(),
             turns: turns.clone(),
             // A token of its own, because every poll of a token takes that token's lock.
             closing: generation.closing.child_token(),
@@ -182,7 +179,7 @@ struct Client {
     /// The client's address, and then the node's.
     ends: [SocketAddr; 2],
     connection: Arc<Connection>,
-    handler: Arc<Handler>,
+    authorizer: Arc<Authorizer>,
     turns: Arc<Turns>,
     closing: CancellationToken,
 }
@@ -201,20 +198,20 @@ impl Client {
     }
 
     async fn serve(&self, stream: impl Stream, is_encrypted: bool) {
-        let Self { connection, handler, closing, .. } = self;
+        let Self { connection, authorizer, closing, .. } = self;
         let meter = Meter::new(connection, is_encrypted);
         let http = Box::pin(meter.drive(self.serve_http(stream, &meter)));
         let served = connection.cut().run_until_cancelled(self.turns.read(connection, http)).await;
         let upgrade = connection.upgrade.lock().take();
         if let (Some(()), Some(upgrade)) = (served, upgrade) {
             connection.note_multiplexing();
-            let socket = meter.drive(upgrade.serve(handler, connection, closing));
+            let socket = meter.drive(socket::serve(upgrade, authorizer, connection, closing));
             self.turns.read(connection, Box::pin(socket)).await;
         }
     }
 
     async fn serve_http(&self, stream: impl Stream, meter: &Meter) {
-        let Self { connection, handler, closing, .. } = self;
+        let Self { connection, authorizer, closing, .. } = self;
         let buffer = ReadBuffer::new(connection);
         let socket = Corked::new(Counted(Metered(stream, meter.clone()), buffer.clone()));
         let ends = Arc::new(self.ends);
@@ -226,10 +223,10 @@ impl Client {
                 socket.note_multiplexing();
                 connection.note_multiplexing();
             }
-            let received = handler.receive(request, connection);
-            let (handler, buffer, ends) = (handler.clone(), buffer.clone(), ends.clone());
+            let received = authorizer.receive(request, connection);
+            let (authorizer, buffer, ends) = (authorizer.clone(), buffer.clone(), ends.clone());
             async move {
-                let mut reply = handler.answer(received).await?;
+                let mut reply = authorizer.answer(received).await?;
                 if reply.status().is_client_error() || reply.status().is_server_error() {
                     reply.headers_mut().insert(&ROOST_CONNECTION, describe_ends(&ends));
                 }

@@ -16,7 +16,6 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
 
-use super::server::Stream;
 use crate::base::connections::{Connection, Held};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,6 +27,10 @@ const RECORD_BYTES: usize = 24 << 10;
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
 /// What it may have besides: a record that has not ended, and data that has not been taken.
 pub const BUFFERS_BYTES: usize = 38 << 10;
+
+/// A client's connection, plain or TLS.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 
 #[derive(Debug, thiserror::Error)]
 pub enum BadCertificate {

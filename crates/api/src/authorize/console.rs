@@ -4,7 +4,7 @@ use bytes::Bytes;
 use http::HeaderValue;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
 
-use super::handler::{Reply, reply};
+use crate::base::reply::{Reply, reply};
 
 /// The page holds an admin token and shows text that agents wrote. So it runs only our own scripts,
 /// talks only to this node, and may not turn a string into markup.

@@ -5,12 +5,9 @@ use roost_format::{DatabaseName, TxId};
 use roost_hrana::Endpoint;
 
 use super::console::{self, File};
+use crate::base::job::FleetRoute::{self, Lift, List, Metrics, Nodes, Quarantine, Record, Rules};
+use crate::base::job::{Operation, RuleRoute};
 use crate::base::problem::Problem;
-use crate::route::admin::FleetRoute::{
-    self, Lift, List, Metrics, Nodes, Quarantine, Record, Rules,
-};
-use crate::route::files::Operation;
-use crate::route::rules::RuleRoute;
 
 #[derive(Debug, PartialEq)]
 pub enum Route {

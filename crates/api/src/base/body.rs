@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::stream;
 use http::StatusCode;
 use http::header::CONTENT_LENGTH;
-use http_body_util::{BodyExt, Either, StreamBody};
+use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use roost_node::Failure;
 use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
@@ -20,12 +20,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connections::Connection;
+use super::limits::{HEAD_BYTES, MAX_BODY_BYTES, STREAM_WINDOW_BYTES};
 use super::problem::Problem;
-use crate::accept::http2::HEAD_BYTES;
-use crate::accept::server::STREAM_WINDOW_BYTES;
-use crate::authorize::handler::Reply;
+use super::reply::Reply;
 
-pub const MAX_BODY_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_JSON_BYTES: usize = 64 << 10;
 /// Well within what a connection is charged for any request that has no tenant.
@@ -180,6 +178,9 @@ pub fn in_pieces(holder: Holder, reply: Reply) -> Reply {
     Reply::from_parts(head, Either::Right(StreamBody::new(Box::pin(frames))))
 }
 
+/// A body that is still on its connection, or else one that has been read or dropped.
+pub type RequestBody = Either<Tallied, Full<Bytes>>;
+
 /// A request's body, which tells its connection of the frames that are taken from it.
 pub struct Tallied(pub Incoming, pub Arc<Connection>);
 
@@ -286,6 +287,12 @@ pub async fn discard(body: &mut impl Chunks, refusal: StatusCode) {
     timeout(limit, discard_all).await.ok();
 }
 
+/// For a refusal that is not sent at once. HTTP/2 would take in more of its body meanwhile.
+pub async fn drop_rest(body: &mut RequestBody, refusal: StatusCode) {
+    let mut rest = std::mem::replace(body, Either::Right(Full::default()));
+    discard(&mut rest, refusal).await;
+}
+
 #[cfg(test)]
 mod tests {
     use std::convert::Infallible;
@@ -358,8 +365,7 @@ mod tests {
                 let mut stalled = streamed(stream::iter([chunk.clone()]).chain(stream::pending()));
                 tokio::spawn(async move { read(&holder, &mut stalled).await.is_ok() });
             } else if let Ok(held) = hold(&holder, vec![0; 300_000].into()) {
-                unread
-                    .push(in_pieces(holder, crate::authorize::handler::reply("text/plain", held)));
+                unread.push(in_pieces(holder, crate::base::reply::reply("text/plain", held)));
             }
             sleep(Duration::from_millis(10)).await;
         }

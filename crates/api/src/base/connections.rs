@@ -23,6 +23,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::StreamExt;
 use http_body_util::{Either, Full, StreamBody};
+use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, Tenant};
 use roost_protocol::scheduler::Account;
@@ -32,8 +33,7 @@ use roost_protocol::scheduler::tuning::memory::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::authorize::handler::Reply;
-use crate::authorize::socket::Upgrade;
+use super::reply::Reply;
 
 /// What strangers hold counts this many times. It leaves them some, since every client begins as one.
 const STRANGER_WEIGHT: usize = 8;
@@ -216,6 +216,13 @@ pub struct Connection {
     pub upgrade: Mutex<Option<Upgrade>>,
     /// Of the requests that wait for their bodies, the one that holds this watches the node's memory.
     pub lookout: tokio::sync::Mutex<()>,
+}
+
+/// A WebSocket handshake that has been accepted.
+pub struct Upgrade {
+    pub stream: OnUpgrade,
+    pub name: DatabaseName,
+    pub strict: bool,
 }
 
 impl Connection {
@@ -457,7 +464,7 @@ pub mod tests {
     use roost_protocol::scheduler::memory::Ledger;
 
     use super::*;
-    use crate::authorize::handler::reply;
+    use crate::base::reply::reply;
 
     fn holder(ledger: &Arc<Ledger>, name: &str) -> Holder {
         ledger.holder(&Account::own(&name.parse().unwrap()))

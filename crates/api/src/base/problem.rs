@@ -8,8 +8,8 @@ use roost_node::Failure;
 use serde_json::json;
 
 use super::access::Denied;
-use super::body::MAX_BODY_BYTES;
-use crate::authorize::handler::{MAX_KEY_BYTES, Reply, json_reply};
+use super::limits::{MAX_BODY_BYTES, MAX_KEY_BYTES};
+use super::reply::{Reply, json_reply};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Problem {

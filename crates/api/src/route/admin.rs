@@ -2,76 +2,25 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use http::Method;
-use http::StatusCode;
-use prometheus::core::Collector;
-use prometheus::{IntCounterVec, Opts, TEXT_FORMAT, TextEncoder};
-use roost_format::DatabaseName;
+use prometheus::TEXT_FORMAT;
 use serde_json::json;
 
 use super::listing;
-use super::rules::RuleRoute;
-use crate::authorize::handler::{Body, Handler, Reply, json_reply, reply};
-use crate::base::access::{Access, Denied};
+use super::routes::Routes;
+use crate::base::access::Access;
+use crate::base::body::RequestBody;
 use crate::base::connections::Connection;
+use crate::base::job::{FleetHead, FleetRoute};
 use crate::base::problem::Problem;
+use crate::base::reply::{Reply, json_reply, reply};
 
-#[derive(Debug, PartialEq)]
-pub enum FleetRoute {
-    List,
-    Record(DatabaseName),
-    Nodes,
-    Metrics,
-    Quarantine,
-    /// A crash's id, a sender, or `all`.
-    Lift(Box<str>),
-    Rules(RuleRoute),
-}
-
-pub struct FleetHead {
-    pub method: Method,
-    pub query: String,
-    pub key: Option<String>,
-}
-
-impl FleetRoute {
-    pub fn check(&self, method: &Method, access: &Access) -> Result<(), Denied> {
-        match self {
-            Self::Metrics => access.metrics(),
-            _ if method.is_safe() => access.admin(),
-            _ => access.operate(),
-        }
-    }
-}
-
-/// Counts the replies that were errors, some of which the node never hears of.
-pub struct Errors(IntCounterVec);
-
-impl Default for Errors {
-    fn default() -> Self {
-        let options = Opts::new("roost_http_errors_total", "HTTP replies that were errors.");
-        let errors = IntCounterVec::new(options, &["status"]).expect("it is well formed");
-        // A series that begins with its first error would show no increase.
-        for status in ["400", "401", "403", "404", "429", "500", "503", "504"] {
-            errors.with_label_values(&[status]);
-        }
-        Self(errors)
-    }
-}
-
-impl Errors {
-    pub fn count(&self, status: StatusCode) {
-        self.0.with_label_values(&[status.as_str()]).inc();
-    }
-}
-
-impl Handler {
+impl Routes {
     pub async fn about_fleet(
         &self,
         access: &Access,
         route: FleetRoute,
         head: &FleetHead,
-        body: &mut Body,
+        body: &mut RequestBody,
         connection: &Connection,
     ) -> Result<Reply, Problem> {
         self.confirm(access, None).await?;
@@ -94,8 +43,7 @@ impl Handler {
 
     fn metrics(&self) -> Reply {
         let mut text = self.node.metrics();
-        let errors = self.errors.0.collect();
-        TextEncoder::new().encode_utf8(&errors, &mut text).expect("the family is not empty");
+        self.errors.append_to(&mut text);
         reply(TEXT_FORMAT, text.into())
     }
 

@@ -11,7 +11,6 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderName, HeaderValue, Response};
 use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Body as _, Frame};
-use roost_format::TxId;
 use roost_node::{Account, Caller, Failure};
 use roost_protocol::scheduler::memory::Holder;
 use roost_protocol::scheduler::tuning::memory::LOOK_AT_CLIENTS_EVERY;
@@ -19,10 +18,12 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::authorize::handler::{Body, Handler, Pass, Reply, json_reply};
-use crate::base::body;
+use super::routes::Routes;
+use crate::base::body::{self, RequestBody};
 use crate::base::connections::Connection;
+use crate::base::job::{Operation, Pass};
 use crate::base::problem::Problem;
+use crate::base::reply::{Reply, json_reply};
 
 const SQLITE_FILE: HeaderValue = HeaderValue::from_static("application/vnd.sqlite3");
 /// A proxy may drop `Content-Length`, and then a file that it has cut short seems whole.
@@ -33,28 +34,19 @@ static ROOST_TXID: HeaderName = HeaderName::from_static("roost-txid");
 const UPLOAD_STEP: Duration = Duration::from_secs(60);
 const UPLOAD_STEP_BYTES: usize = 1 << 20;
 
-#[derive(Debug, PartialEq)]
-pub enum Operation {
-    Delete,
-    DeleteAt(TxId),
-    Export,
-    Import,
-    Fork,
-}
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Fork {
     to: String,
 }
 
-impl Handler {
+impl Routes {
     pub async fn whole(
         &self,
         Pass { access, holder }: Pass,
         operation: Operation,
         key: Option<&str>,
-        body: &mut Body,
+        body: &mut RequestBody,
         connection: &Arc<Connection>,
     ) -> Result<Reply, Problem> {
         let (account, caller) = (holder.account(), access.caller());
@@ -123,7 +115,7 @@ impl Handler {
         account: &Account,
         caller: Caller,
         key: Option<&str>,
-        body: &mut Body,
+        body: &mut RequestBody,
         mut unread: Option<impl Send>,
         is_allowed: impl Fn() -> Result<(), Failure>,
     ) -> Result<(), Problem> {

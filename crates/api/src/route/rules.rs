@@ -11,36 +11,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
-use super::admin::FleetHead;
 use super::listing;
-use crate::authorize::handler::{Body, Handler, Reply, json_reply};
+use super::routes::Routes;
 use crate::base::access::Access;
-use crate::base::body;
+use crate::base::body::{self, RequestBody};
 use crate::base::connections::Connection;
+use crate::base::job::{FleetHead, RuleRoute};
 use crate::base::problem::Problem;
+use crate::base::reply::{Reply, json_reply};
 use crate::token::UnixTime;
-
-#[derive(Debug, PartialEq)]
-pub enum RuleRoute {
-    Tenants,
-    Tenant(Tenant),
-    Suspension(Tenant),
-    Quota(Tenant),
-    Recount(Tenant),
-    Revocations,
-    Revocation(TokenId),
-}
-
-impl RuleRoute {
-    pub fn allowed_methods(&self) -> &'static str {
-        match self {
-            Self::Tenants | Self::Tenant(_) | Self::Revocations => "GET, HEAD",
-            Self::Suspension(_) | Self::Revocation(_) => "PUT, DELETE",
-            Self::Quota(_) => "PUT, PATCH, DELETE",
-            Self::Recount(_) => "POST",
-        }
-    }
-}
 
 /// A misspelt limit is refused, since ignoring it would leave the tenant without one.
 #[derive(Deserialize)]
@@ -61,13 +40,13 @@ struct RevocationBody {
     expires: Option<u64>,
 }
 
-impl Handler {
+impl Routes {
     pub async fn rules(
         &self,
         route: RuleRoute,
         access: &Access,
         FleetHead { method, query, key }: &FleetHead,
-        body: &mut Body,
+        body: &mut RequestBody,
         connection: &Connection,
     ) -> Result<Reply, Problem> {
         let is_put = method == Method::PUT;
@@ -117,7 +96,7 @@ impl Handler {
         &self,
         access: &Access,
         connection: &Connection,
-        body: &mut Body,
+        body: &mut RequestBody,
     ) -> Result<T, Problem> {
         // A revocation must get through however its thief has filled the node.
         if body.size_hint().upper().is_some_and(|bytes| bytes <= body::MAX_TINY_BYTES) {

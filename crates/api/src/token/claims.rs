@@ -72,7 +72,7 @@ impl Claims {
         Self::from_json(json.claims)
     }
 
-    pub(super) fn from_json(json: serde_json::Value) -> Result<Self, BadToken> {
+    pub(crate) fn from_json(json: serde_json::Value) -> Result<Self, BadToken> {
         let wrong = |why: &str| BadToken::BadClaims(why.to_owned());
         let wire: Wire = serde_json::from_value(json).map_err(|why| wrong(&why.to_string()))?;
         if wire.aud.is_some() {

@@ -2,11 +2,17 @@
 
 mod claims;
 mod keys;
-mod verifier;
 
 pub use claims::{Claims, Mode, Scope, UnixTime};
 pub use keys::{BadKey, KeyId, PublicKeys, SigningKey};
-pub use verifier::{Verifier, id_of};
+use roost_format::TokenId;
+
+/// What revocation and quarantine know a token as. The signature is left out, so that its holder
+/// could not pass for another by spelling that differently.
+pub fn id_of(token: &str) -> TokenId {
+    let (signed, _signature) = token.rsplit_once('.').unwrap_or_default();
+    TokenId(*blake3::hash(signed.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
+}
 
 /// Why a token is not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -16,7 +16,6 @@ use http::header::{
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode};
 use http_body_util::{Either, Full};
-use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use roost_format::DatabaseName;
 use roost_hrana::socket::SUBPROTOCOLS;
@@ -26,32 +25,25 @@ use tokio_util::sync::CancellationToken;
 use self::conversation::Conversation;
 use self::wire::Wire;
 use self::work::Work;
-use crate::authorize::handler::{Handler, IDEMPOTENCY_KEY, Reply, is_strict};
-use crate::base::connections::Connection;
+use super::authorizer::Authorizer;
+use super::headers::{IDEMPOTENCY_KEY, is_strict};
+use crate::base::connections::{Connection, Upgrade};
 use crate::base::problem::Problem;
+use crate::base::reply::Reply;
 
 /// Fixed by RFC 6455.
 const KEY_SUFFIX: &str = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
-/// A handshake that has been accepted.
-pub struct Upgrade {
-    stream: OnUpgrade,
-    name: DatabaseName,
-    strict: bool,
-}
-
-impl Upgrade {
-    pub async fn serve(
-        self,
-        handler: &Handler,
-        connection: &Arc<Connection>,
-        draining: &CancellationToken,
-    ) {
-        let Ok(stream) = self.stream.await else { return };
-        let wire = Wire::new(TokioIo::new(stream));
-        let work = Work::new(handler, self.name, self.strict, connection.clone());
-        Conversation::new(wire, work, connection).run(draining).await;
-    }
+pub async fn serve(
+    upgrade: Upgrade,
+    authorizer: &Authorizer,
+    connection: &Arc<Connection>,
+    draining: &CancellationToken,
+) {
+    let Ok(stream) = upgrade.stream.await else { return };
+    let wire = Wire::new(TokioIo::new(stream));
+    let work = Work::new(authorizer, upgrade.name, upgrade.strict, connection.clone());
+    Conversation::new(wire, work, connection).run(draining).await;
 }
 
 pub fn is_asked_for(head: &Parts) -> bool {

@@ -7,18 +7,18 @@ use bytes::Bytes;
 use roost_format::{DatabaseName, Tenant};
 use roost_hrana::socket::{Call, Session, StreamId, has_unkept};
 use roost_node::{Account, Caller, Failure, Request, baton_holds_connection};
-use roost_protocol::scheduler::memory::{Holder, Use};
+use roost_protocol::scheduler::memory::Holder;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::echo::Echo;
-use crate::authorize::handler::Handler;
-use crate::base::body;
+use crate::admit::socket_call;
+use crate::authorize::authorizer::Authorizer;
 use crate::base::connections::Connection;
 use crate::base::problem::Problem;
 
 pub struct Work<'a> {
-    handler: &'a Handler,
+    authorizer: &'a Authorizer,
     name: DatabaseName,
     strict: bool,
     connection: Arc<Connection>,
@@ -42,17 +42,17 @@ struct Ended {
 
 impl<'a> Work<'a> {
     pub fn new(
-        handler: &'a Handler,
+        authorizer: &'a Authorizer,
         name: DatabaseName,
         strict: bool,
         connection: Arc<Connection>,
     ) -> Self {
         let (session, echo, calls, holders) = Default::default();
-        Self { handler, name, strict, connection, token: None, session, echo, calls, holders }
+        Self { authorizer, name, strict, connection, token: None, session, echo, calls, holders }
     }
 
     pub fn memory_of(&self, tenant: Tenant) -> Holder {
-        self.handler.node.memory().holder(&Account { tenant, database: self.name.clone() })
+        self.authorizer.node.memory().holder(&Account { tenant, database: self.name.clone() })
     }
 
     pub fn has_calls(&self) -> bool {
@@ -61,28 +61,28 @@ impl<'a> Work<'a> {
 
     /// Asked afresh for each call, since tokens expire and are revoked.
     pub fn caller(&self) -> Result<(Caller, Tenant), Problem> {
-        let node = &self.handler.node;
+        let node = &self.authorizer.node;
         let token = self.token.as_ref().and_then(Option::as_deref);
-        let access = self.handler.guard.admit(token, self.connection.client())?;
+        let access = self.authorizer.guard.admit(token, self.connection.client())?;
         access.stands(node, Some(&self.name))?;
         Ok(access.after_pauses(self.connection.pauses()).sql(&self.name)?)
     }
 
     /// Fails if an operator has stopped a caller that was admitted.
     pub fn check_stands(&self, (caller, tenant): &(Caller, Tenant)) -> Result<(), Failure> {
-        self.handler.node.authorize(*caller, Some(tenant))
+        self.authorizer.node.authorize(*caller, Some(tenant))
     }
 
     pub async fn until_rules_are_fresh(&self) {
-        self.handler.node.until_rules_are_fresh().await;
+        self.authorizer.node.until_rules_are_fresh().await;
     }
 
     pub fn rule_changes(&self) -> watch::Receiver<()> {
-        self.handler.node.rule_changes()
+        self.authorizer.node.rule_changes()
     }
 
     pub fn deficits(&self) -> watch::Receiver<()> {
-        self.handler.deficit.subscribe()
+        self.authorizer.deficit.subscribe()
     }
 
     pub fn begin_calls(&mut self) {
@@ -95,9 +95,8 @@ impl<'a> Work<'a> {
             match holder.map_or_else(|| self.caller(), Ok) {
                 Ok((caller, tenant)) => {
                     let (node, name, strict) =
-                        (self.handler.node.clone(), self.name.clone(), self.strict);
+                        (self.authorizer.node.clone(), self.name.clone(), self.strict);
                     let memory = self.memory_of(tenant.clone());
-                    let account = Account { tenant: tenant.clone(), database: name.clone() };
                     let request = Request {
                         name,
                         tenant: tenant.clone(),
@@ -109,15 +108,7 @@ impl<'a> Work<'a> {
                     };
                     let echo = self.echo.clone();
                     self.calls.spawn(async move {
-                        let _body = memory.charge(Use::Requests, request.body.len());
-                        // Letting go of a transaction is never refused.
-                        let counted =
-                            if is_release { Ok(()) } else { node.count_request(&account).await };
-                        let reply = match counted {
-                            Ok(()) => node.request(request).await,
-                            Err(refusal) => Err(refusal),
-                        };
-                        let outcome = reply.and_then(|reply| body::hold(&memory, reply));
+                        let outcome = socket_call::run(&node, &memory, request, is_release).await;
                         let is_caught_up = may_precede_close
                             && outcome.as_deref().is_ok_and(has_unkept)
                             && echo.round_trip().await;

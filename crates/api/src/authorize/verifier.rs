@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use roost_format::{Sender, TokenId};
+use roost_format::Sender;
 use roost_node::{Signer, Subject};
 
-use super::{BadToken, Claims, KeyId, PublicKeys, UnixTime};
 use crate::base::access::Access;
+use crate::token::{BadToken, Claims, KeyId, PublicKeys, UnixTime, id_of};
 
 /// Any node may see all of a fleet's live tokens, and their successors while they are renewed.
 const MAX_REMEMBERED: usize = 200_000;
@@ -30,13 +30,6 @@ struct Signed {
     claims: Claims,
     subject: Subject,
     sender: Sender,
-}
-
-/// What revocation and quarantine know a token as. The signature is left out, so that its holder
-/// could not pass for another by spelling that differently.
-pub fn id_of(token: &str) -> TokenId {
-    let (signed, _signature) = token.rsplit_once('.').unwrap_or_default();
-    TokenId(*blake3::hash(signed.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
 }
 
 impl Verifier {

@@ -1,0 +1,158 @@
+//! Admitting one HTTP request: who pays for it, whether it is shed, and when it is told of a refusal.
+
+use http::StatusCode;
+use http_body_util::{Either, Full};
+use hyper::body::{Body as _, Incoming};
+use roost_node::{Account, Attempt, Failure, Node};
+use roost_protocol::scheduler::memory::{Holder, Use};
+use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::base::body::{self, RequestBody};
+use crate::base::connections::{Connection, OpenRequest};
+use crate::base::job::Job;
+use crate::base::problem::Problem;
+use crate::base::reply::Reply;
+use crate::route::routes::Routes;
+
+/// A request with no memory for its head is paid for by its connection, which may be a proxy's. So only
+/// this many may wait for their 429s over HTTP/2. HTTP/1 has one request at a time.
+const MAX_REFUSED_HEADS: usize = 512;
+
+pub struct Admission {
+    routes: Routes,
+    refused_heads: Semaphore,
+}
+
+/// A request whose head has been judged and paid for, and which has yet to be answered.
+pub struct Received {
+    /// Or its refusal.
+    job: Result<Job, Box<Reply>>,
+    /// That refusal is for want of memory.
+    is_over_share: bool,
+    body: RequestBody,
+    /// Its client sends no body until it is told to.
+    asked_first: bool,
+    open: OpenRequest,
+}
+
+impl Received {
+    pub fn new(
+        job: Result<Job, Problem>,
+        body: Incoming,
+        asked_first: bool,
+        mut open: OpenRequest,
+    ) -> Box<Self> {
+        open.hold(if let Ok(Job::Fleet(.., head)) = &job { head.query.len() } else { 0 });
+        let body = match &job {
+            // HTTP/2 would go on taking it in, for nobody.
+            Ok(job) if !job.takes_a_body() => Either::Right(Full::default()),
+            _ => Either::Left(body::Tallied(body, open.connection().clone())),
+        };
+        let is_over_share = job.as_ref().is_err_and(Problem::is_over_share);
+        // A problem may quote the whole head, and its reply does not.
+        let job = job.map_err(|problem| Box::new(problem.into_reply()));
+        Box::new(Received { job, is_over_share, body, asked_first, open })
+    }
+}
+
+impl Admission {
+    pub fn new(node: Node) -> Self {
+        Self { routes: Routes::new(node), refused_heads: Semaphore::new(MAX_REFUSED_HEADS) }
+    }
+
+    /// Charges a request's head to the account, and returns the holder that pays for the rest of it.
+    pub fn charge(&self, open: &mut OpenRequest, account: &Account) -> Result<Holder, Failure> {
+        let holder = self.routes.node.memory().holder(account);
+        open.charge_to(&holder)?;
+        Ok(holder)
+    }
+
+    /// Asks the node whether SQL is surplus. [`Self::answer`] acts on that.
+    pub fn begin_attempt(&self, account: &Account) -> Attempt {
+        self.routes.node.begin_attempt(account)
+    }
+
+    /// An error is for HTTP/2 to refuse the request with.
+    pub async fn answer(&self, mut received: Box<Received>) -> Result<Reply, h2::Error> {
+        let _place = (received.is_over_share && received.open.connection().is_multiplexed())
+            .then(|| self.refused_heads.try_acquire().map_err(|_| self.refuse_stream()))
+            .transpose()?;
+        if let Ok(Job::Sql(pass, head)) = &received.job
+            && head.attempt.is_surplus()
+            && let Err(problem) = pass_if_a_step(
+                &head.attempt,
+                &pass.holder,
+                received.open.connection(),
+                &mut received.body,
+            )
+            .await
+        {
+            if let Problem::Surplus = problem {
+                if head.is_http2 {
+                    return Err(self.refuse_stream());
+                }
+                // No longer, since a client that gave up would have to connect again.
+                sleep(REFUSAL_DELAY).await;
+            }
+            received.job = Err(Box::new(problem.into_reply()));
+        }
+        // Boxed, so that a surplus request has no room for it.
+        Ok(Box::pin(self.work_on(*received)).await)
+    }
+
+    fn refuse_stream(&self) -> h2::Error {
+        self.routes.errors.count(StatusCode::TOO_MANY_REQUESTS);
+        h2::Reason::REFUSED_STREAM.into()
+    }
+
+    async fn work_on(&self, received: Received) -> Reply {
+        let Received { job, mut is_over_share, mut body, asked_first, open } = received;
+        let arrived = Instant::now();
+        let (refusal, is_body_late) = match job {
+            Ok(job) => match self.routes.run(job, &mut body, open.connection()).await {
+                Ok(reply) => return open.until_sent(reply),
+                Err(late @ Problem::BodyTooSlow) => (late.into_reply(), true),
+                Err(problem) => {
+                    is_over_share = problem.is_over_share();
+                    (problem.into_reply(), false)
+                }
+            },
+            Err(refusal) => (*refusal, false),
+        };
+        if !(body.is_end_stream() || asked_first || is_body_late) {
+            body::discard(&mut body, refusal.status()).await;
+        }
+        if is_over_share {
+            // HTTP/2 would take in more of it meanwhile.
+            drop(body);
+            // The least that the node waits with one of its own, which is thus not delayed again.
+            sleep_until(arrived + REFUSAL_DELAY * 4 / 5).await;
+        }
+        self.routes.errors.count(refusal.status());
+        open.until_sent(refusal)
+    }
+}
+
+/// Reads a surplus request's body, to learn whether the node [admits](Attempt::admits) it all the same.
+/// If so, `body` is as if it had not been read.
+async fn pass_if_a_step(
+    attempt: &Attempt,
+    holder: &Holder,
+    connection: &Connection,
+    body: &mut RequestBody,
+) -> Result<(), Problem> {
+    let mut charge = holder.charge(Use::Requests, 0);
+    let read = timeout(REFUSAL_DELAY, body::collect(connection, body, &mut charge)).await;
+    let bytes = match read {
+        // That is final only once its key is bound.
+        Err(_) | Ok(Err(Problem::TooLargeForNode)) => return Err(Problem::Surplus),
+        Ok(read) => read?,
+    };
+    if !attempt.admits(&bytes) {
+        return Err(Problem::Surplus);
+    }
+    *body = Either::Right(Full::new(bytes));
+    Ok(())
+}

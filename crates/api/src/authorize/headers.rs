@@ -1,0 +1,60 @@
+//! Reading and checking the request headers that Roost defines.
+
+use http::{HeaderMap, HeaderName, HeaderValue};
+
+use crate::base::access::Access;
+use crate::base::limits::MAX_KEY_BYTES;
+use crate::base::problem::Problem;
+use crate::token::UnixTime;
+
+// Gains a write that can be sent again and applies once. What a key costs by itself was not
+// measured. Off because only the client knows which requests are copies of one. Send it with every
+// write that you may retry, as the Python client does. No journal entry covers it as a whole;
+// journal/security.md says whose a key is.
+pub static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+// Gains that no copy which a proxy holds back can outlive its key; there is no figure to measure.
+// Off because it needs a client whose clock is right. If yours is, send it with every key. See
+// journal/bugs/copy_outlives_key.md.
+static ROOST_NOT_AFTER: HeaderName = HeaderName::from_static("roost-not-after");
+// `strict` gains reads that trust no clock. Off because each then waits for a write to the bucket;
+// that wait was not measured by itself. Send it if the nodes' clocks may stop, or differ in rate by
+// a tenth. No journal entry covers the choice; journal/model.md checks both kinds of read.
+static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
+
+/// libSQL's Rust client sends it, and so do the Python and npm packages that wrap that client.
+static LIBSQL_CLIENT: HeaderName = HeaderName::from_static("x-libsql-client-version");
+
+/// Each caller has keys of its own, so guessing another's gets it no reply and spoils no request.
+pub fn idempotency_key(headers: &HeaderMap, access: &Access) -> Result<Option<String>, Problem> {
+    let mut values = headers.get_all(&IDEMPOTENCY_KEY).iter();
+    match (values.next().map(HeaderValue::to_str), values.next()) {
+        (None, _) => Ok(None),
+        (Some(Ok(key)), None) if (1..=MAX_KEY_BYTES).contains(&key.len()) => {
+            Ok(Some(access.own_key(key)))
+        }
+        _ => Err(Problem::BadKey),
+    }
+}
+
+/// A copy that was held back until its key had expired would apply again. Only its sender knows its age.
+pub fn check_in_time(headers: &HeaderMap) -> Result<(), Problem> {
+    let Some(value) = headers.get(&ROOST_NOT_AFTER) else { return Ok(()) };
+    let last =
+        value.to_str().ok().and_then(|text| text.parse().ok()).ok_or(Problem::BadNotAfter)?;
+    let UnixTime(now) = UnixTime::now();
+    if now > last { Err(Problem::TooLate { now }) } else { Ok(()) }
+}
+
+/// That client fails to parse a whole reply if there is an infinity in it.
+pub fn is_rust_client(headers: &HeaderMap) -> bool {
+    headers.get(&LIBSQL_CLIENT).is_some_and(|name| name.as_bytes().starts_with(b"libsql-remote-"))
+}
+
+/// A misspelt value is refused, since ignoring it would silently give a weaker read.
+pub fn is_strict(headers: &HeaderMap) -> Result<bool, Problem> {
+    match headers.get(&ROOST_READ) {
+        None => Ok(false),
+        Some(mode) if mode.as_bytes().eq_ignore_ascii_case(b"strict") => Ok(true),
+        Some(_) => Err(Problem::BadReadMode),
+    }
+}

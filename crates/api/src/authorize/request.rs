@@ -1,0 +1,133 @@
+//! From one HTTP request to its reply, in two steps.
+//!
+//! [`Authorizer::receive`] never waits. It checks the token, takes what is needed out of the head and
+//! drops the rest, and has the request charged to someone. So whatever waits, on any route, is paid for.
+//! [`Authorizer::answer`] runs in the request's own task, and passes it on to admission.
+
+use std::sync::Arc;
+
+use http::Version;
+use http::header::EXPECT;
+use http::request::Parts;
+use hyper::body::Incoming;
+use roost_format::DatabaseName;
+use roost_hrana::Endpoint;
+use roost_node::Account;
+use serde_json::json;
+
+use super::authorizer::Authorizer;
+use super::headers::{check_in_time, idempotency_key, is_rust_client, is_strict};
+use super::origins::{self, Origin};
+use super::paths::Route;
+use super::socket;
+use crate::admit::admission::Received;
+use crate::base::access::{Access, Denied};
+use crate::base::connections::{Connection, OpenRequest};
+use crate::base::job::{FleetHead, Job, Operation, Pass, ROOST_ROUTE, SqlHead};
+use crate::base::problem::Problem;
+use crate::base::reply::{Reply, json_reply};
+
+/// A request between its two steps.
+pub struct Judged {
+    received: Box<Received>,
+    /// The allowed site whose page sent it, if any.
+    origin: Option<Arc<Origin>>,
+}
+
+impl Authorizer {
+    pub fn receive(
+        &self,
+        request: http::Request<Incoming>,
+        connection: &Arc<Connection>,
+    ) -> Judged {
+        let (head, body) = request.into_parts();
+        let asked_first = head.headers.contains_key(EXPECT);
+        let mut open = connection.begin_request();
+        let origin = self.origins.iter().find(|origin| origin.has_sent(&head)).cloned();
+        let job = self.judge(head, origin.is_some(), &mut open);
+        Judged { received: Received::new(job, body, asked_first, open), origin }
+    }
+
+    /// An error is for HTTP/2 to refuse the request with.
+    pub async fn answer(&self, request: Judged) -> Result<Reply, h2::Error> {
+        let mut reply = self.admission.answer(request.received).await?;
+        if let Some(origin) = request.origin {
+            origin.disclose(reply.headers_mut());
+        }
+        Ok(reply)
+    }
+
+    fn judge(
+        &self,
+        head: Parts,
+        is_from_allowed_site: bool,
+        open: &mut OpenRequest,
+    ) -> Result<Job, Problem> {
+        match (origins::is_preflight(&head), is_from_allowed_site) {
+            (true, true) => {
+                let mut reply = json_reply(&json!({ "ok": true }));
+                origins::grant_preflight(reply.headers_mut());
+                return Ok(Job::Answered(reply));
+            }
+            (true, false) => return Err(Denied::ForeignOrigin.into()),
+            (false, true) => {}
+            (false, false) => self.guard.check_sender(&head)?,
+        }
+        check_in_time(&head.headers)?;
+        let (headers, connection) = (&head.headers, open.connection().clone());
+        let access = |database: Option<&DatabaseName>| {
+            let access = self.guard.admit_bearer(headers, connection.client())?;
+            access.stands(&self.node, database)?;
+            Ok::<_, Problem>(access.after_pauses(connection.pauses()))
+        };
+        type Needs = fn(&Access, &DatabaseName) -> Result<Account, Denied>;
+        let mut pass = |name: DatabaseName, needs: Needs| {
+            let access = access(Some(&name))?;
+            let holder = self.admission.charge(open, &needs(&access, &name)?)?;
+            Ok::<_, Problem>(Pass { access, holder })
+        };
+        Ok(match Route::find(&head.method, head.uri.path())? {
+            Route::Hrana(name, endpoint) => {
+                let pass = pass(name, Access::read)?;
+                let account = pass.holder.account();
+                let sql = SqlHead {
+                    endpoint,
+                    idempotency_key: idempotency_key(headers, &pass.access)?,
+                    strict: is_strict(headers)?,
+                    wants_route: headers.contains_key(&ROOST_ROUTE),
+                    finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
+                    is_http2: head.version == Version::HTTP_2,
+                    attempt: self.admission.begin_attempt(account),
+                };
+                Job::Sql(pass, sql)
+            }
+            Route::Describe(name) if socket::is_asked_for(&head) => {
+                Job::Answered(socket::accept(name, head, &connection)?)
+            }
+            Route::Describe(name) => Job::Describe(pass(name, Access::read)?),
+            Route::Whole(operation, name) => {
+                let pass = match operation {
+                    Operation::Export | Operation::Fork => pass(name, Access::read),
+                    Operation::Delete | Operation::DeleteAt(_) | Operation::Import => {
+                        pass(name, Access::replace)
+                    }
+                }?;
+                let key = idempotency_key(headers, &pass.access)?;
+                Job::Whole(pass, operation, key)
+            }
+            Route::Fleet(route) => {
+                let access = access(None)?;
+                route.check(&head.method, &access)?;
+                connection.belongs_to(&access.fleet_account().tenant);
+                let query = head.uri.query().unwrap_or_default().to_owned();
+                let key = idempotency_key(headers, &access)?;
+                Job::Fleet(access, route, FleetHead { method: head.method.clone(), query, key })
+            }
+            Route::Console(file) => Job::Answered(file.reply()),
+            Route::Ready if !self.node.is_ready() => return Err(Problem::NotReady),
+            Route::Ready | Route::Health | Route::Version => {
+                Job::Answered(json_reply(&json!({ "ok": true })))
+            }
+        })
+    }
+}

@@ -1,0 +1,110 @@
+//! What is kept of a request's head. `authorize` makes a [`Job`], `admit` holds it and `route` does it.
+
+use http::{HeaderName, Method};
+use roost_format::{DatabaseName, Tenant, TokenId, TxId};
+use roost_hrana::Endpoint;
+use roost_node::Attempt;
+use roost_protocol::scheduler::memory::Holder;
+
+use super::access::{Access, Denied};
+use super::reply::Reply;
+
+// Gains a hint that saves a hop: with every request sent to its owner, one cost 225 µs of CPU in
+// place of 276 (one run, on a patched node). Off because it is of no use behind a load balancer.
+// Send it from a client that can reach each node. See journal/cpu-per-request.md.
+pub static ROOST_ROUTE: HeaderName = HeaderName::from_static("roost-route");
+
+pub enum Job {
+    Answered(Reply),
+    Sql(Pass, SqlHead),
+    Describe(Pass),
+    /// With its idempotency key.
+    Whole(Pass, Operation, Option<String>),
+    Fleet(Access, FleetRoute, FleetHead),
+}
+
+/// A token's admission to one database.
+pub struct Pass {
+    pub access: Access,
+    pub holder: Holder,
+}
+
+pub struct SqlHead {
+    pub endpoint: Endpoint,
+    pub idempotency_key: Option<String>,
+    pub strict: bool,
+    pub wants_route: bool,
+    pub finite_floats: bool,
+    pub is_http2: bool,
+    pub attempt: Attempt,
+}
+
+impl Job {
+    pub fn takes_a_body(&self) -> bool {
+        matches!(
+            self,
+            Self::Sql(..)
+                | Self::Whole(_, Operation::Import | Operation::Fork, _)
+                | Self::Fleet(.., FleetHead { method: Method::PUT | Method::PATCH, .. })
+        )
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Operation {
+    Delete,
+    DeleteAt(TxId),
+    Export,
+    Import,
+    Fork,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum FleetRoute {
+    List,
+    Record(DatabaseName),
+    Nodes,
+    Metrics,
+    Quarantine,
+    /// A crash's id, a sender, or `all`.
+    Lift(Box<str>),
+    Rules(RuleRoute),
+}
+
+pub struct FleetHead {
+    pub method: Method,
+    pub query: String,
+    pub key: Option<String>,
+}
+
+impl FleetRoute {
+    pub fn check(&self, method: &Method, access: &Access) -> Result<(), Denied> {
+        match self {
+            Self::Metrics => access.metrics(),
+            _ if method.is_safe() => access.admin(),
+            _ => access.operate(),
+        }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum RuleRoute {
+    Tenants,
+    Tenant(Tenant),
+    Suspension(Tenant),
+    Quota(Tenant),
+    Recount(Tenant),
+    Revocations,
+    Revocation(TokenId),
+}
+
+impl RuleRoute {
+    pub fn allowed_methods(&self) -> &'static str {
+        match self {
+            Self::Tenants | Self::Tenant(_) | Self::Revocations => "GET, HEAD",
+            Self::Suspension(_) | Self::Revocation(_) => "PUT, DELETE",
+            Self::Quota(_) => "PUT, PATCH, DELETE",
+            Self::Recount(_) => "POST",
+        }
+    }
+}

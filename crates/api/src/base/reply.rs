@@ -1,0 +1,27 @@
+//! The type of every reply, and the two plain ways to make one.
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, Response};
+use http_body_util::{Either, Full, StreamBody};
+use hyper::body::Frame;
+use roost_node::Failure;
+use serde::Serialize;
+
+/// Exactly this, with no charset, or the JavaScript client drops an error's code.
+pub const JSON: &str = "application/json";
+
+/// Only a file or a long reply is sent in pieces.
+pub type Reply = Response<Either<Full<Bytes>, StreamBody<Frames>>>;
+type Frames = BoxStream<'static, Result<Frame<Bytes>, Failure>>;
+
+pub fn json_reply(value: &impl Serialize) -> Reply {
+    reply(JSON, serde_json::to_vec(value).expect("our replies have only string keys").into())
+}
+
+pub fn reply(content_type: &'static str, body: Bytes) -> Reply {
+    let mut reply = Response::new(Either::Left(Full::new(body)));
+    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    reply
+}

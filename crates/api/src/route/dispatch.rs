@@ -1,0 +1,32 @@
+//! Hands a job to the route that does it.
+
+use std::sync::Arc;
+
+use super::routes::Routes;
+use crate::base::body::RequestBody;
+use crate::base::connections::Connection;
+use crate::base::job::Job;
+use crate::base::problem::Problem;
+use crate::base::reply::Reply;
+
+impl Routes {
+    pub async fn run(
+        &self,
+        job: Job,
+        body: &mut RequestBody,
+        connection: &Arc<Connection>,
+    ) -> Result<Reply, Problem> {
+        match job {
+            Job::Answered(reply) => Ok(reply),
+            Job::Sql(pass, head) => self.hrana(pass, head, body, connection).await,
+            // Boxed, so that its size is not added to that of every request's task.
+            Job::Describe(pass) => Box::pin(self.describe(pass)).await,
+            Job::Whole(pass, operation, key) => {
+                Box::pin(self.whole(pass, operation, key.as_deref(), body, connection)).await
+            }
+            Job::Fleet(access, route, head) => {
+                Box::pin(self.about_fleet(&access, route, &head, body, connection)).await
+            }
+        }
+    }
+}

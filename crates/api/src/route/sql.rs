@@ -1,0 +1,84 @@
+//! The routes to one database's owner: running SQL, and describing the database.
+
+use http::{HeaderValue, StatusCode};
+use roost_hrana::{Endpoint, with_finite_floats};
+use roost_node::{Account, Failure, Request};
+use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
+use serde_json::json;
+use tokio::time::{Instant, sleep_until};
+
+use super::routes::Routes;
+use crate::base::body::{self, RequestBody, drop_rest};
+use crate::base::connections::Connection;
+use crate::base::job::{Pass, ROOST_ROUTE, SqlHead};
+use crate::base::problem::Problem;
+use crate::base::reply::{JSON, Reply, json_reply, reply};
+
+const JSON_LINES: &str = "application/x-ndjson";
+
+impl Routes {
+    pub async fn hrana(
+        &self,
+        pass: Pass,
+        head: SqlHead,
+        body: &mut RequestBody,
+        connection: &Connection,
+    ) -> Result<Reply, Problem> {
+        let Pass { access, holder } = pass;
+        let SqlHead {
+            endpoint, idempotency_key, strict, wants_route, finite_floats, attempt, ..
+        } = head;
+        let account @ Account { tenant, database: name } = holder.account();
+        let arrived = Instant::now();
+        let read = self.count_while(account, body::read(&holder, connection, body)).await;
+        if let Err(refusal @ Problem::Node(Failure::Overloaded(_))) = read {
+            drop_rest(body, StatusCode::TOO_MANY_REQUESTS).await;
+            sleep_until(arrived + REFUSAL_DELAY).await;
+            attempt.end();
+            return Err(refusal);
+        }
+        if let Err(Problem::TooLargeForNode) = read {
+            drop_rest(body, StatusCode::PAYLOAD_TOO_LARGE).await;
+            self.confirm(&access, Some(name)).await?;
+            let key = idempotency_key.as_deref();
+            return Err(Box::pin(self.node.refuse_body(account, access.caller(), key))
+                .await
+                .into());
+        }
+        let (body, _charge) = read?;
+        let body = if finite_floats { with_finite_floats(body) } else { body };
+        self.confirm(&access, Some(name)).await?;
+        let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
+        let (tenant, caller) = (tenant.clone(), access.caller());
+        let request =
+            Request { name: name.clone(), tenant, caller, endpoint, body, idempotency_key, strict };
+        let answer = self.node.request(request).await;
+        attempt.end();
+        let mut reply = reply(content_type, body::hold(&holder, answer?)?);
+        if wants_route && let Some(nodes) = self.node.way_to(name) {
+            reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
+        }
+        Ok(body::in_pieces(holder, reply))
+    }
+
+    pub async fn describe(&self, Pass { access, holder }: Pass) -> Result<Reply, Problem> {
+        let account @ Account { database: name, .. } = holder.account();
+        self.node.count_request(account).await?;
+        self.confirm(&access, Some(name)).await?;
+        let found = self.node.describe(account).await?;
+        let Some(found) = found else { return Err(Failure::no_database(name).into()) };
+        Ok(json_reply(&json!({
+            "name": name,
+            "owner": found.owner,
+            "epoch": found.epoch,
+            "txid": found.txid,
+            "size_bytes": found.size_bytes,
+        })))
+    }
+}
+
+/// A node's name may be any text, so each is given as a tag.
+fn route(nodes: [String; 2]) -> HeaderValue {
+    let [here, home] = nodes.map(|node| blake3::hash(node.as_bytes()).to_hex());
+    format!("{here:.16} {home:.16}").try_into().expect("hexadecimal digits and a space")
+}
