@@ -208,7 +208,7 @@ one run of each side, and 2% is noise.
 | a scheduler of our own, below (3.5 and 6.2 ms) | 206 | 180 | |
 | the same, quicker to call for help (3.4 and 3.7 ms) | 198 | 184 | |
 
-- **The small things.** HTTP/2 replies that are ready together leave in one write (`api/src/cork.rs`). Spare blocks are kept in an array. Shares are found by hash.
+- **The small things.** HTTP/2 replies that are ready together leave in one write (`api/src/accept/cork.rs`). Spare blocks are kept in an array. Shares are found by hash.
   A thread takes the pooled connection that it used last, and SQLite counts its pages under no lock. The profile promised 8%, and they gave 2%: a wait for
   memory that is taken out of one function mostly turns up in the next that touches the same bytes.
 - **`Roost-Route`** tells a client that asks where a database's home is, and the Python client goes there with `direct=True`. The 18% is from the patched node,

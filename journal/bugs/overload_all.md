@@ -10,8 +10,8 @@ The profile shows no hot spot: what is kept for 3 s has left the processor's cac
 The first remedy, which closed whole connections with GOAWAY, made that worse. All of a connection's clients then came back in one burst, in which the lab's HTTP/2 library sends every head before any body.
 The node polled tens of thousands of requests that had no bodies, and stood idle between bursts. It also skipped a calm tenant's requests on the same connection, and did nothing for HTTP/1.
 
-**Fix.** That mechanism is gone. In a flood, throttled accounts share a fixed number of places, and a request that finds none is refused as soon as its body shows that it is no step of a transaction (`api/src/shedding.rs`).
-Over HTTP/2 the library forgets it at once, and only the frame that refuses it is held back for 4 s (`api/src/refusals.rs`). Over HTTP/1 it gets 429 after the usual delay.
+**Fix.** That mechanism is gone. In a flood, throttled accounts share a fixed number of places, and a request that finds none is refused as soon as its body shows that it is no step of a transaction (`protocol/src/scheduler/shedding.rs`).
+Over HTTP/2 the library forgets it at once, and only the frame that refuses it is held back for 4 s (`api/src/accept/refusals.rs`). Over HTTP/1 it gets 429 after the usual delay.
 
 One run each, on four cores of a machine whose other cores were busy. The small form has one node, 80 databases, a spike of 50 s from second 10, and 140 s in all. `capacity.py` gave 363 for it at `6eb8f3a`.
 

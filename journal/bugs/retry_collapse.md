@@ -21,7 +21,7 @@ Shedding played no part. A starved node is overwhelmed by 1,100 attempts a secon
 
 **Fix.** While most calls of accounts that are not throttled wait long at an owner, they pass a second window (`protocol/src/scheduler/cpu/window.rs`). It refuses nobody sooner than the first does.
 An answer reports the waits for all its turns. Both windows serve an old backlog newest first among the accounts that have not had their share. An owner that has just reported a wait is not pinged for an overdue call. Its watchers ping it as ever, and the trial for black holes is still sent.
-Of a connection's requests that wait for their bodies only one has a timer, until memory is short (`api/src/body.rs`).
+Of a connection's requests that wait for their bodies only one has a timer, until memory is short (`api/src/base/body.rs`).
 
 The small form is `peak-kill` with no victims and no kill, and a `load_spike`. All is on 8 cores of a machine whose other cores were building, one run each. Unless it says otherwise, the fix was in a build that also counted events. All were run before 5 and the two faults under **Attacked** were fixed.
 

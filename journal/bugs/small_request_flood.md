@@ -7,7 +7,7 @@
 **Cause.** Every request that was read became a task at once, in the runtime's own queue. That is served in order, and pings pass through it. Each connection read only so much at a time, but nothing bounded them together.
 A connection that closed woke all its requests at once, too.
 
-**Fix.** What a client can cause at will takes turns from a second `CpuQueue`, with a budget of 10 ms for each thread, fair by tenant and then by connection (`api/src/turns.rs`). A request that the node itself wakes
+**Fix.** What a client can cause at will takes turns from a second `CpuQueue`, with a budget of 10 ms for each thread, fair by tenant and then by connection (`api/src/accept/turns.rs`). A request that the node itself wakes
 goes round it, or it would hold a turn at SQL while it waited behind its own tenant's flood. The calm tenant then waited 0.2 and 1.0 s, in two runs beside other work.
 
 Pings still share the request threads. Answering them elsewhere would hide a node whose request threads are stuck, which only that silence shows.
@@ -15,7 +15,7 @@ WebSockets take turns too, which no script floods. Not paced: the body of an HTT
 
 A flood's surplus is [shed](overload_all.md).
 
-**Test.** The three in `api/src/turns.rs`, which count tasks and read no clock. Each fails with its part switched off, as the script does without the fix.
+**Test.** The three in `api/src/accept/turns.rs`, which count tasks and read no clock. Each fails with its part switched off, as the script does without the fix.
 
 **Cost.** Two more allocations for each HTTP/2 request, and a lock and two readings of the clock for each turn. That was not measured.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The bound cut whoever came last.
 
-**Fix.** The bound on streams is gone. A stream that a tenant pays for is bounded by that tenant's share. The others are charged to their connections, and the largest holder is cut (`api/src/connections.rs`).
+**Fix.** The bound on streams is gone. A stream that a tenant pays for is bounded by that tenant's share. The others are charged to their connections, and the largest holder is cut (`api/src/base/connections.rs`).
 
 **Test.** `a_stranger_who_leaves_replies_unread_is_cut_and_a_busier_proxy_is_not`.
 

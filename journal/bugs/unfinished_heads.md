@@ -6,7 +6,7 @@
 
 **Cause.** Nothing that the HTTP/2 library held was charged to anyone.
 
-**Fix.** A meter (`api/src/http2.rs`) follows the frames' headers in both directions. It charges the connection for its buffers, an unfinished head, the most streams that it has had, its resets and its unread answers. Each poll reads only so much, so
+**Fix.** A meter (`api/src/accept/http2.rs`) follows the frames' headers in both directions. It charges the connection for its buffers, an unfinished head, the most streams that it has had, its resets and its unread answers. Each poll reads only so much, so
 requests cannot pile up inside the library. When connections hold a quarter of the ledger, the largest holder's are cut ([streams_cut](streams_cut.md)). TLS handshakes and WebSockets with no hello are charged in the same way.
 
 **Test.** `a_head_is_charged_until_it_ends_however_its_bytes_are_cut`.

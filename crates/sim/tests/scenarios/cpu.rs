@@ -27,10 +27,10 @@ const OWNER: Machine = Machine(0);
 const QUICK: u64 = 1_000;
 const SLOW: u64 = 100_000;
 const ENDLESS: u64 = 1 << 60;
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Databases stay where they are, however busy.
-fn fixed() -> Config {
+pub fn fixed() -> Config {
     Config { rebalance: false, ..config() }
 }
 
@@ -75,7 +75,7 @@ async fn beside<T>(load: impl Future, work: impl Future<Output = T>) -> T {
 }
 
 /// The longest that a small commit waits, of those made in the next few seconds.
-async fn neighbours_wait(stage: &Stage, database: usize) -> Duration {
+pub async fn neighbours_wait(stage: &Stage, database: usize) -> Duration {
     let (end, mut longest) = (stage.sim.now() + seconds(4), Duration::ZERO);
     while stage.sim.now() < end {
         longest = longest.max(stage.timed(stage.write(database, ROW)).await.1);

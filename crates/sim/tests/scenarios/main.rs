@@ -26,6 +26,7 @@ mod memory;
 mod merges;
 mod newer;
 mod overlaps;
+mod overload;
 mod partitions;
 mod parts;
 mod progress;

@@ -1,0 +1,181 @@
+//! Fleets that are offered more small commits than they can make, by clients that give up and retry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use roost_node::Request;
+use roost_sim::check::Moment;
+use roost_sim::clients::Manner;
+use roost_sim::world::{Dropped, Machine};
+use roost_sim::{CpuCost, Fleet, Process};
+use serde_json::{Value, json};
+
+use crate::cpu::{ATTEMPT_TIMEOUT, fixed, neighbours_wait};
+use crate::stage::{ROUND_TRIP, Stage, pipeline, play_seeds, seconds};
+
+const DATABASES: usize = 60;
+/// After so many attempts a client gives its commit up.
+const ATTEMPTS: usize = 10;
+/// About twenty times a real machine's, so that a few hundred commits a second fill a node.
+const COST: CpuCost = CpuCost {
+    per_poll: Duration::from_micros(200),
+    per_stopwatch_reading: Duration::from_micros(250),
+};
+/// With it, a node that lets 7,500 attempts a second wait has no time left, and one that sheds them has.
+const FLOOD_COST: CpuCost = CpuCost {
+    per_poll: Duration::from_micros(65),
+    per_stopwatch_reading: Duration::from_micros(200),
+};
+
+/// Agents that each commit one row under a key of their own, through any node.
+#[derive(Clone)]
+struct Agents {
+    stage: Stage,
+    attempt_timeout: Duration,
+    commits: Arc<Mutex<Vec<Commit>>>,
+}
+
+struct Commit {
+    sent: Duration,
+    acknowledged: Option<Duration>,
+}
+
+async fn prepare(stage: &Stage, cost: CpuCost) {
+    stage.write_all(DATABASES, Manner::DOGGED).await;
+    join_all((0..DATABASES).map(|database| stage.run(database, &["CREATE TABLE notes (n)"]))).await;
+    stage.network.set_dropped_calls(Dropped::Reported);
+    stage.running().into_iter().for_each(|node| stage.host(node).unwrap().set_cpu_cost(cost));
+}
+
+fn insert(database: usize, number: usize) -> Request {
+    let sql = format!("INSERT INTO notes VALUES ({number})");
+    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]});
+    let idempotency_key = Some(format!("note-{number}"));
+    Request { idempotency_key, ..pipeline(database, body.to_string()) }
+}
+
+/// Whether one attempt is acknowledged before its client gives up on it.
+async fn attempt(stage: &Stage, via: Machine, request: &Request, timeout: Duration) -> bool {
+    let Some(Ok(reply)) = stage.sim.within(timeout, stage.request(via, request.clone())).await
+    else {
+        return false;
+    };
+    let reply: Value = serde_json::from_slice(&reply).unwrap();
+    assert_eq!(reply["results"][0]["type"], "ok", "{reply}");
+    true
+}
+
+impl Agents {
+    async fn new(stage: &Stage, attempt_timeout: Duration) -> Self {
+        prepare(stage, COST).await;
+        Self { stage: stage.clone(), attempt_timeout, commits: Arc::default() }
+    }
+
+    async fn commit(self) {
+        let Self { stage, attempt_timeout, commits } = &self;
+        let (dice, number) = (stage.sim.dice(), commits.lock().len());
+        commits.lock().push(Commit { sent: stage.sim.now(), acknowledged: None });
+        let request = insert(dice.among(0..DATABASES), number);
+        for _ in 0..ATTEMPTS {
+            if attempt(stage, dice.pick(&stage.running()), &request, *attempt_timeout).await {
+                commits.lock()[number].acknowledged = Some(stage.sim.now());
+                return;
+            }
+        }
+    }
+
+    /// The goodput with clients that wait for their answers, and are enough to keep every node busy.
+    async fn capacity_per_s(&self) -> f64 {
+        let sim = &self.stage.sim;
+        let (from, to) = (sim.now() + seconds(1), sim.now() + seconds(3));
+        let client = async |_| {
+            while sim.now() < to {
+                self.clone().commit().await;
+            }
+        };
+        join_all((0..200).map(&client)).await;
+        self.goodput_per_s(from, to)
+    }
+
+    /// Begins commits at a fixed rate, whatever becomes of them. Returns the goodput meanwhile.
+    async fn offer(&self, per_s: f64, time: Duration) -> f64 {
+        let (sim, began) = (&self.stage.sim, self.stage.sim.now());
+        while sim.now() < began + time {
+            sim.spawn(Process::WORLD, None, self.clone().commit().boxed());
+            sim.sleep(seconds(1).div_f64(per_s)).await;
+        }
+        self.goodput_per_s(began, sim.now())
+    }
+
+    fn goodput_per_s(&self, from: Duration, to: Duration) -> f64 {
+        let commits = self.commits.lock();
+        let times = commits.iter().filter_map(|commit| commit.acknowledged);
+        times.filter(|at| (from..to).contains(at)).count() as f64 / (to - from).as_secs_f64()
+    }
+
+    /// Of the commits first sent in the last `time`. One that is unanswered has waited until now.
+    fn longest_recent_wait(&self, time: Duration) -> Duration {
+        let (now, commits) = (self.stage.sim.now(), self.commits.lock());
+        let recent = commits.iter().filter(|commit| commit.sent + time >= now);
+        recent.map(|commit| commit.acknowledged.unwrap_or(now) - commit.sent).max().unwrap()
+    }
+}
+
+/// Without shedding the neighbour waits for seconds.
+#[test]
+fn a_flood_of_retries_is_shed_while_a_neighbour_is_served() {
+    play_seeds(1, 3, fixed(), async |stage| {
+        prepare(&stage, FLOOD_COST).await;
+        let owner = stage.owner(0);
+        let neighbour = (1..DATABASES).find(|&database| stage.owner(database) == owner).unwrap();
+        // The first wave is enough to be known as a flood. The second would swamp the node.
+        for wave in [0..7_500, 7_500..22_500] {
+            let gap = ATTEMPT_TIMEOUT / wave.len() as u32;
+            for client in wave {
+                let own = stage.clone();
+                let commit_for_ever = async move {
+                    for number in (client..).step_by(22_500) {
+                        let request = insert(0, number);
+                        while !attempt(&own, owner, &request, ATTEMPT_TIMEOUT).await {}
+                    }
+                };
+                stage.sim.spawn(Process::WORLD, None, commit_for_ever.boxed());
+                stage.sim.sleep(gap).await;
+            }
+            stage.sim.sleep(seconds(4)).await;
+        }
+        let wait = stage.sim.within(seconds(5), neighbours_wait(&stage, neighbour)).await;
+        assert!(wait.is_some_and(|wait| wait < ROUND_TRIP * 3), "the neighbour waited {wait:?}");
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+        assert!(stage.sim.times_reached(Fleet::SHED) > 10_000);
+    });
+}
+
+#[test]
+fn goodput_holds_at_one_and_a_half_times_capacity() {
+    play_seeds(1, 3, fixed(), async |stage| {
+        let agents = Agents::new(&stage, ATTEMPT_TIMEOUT).await;
+        let capacity = agents.capacity_per_s().await;
+        let goodput = agents.offer(1.5 * capacity, seconds(10)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+        assert!(goodput > 0.8 * capacity, "goodput fell to {goodput:.0} of {capacity:.0} a second");
+    });
+}
+
+/// The retries alone keep the nodes busy for good. See `journal/one-way-in.md`.
+#[test]
+#[should_panic(expected = "the fleet has not recovered")]
+fn a_fleet_recovers_from_three_times_capacity_with_attempts_of_a_second() {
+    play_seeds(1, 3, fixed(), async |stage| {
+        let agents = Agents::new(&stage, seconds(1)).await;
+        let capacity = agents.capacity_per_s().await;
+        agents.offer(3.0 * capacity, seconds(20)).await;
+        agents.offer(0.5 * capacity, seconds(30)).await;
+        let wait = agents.longest_recent_wait(seconds(5));
+        assert!(wait < seconds(1), "the fleet has not recovered: a commit waited {wait:?}");
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+    });
+}
