@@ -29,4 +29,5 @@ A write with `RETURNING` has made all its changes before its first row. The one 
 A JavaScript string that is cut inside an emoji is sent with half a surrogate pair. That failed the parse of the whole message, and so closed a socket with all its streams.
 The argument is now read as invalid, and fails when it is bound.
 
-**Left as it is.** SQLite stores U+FFFE and U+FFFF as U+FFFD in a UTF-16 database, which only an import can make.
+SQLite stores U+FFFE and U+FFFF as U+FFFD in a UTF-16 database, which only an import can make. There an argument or a statement that has one fails.
+A patch could keep them, but an index on an expression would then differ from the one that stock SQLite builds. Text that SQL itself computes, as with `char(65535)`, is left to SQLite.

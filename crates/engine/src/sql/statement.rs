@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 
-use roost_hrana::{Effect, Error, NamedArg, RowError, Rows, TooLarge, Value, ValueRef};
+use roost_hrana::{Effect, Error, NamedArg, RowError, Rows, TooLarge, UNSENDABLE, Value, ValueRef};
 
 use super::errors::may_leave_a_trace;
 use super::kind::{after_begin_readonly, begins_read_only};
@@ -12,6 +12,7 @@ use crate::BadRequest;
 use crate::vfs::{self, Connection, SqliteError, Statement, codes};
 
 pub const NO_STATEMENT: &str = "SQL_NO_STATEMENT";
+const ALTERED_BY_UTF_16: &str = "U+FFFE or U+FFFF, which SQLite cannot put in a UTF-16 database";
 const FEW_PARAMETERS: usize = 64;
 
 #[derive(Debug)]
@@ -155,6 +156,9 @@ pub fn bind(
         let given = args.len().max(named.len());
         return Err(mismatch(format!("{given} arguments were given for {count} parameters")));
     }
+    if is_altered_by_encoding(statement.connection(), statement.sql())? {
+        return Err(invalid(UNSENDABLE, format!("the SQL has {ALTERED_BY_UTF_16}")));
+    }
     let mut used = vec![false; named.len()];
     for index in 0..count {
         let name = if named.is_empty() { None } else { parameter_name(statement, index)? };
@@ -167,7 +171,16 @@ pub fn bind(
                 .get(index)
                 .ok_or_else(|| mismatch(format!("parameter {} has no argument", index + 1)))?,
         };
-        if let Value::Invalid(invalid) = value {
+        let fault = match value {
+            Value::Invalid(invalid) => Some(invalid.to_string()),
+            Value::Text(text)
+                if is_altered_by_encoding(statement.connection(), text.as_bytes())? =>
+            {
+                Some(format!("text with {ALTERED_BY_UTF_16}"))
+            }
+            _ => None,
+        };
+        if let Some(invalid) = fault {
             let name = name.map_or_else(|| (index + 1).to_string().into(), String::from_utf8_lossy);
             return Err(mismatch(format!("the argument for parameter {name:.80} is {invalid}")));
         }
@@ -177,6 +190,14 @@ pub fn bind(
         Some(unused) => Err(mismatch(format!("no parameter is named {:?}", named[unused].name))),
         None => Ok(()),
     }
+}
+
+/// SQLite turns U+FFFE and U+FFFF into U+FFFD when it converts text for a database in UTF-16.
+fn is_altered_by_encoding(connection: &Connection, text: &[u8]) -> Result<bool, SqliteError> {
+    let is_at_risk = |it: &[u8]| matches!(it, [0xef, 0xbf, 0xbe | 0xbf]);
+    // `PRAGMA encoding` would read the database, and so give an open transaction its snapshot.
+    let bytes_of_a_letter = || run_own(connection, "SELECT length(CAST('a' AS BLOB))");
+    Ok(text.contains(&0xef) && text.windows(3).any(is_at_risk) && bytes_of_a_letter()? == Some(2))
 }
 
 /// SQLite searches all the names for it, and [`find_named`] all the arguments. For thousands that takes

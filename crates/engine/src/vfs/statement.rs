@@ -119,10 +119,13 @@ impl Statement<'_> {
         self.compiled.as_mut().expect("present until dropped").kind = kind;
     }
 
-    pub fn into_sql(self) -> String {
+    pub fn sql(&self) -> &[u8] {
         // SAFETY: the statement is live, and keeps its text.
-        let sql = unsafe { text(ffi::sqlite3_sql(self.raw())) };
-        String::from_utf8_lossy(sql.unwrap_or_default()).into_owned()
+        unsafe { text(ffi::sqlite3_sql(self.raw())) }.unwrap_or_default()
+    }
+
+    pub fn into_sql(self) -> String {
+        String::from_utf8_lossy(self.sql()).into_owned()
     }
 
     pub fn is_readonly(&self) -> bool {

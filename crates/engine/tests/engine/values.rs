@@ -138,3 +138,30 @@ async fn an_imported_files_names_and_texts_are_not_altered() {
         assert_eq!(client.sql("SELECT x, 1 FROM t WHERE rowid = 3").await, ",1");
     }
 }
+
+#[tokio::test]
+async fn text_that_utf_16_would_alter_is_refused_there_and_nowhere_else() {
+    for (encoding, literal, argument, stored) in [
+        ("UTF-8", "", "", "\u{fffe}a\u{ffff}\u{feff}\u{fffd}"),
+        ("UTF-16le", UNSENDABLE, "ARGS_INVALID", "\u{feff}\u{fffd}"),
+    ] {
+        let file = file(&format!("PRAGMA encoding = '{encoding}'; CREATE TABLE t (x)"));
+        let mut client = TestDatabase::new().neighbour_from("wide", &file).client();
+        let insert = |text: &str| {
+            let args = [json!({"type": "text", "value": text})];
+            json!({"type": "execute", "stmt": {"sql": "INSERT INTO t VALUES (?)", "args": args}})
+        };
+        let requests = [
+            execute("BEGIN"),
+            execute("INSERT INTO t VALUES ('\u{fffe}')"),
+            insert("a\u{ffff}"),
+            insert("\u{feff}\u{fffd}"),
+            execute("COMMIT"),
+        ];
+        let results = client.send(&requests).await;
+        let codes =
+            Vec::from_iter(results.iter().map(|it| it["error"]["code"].as_str().unwrap_or("")));
+        assert_eq!(codes, ["", literal, argument, "", ""]);
+        assert_eq!(client.sql("SELECT group_concat(x, '') FROM t").await, stored);
+    }
+}
