@@ -89,3 +89,4 @@ About fifty scripts were run with the real clients against `d96828e8` and agains
 | A TEMP trigger, then a write through any view or other trigger | The trigger counted as used. |
 | A setting or a TEMP object, then an unrelated error | The state counted as used. |
 | `INSERT ... RETURNING` into a TEMP table | It was refused as unread. |
+| npm's `run()` of a `SELECT` that was prepared before the `BEGIN`, between two writes | It passed for a rollback by closing, and the second write committed alone. That client names itself, and never means its close as a rollback, so the read now fails for it. |

@@ -15,7 +15,7 @@ After a failed `commit()`, Python's client believed that its transaction was ope
 
 **What is left.** These send the same bytes as a harmless habit, so the server cannot tell them apart.
 
-- A read with a close, in a transaction that has written, is a rollback by closing. npm's `libsql` sends that for `run()` of a `SELECT` that was prepared before the `BEGIN`, and its later writes then commit by themselves. So do those of a program that catches the error of such a write and goes on.
+- A program that catches `STATEMENT_WITHOUT_EFFECT` inside its transaction and goes on has its later writes commit by themselves.
 - A setting or a TEMP trigger from an earlier pipeline, as in an interactive transaction, is dropped silently with the `COMMIT`.
 
 One harmless script is refused: a TEMP table that is only inserted into, so that its `CHECK` asserts something. It must end with a `DROP`.

@@ -120,6 +120,14 @@ test("npm's libsql commits all of a transaction or none", async () => {
   const early = db.prepare(sql);
   assert.throws(db.transaction(() => ["a", "b"].map((body) => early.run(body))), /prepared before the BEGIN/);
   assert.equal(db.inTransaction, false);
+  // A read would roll the first half back, and leave the second to commit by itself.
+  const read = db.prepare("SELECT count(*) FROM notes");
+  const halves = (between) => db.transaction(() => [db.prepare(sql).run("e"), between(), db.prepare(sql).run("f")]);
+  assert.throws(halves(() => read.run()), /prepared before the BEGIN/);
+  assert.deepEqual(await notes(other), []);
+  halves(() => [read.get(), read.all(), db.prepare("SELECT 1").run(), db.exec("SELECT 1")])();
+  assert.deepEqual(await notes(other), ["e", "f"]);
+  db.exec("DELETE FROM notes");
   db.transaction(() => ["c", "d"].map((body) => db.prepare(sql).run(body)))();
   assert.deepEqual(await notes(other), ["c", "d"]);
 });

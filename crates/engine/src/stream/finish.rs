@@ -166,6 +166,8 @@ pub fn run(
         let keys = ForeignKeys::new(baton.settings.keys_pragma(), request.expects_keys_off);
         let mut runner = Runner::new(&connection, status, lost_temp, is_fresh, &overran, keys);
         runner.refused = refused;
+        // The node that took the request sets this for that client.
+        runner.is_rust_client = request.finite_floats;
         if let (Hold::Connection { stream, .. }, true) = (request.baton.hold, is_fresh) {
             runner.was_reclaimed = ticket.shared.state.lock().streams.was_reclaimed(stream);
         }

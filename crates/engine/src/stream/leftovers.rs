@@ -57,6 +57,9 @@ pub struct Leftovers {
     /// This pipeline began the open transaction.
     began: bool,
     latest_savepoint: Place,
+    /// The client will go on with another stream as if it were this one, so its close is no rollback
+    /// that anybody chose. Its next writes would commit without those of the open transaction.
+    pub is_close_unasked: bool,
 }
 
 impl Leftovers {
@@ -133,7 +136,9 @@ impl Leftovers {
                     left == Leftover::Opening || left == Leftover::Uncommitted && place > latest
                 });
             }
-            _ if ran.writes => self.add(Leftover::Uncommitted, origin),
+            _ if ran.writes || self.is_close_unasked && !self.began => {
+                self.add(Leftover::Uncommitted, origin);
+            }
             Kind::Other | Kind::Pragma if ran.has_columns => {
                 self.remove(|left, _| left == Leftover::Opening);
             }

@@ -59,6 +59,8 @@ pub struct Runner<'a> {
     pub was_reclaimed: bool,
     /// An earlier run found that this statement comes to nothing. It fails, as do all behind it.
     pub refused: Option<Unkept>,
+    /// libSQL's Rust client closes its stream after any statement that was prepared before the BEGIN.
+    pub is_rust_client: bool,
     trace: Trace,
     leftovers: Leftovers,
     /// Its transaction was lost before the request came.
@@ -112,6 +114,7 @@ impl<'a> Runner<'a> {
             overran,
             was_reclaimed: false,
             refused: None,
+            is_rust_client: false,
             trace,
             leftovers: Leftovers::default(),
             came_lost: status == Status::LostTransaction,
@@ -134,6 +137,8 @@ impl<'a> Runner<'a> {
     ) -> Trace {
         let close = requests.iter().position(|request| matches!(request, StreamRequest::Close));
         let last = close.and_then(|close| requests[..close].iter().rposition(has_statements));
+        self.leftovers.is_close_unasked = self.is_rust_client
+            && matches!(requests, [.., StreamRequest::GetAutocommit, StreamRequest::Close]);
         for (index, request) in requests.iter().enumerate() {
             if !self.may_go_on(reply.bytes()) {
                 break;
