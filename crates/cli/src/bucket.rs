@@ -82,6 +82,16 @@ impl Place {
         bucket.unless_failing(work(&inspector)).await
     }
 
+    /// Fails unless the records here can tell which databases exist. Other damage to `fleet` does not
+    /// stop a command, which may be what its user needs to save the data.
+    pub(crate) async fn require_fleet(&self, inspector: &Inspector) -> Result<()> {
+        match inspector.check_fleet().await {
+            Ok(false) => Err(self.no_fleet()),
+            Err(damaged) if damaged.damage.is_of_version() => Err(damaged.into()),
+            Ok(true) | Err(_) => Ok(()),
+        }
+    }
+
     pub(crate) fn no_fleet(&self) -> Error {
         Error::failed(format!(
             "no fleet has ever run in {}; check the name and the prefix",

@@ -47,9 +47,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let query = ListingQuery { prefix, after: args.after, limit, deleted: args.deleted };
     if let Some((place, pace)) = args.direct.chosen() {
         let list = async |inspector: &Inspector| {
-            if inspector.check_fleet().await == Ok(false) {
-                return Err(place.no_fleet());
-            }
+            place.require_fleet(inspector).await?;
             let page = async |query: &ListingQuery| Ok(inspector.list(query).await);
             print(query, page, output).await
         };

@@ -83,8 +83,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
                 Some(state) => {
                     draft.export_from_bucket(inspector, state, temporary.path(), output).await
                 }
-                None if inspector.check_fleet().await == Ok(false) => Err(place.no_fleet()),
-                None => Err(Failure::no_database(&db).into()),
+                None => {
+                    place.require_fleet(inspector).await?;
+                    Err(Failure::no_database(&db).into())
+                }
             };
             place.inspect(pace, read).await?
         }

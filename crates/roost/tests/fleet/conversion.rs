@@ -27,6 +27,10 @@ impl Fleet {
     async fn assert_unserved(&self) {
         let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
         run(&mut self.command(&serve), "").await.fails(1, "has not finished");
+        let url = self.setting("ROOST_BUCKET").unwrap();
+        self.roost(&["list", "--bucket", &url]).await.fails(7, "has not finished");
+        let export = ["export", "unconverted", "unconverted.db", "--bucket", &url];
+        self.roost(&export).await.fails(7, "has not finished");
     }
 }
 
@@ -46,6 +50,7 @@ fn flipped(bytes: &[u8], at: usize) -> Option<Vec<u8>> {
 async fn a_conversion_that_was_killed_is_not_served_and_two_at_once_finish_it() {
     let (mut fleet, stored) = with_original().await;
     let (before, target) = (fleet.original().all().await, fleet.objects());
+    fleet.roost(&["list", "--bucket", &fleet.original_url()]).await.fails(7, "format version 1");
     let is_under_way = async || !target.keys(keys::CREATION_MARKERS).await.is_empty();
     tokio::select! {
         ran = fleet.convert(&["--requests-per-s=30"]) => drop(ran.ok()),
