@@ -42,8 +42,11 @@ A close may arrive after its statement has left for the owner. The owner therefo
 | Refuse the next stream instead | It may be another task's. That lost rows in 5 of 800 rebuilds when it was tried for the pragma. |
 | **Send a ping, and wait for the pong** | Chosen. Frames keep their order, so it costs one round trip and guesses no delay. |
 
-The next stream is still refused when the pong takes over 500 ms, and when a batch left a setting or a hiding TEMP object, since that close comes only after the answer.
-On a socket that several tasks share, that refusal can still go to a bystander.
+The next stream is still refused when the pong takes over 500 ms. On a socket that several tasks share, that refusal can go to a bystander.
+
+It was also refused when a batch left a setting or a hiding TEMP object, since that close comes only after the answer. With four readers on the same socket, a reader took the refusal
+in 19 of 40 tries, and the `DELETE` that was meant for the TEMP table reached the permanent one. So the owner now knows a client's `batch()` by its conditional `ROLLBACK`, and fails it as if its close had come with it.
+An unread TEMP table with a name of its own is still allowed there: a program that keeps its stream may want it, and one that does not gets "no such table".
 
 One run of a debug build, on a busy machine, with eight tasks on one socket of `@libsql/client`: of 2,000 lone `BEGIN`s and settings, all used to succeed and all now fail.
 None of 2,000 reads beside them was refused. A read transaction that begins with a lone `BEGIN` took 6.2 ms on loopback, against 3.2 on the older binary, which may have been built with another profile.

@@ -104,8 +104,11 @@ testBoth("a statement fails if the client's close drops its effect", async (sche
   await Promise.all(lone.flatMap((sql) => [assert.rejects(db.execute(sql), dropped), notes(db)]));
   await assert.rejects(db.executeMultiple("BEGIN; INSERT INTO notes (body) VALUES ('a')"), dropped);
   await db.batch(["CREATE TEMP TABLE s AS SELECT 'b'", "INSERT INTO notes (body) SELECT * FROM s"]);
-  // On a socket the batch is answered before its close is sent, so the DELETE is refused.
-  await assert.rejects(db.batch(["CREATE TEMP TABLE notes (x)"]).then(() => db.execute("DELETE FROM notes")), dropped);
+  // On a socket a batch's close follows its answer. Still the batch fails, and not what comes next.
+  for (const sql of ["CREATE TEMP TABLE notes (x)", "PRAGMA query_only = ON"]) {
+    await assert.rejects(db.batch([insert("c"), sql]), dropped);
+    assert.deepEqual(await notes(db), ["b"]);
+  }
   const transaction = await db.transaction("write");
   await transaction.executeMultiple("DELETE FROM notes");
   transaction.close();

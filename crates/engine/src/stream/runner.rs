@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use roost_breaks::broken;
 use roost_hrana::{
-    Batch, Description, Effect, Error, NamedArg, Notice, Place, Reply, Rows, Sql, Statement,
-    StreamRequest, StreamState, Unkept, Value,
+    Batch, Condition, Description, Effect, Error, NamedArg, Notice, Place, Reply, Rows, Sql,
+    Statement, StreamRequest, StreamState, Unkept, Value,
 };
 
 use super::foreign_keys::ForeignKeys;
@@ -191,7 +191,15 @@ impl<'a> Runner<'a> {
             reply.add_notice(Notice::Halted);
         }
         if self.trace.status == Status::Open {
-            reply.add_unkept(self.unkept());
+            let unkept = self.unkept();
+            // On a socket its close is sent only after the answer, when it is too late to refuse
+            // anything but the socket's next stream, which may be another task's.
+            if self.is_fresh && is_whole_transaction(requests) && self.connection.is_autocommit() {
+                self.trace.unkept = unkept.filter(|it| {
+                    matches!(it.state, StreamState::TempOverride | StreamState::Setting)
+                });
+            }
+            reply.add_unkept(unkept);
         }
         self.trace
     }
@@ -810,6 +818,14 @@ pub fn check_reply_size(connection: &Connection, bytes: usize) -> Result<(), Exe
     let error = ExecuteError::from(BadRequest { code: "RESPONSE_TOO_LARGE", message });
     view.fail(error.clone());
     Err(error)
+}
+
+/// Whether they are one batch that rolls itself back unless it has committed, as a client's `batch()` is.
+fn is_whole_transaction(requests: &[StreamRequest]) -> bool {
+    let [StreamRequest::Batch(batch)] = requests else { return false };
+    batch.steps.iter().any(|step| {
+        matches!(&step.condition, Some(Condition::Not(it)) if matches!(**it, Condition::Ok(_)))
+    })
 }
 
 fn has_statements(request: &StreamRequest) -> bool {
