@@ -123,3 +123,33 @@ Others then attacked the fixes, on real processes too. Each bug's file has what 
 **Leads.** Three differences in their fuzzers were not traced. A cancellation that repeats, as anyio's does, would end the wait for a LangGraph run's saves.
 By reading, `roost import` waits for ever if a proxy loses its reply and keeps the connection open.
 Not run: the erasure of segments that a fence has set aside, several sweepers at once, and keys that are bound under a storage quota. No test now makes a `VACUUM`'s own count of objects fail, since the import refuses such files first.
+
+## The fixes for dropped state, cascades, exports and values, and the conversion
+
+One pass by a tester that wrote none of them, on real processes. All but the conversion was run against `d96828e8` too.
+
+| tried | result |
+|---|---|
+| 80 sequences of statements, each through `@libsql/client` over HTTP and a socket, and npm's `libsql`; 54 through Python's `libsql`, SQLAlchemy, Alembic and our client | Every difference from `d96828e8` was a loss or a misleading success that is now refused, or a rebuild that now works. |
+| 75 ways to delete, each followed by a fork and its export: tables, columns, savepoints, FTS3, FTS4, FTS5 with each option, `vec0`, vector indexes | No deleted byte. On `d96828e8` 74 had some, or used SQL that it lacks. |
+| 118 files with one byte of the header changed, then `ALTER TABLE` and an export | 81 were refused and 37 were right. `d96828e8` took three that then went wrong. |
+| `doctor` behind a proxy that drops `If-Match` or `If-None-Match` above 1 KB or 5 MiB | It failed all four, and passed the honest proxy. `d96828e8` passed all five. |
+| `upgrade --to` on both stored buckets of format 1: interrupted four times, repeated, twice at once, into a prefix in use, and again after clients had written | Every row and all 93 kept replies were right, and the original did not change. |
+| An unused `OFF` in the simulator: a sleep of 15 minutes, 40 short wakes, handovers and failovers | It held, and so did its `ON`. |
+
+**Found and mended.**
+
+- npm's `libsql` still committed half of a transaction, if a `SELECT` that was prepared earlier was `run()` in the middle ([dropped state](dropped-state.md)).
+- On a shared socket, a batch that hid a table had another task refused, and its own `DELETE` reached the permanent table ([the same](dropped-state.md#sockets)).
+- A UTF-16 database stored U+FFFE and U+FFFF as U+FFFD ([values](unaltered-values.md)).
+- An abandoned creation came back after a borrowing claim and a second crash ([listing_is_no_look](bugs/listing_is_no_look.md)).
+- `roost list --bucket` showed the deleted databases of format 1, and a part of an unfinished conversion, with no warning.
+
+**Leads that were left.**
+
+- SQLAlchemy's `begin_nested()` before any write is refused. It failed on `d96828e8` too, at its `RELEASE`, in each of three forms.
+- A socket's close fails only the statements of the stream's last pipeline. By reading, the earlier ones can only be those of a client that closes without waiting for them, which is a rollback that it chose.
+- A script that reads one of its TEMP tables counts as having used them all, and `BEGIN; SELECT 1` as a script counts as a read in a transaction.
+- No SQL made an index that the export could not merge. SQL can still read deleted words from a fork's inner tables. To deny those reads would break dumps.
+
+**Not run:** a real fleet of format 1 beside the conversion. The test that forges its leases stands in for one.
