@@ -153,3 +153,5 @@ One pass by a tester that wrote none of them, on real processes. All but the con
 - No SQL made an index that the export could not merge. SQL can still read deleted words from a fork's inner tables. To deny those reads would break dumps.
 
 **Not run:** a real fleet of format 1 beside the conversion. The test that forges its leases stands in for one.
+
+One run of the check of the promises, on an overloaded machine, broke one check once: [temp_lost_near_a_move](bugs/temp_lost_near_a_move.md).
