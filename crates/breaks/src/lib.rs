@@ -65,6 +65,8 @@ breaks! {
     AConflictIsALoss,
     /// A drain leaves out the commits of a pack that its record does not name yet.
     ADrainForgetsAPack,
+    /// A read passes over a commit whose sender has been told to look.
+    ALookPassesOverItsCommit,
     /// A large commit's pointer enters the log before its overflow objects have landed.
     APointerGoesFirst,
     /// A request that is refused for good leaves no idempotency record.
@@ -117,6 +119,8 @@ breaks! {
     NoSeal,
     /// A seal is finished without waiting for the owner's last read lease to run out.
     NoWaitForReadLeases,
+    /// A read passes over a commit that is durable, and may have been acknowledged or shown.
+    ReadsPassOverDurableCommits,
     /// A database whose release is slow to be answered is served on.
     ResumeAfterASlowRelease,
     /// The ring's cells are used again as soon as a pack is begun.

@@ -10,7 +10,7 @@ use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 use tokio::sync::Semaphore;
 
 use crate::engine::Common;
-use crate::pages::{History, Turn, TurnQueue};
+use crate::pages::{History, Past, Turn, TurnQueue};
 use crate::pool::Pool;
 use crate::stream::{self, RequestId, StreamId, Streams, Ticket};
 use crate::{Closed, Cut, ExecuteError, Executed, Offload, PageSource, Request, vfs};
@@ -47,6 +47,7 @@ pub(crate) struct Shared {
 
 pub(crate) struct State {
     pub history: History,
+    pub past: Past,
     pub streams: Streams,
     pub pool: Pool,
     /// How long the holders of the writer's turn have waited for pages, in all.
@@ -64,6 +65,7 @@ impl Database {
     ) -> Self {
         let state = State {
             history,
+            past: Past::default(),
             streams: Streams::default(),
             pool: Pool::default(),
             page_waits: Duration::ZERO,
@@ -222,6 +224,7 @@ impl Database {
         let Common { env, limits, .. } = &*self.0.engine;
         let now = env.now();
         let mut state = self.0.state.lock();
+        state.past.shrink();
         let connections = state.pool.expire(now, limits);
         let head = state.history.head().footprint();
         let readers = state.streams.evict_old_readers(head, limits);

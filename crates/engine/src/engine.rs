@@ -145,6 +145,8 @@ impl Engine {
             requests: Arc::new(pipeline.requests),
             body_hash: xxhash_rust::xxh3::xxh3_64_with_seed(body, seed ^ endpoint as u64),
             expects_keys_off: false,
+            durable: None,
+            is_only_copy: false,
             body_charge_bytes: 0,
             refusal: None,
         })
@@ -177,6 +179,8 @@ pub struct Request {
     pub(crate) requests: Arc<Vec<StreamRequest>>,
     pub(crate) body_hash: u64,
     pub(crate) expects_keys_off: bool,
+    pub(crate) durable: Option<TxId>,
+    pub(crate) is_only_copy: bool,
     pub(crate) body_charge_bytes: usize,
     /// If it was only [skimmed](Engine::skim).
     pub(crate) refusal: Option<OverShare>,
@@ -257,6 +261,18 @@ impl Request {
     /// a row, unless its stream has turned them on.
     pub fn expect_foreign_keys_off(&mut self) {
         self.expects_keys_off = true;
+    }
+
+    /// If it only reads, it may pass over the [`Passable`](crate::Passable) commits after `durable`.
+    /// No later commit may have been durable when the request arrived.
+    pub fn pass_over_commits_after(&mut self, durable: TxId) {
+        self.durable = Some(durable);
+    }
+
+    /// Says that no other copy of it can apply once this one has been answered. It then has a
+    /// [`Write`](crate::Write) only if it changed a page.
+    pub fn take_for_the_only_copy(&mut self) {
+        self.is_only_copy = true;
     }
 
     /// Sets the date that the baton in its reply will bear.

@@ -40,7 +40,7 @@ pub use export::{Eraser, PURGE_PLAN, PURGE_SETTINGS, PurgeError, needs_purge};
 pub use import::{ImportError, Imported};
 pub use limits::Limits;
 pub use outside::{Environment, Offload, PageReader, PageSource, SourceError, Spool};
-pub use pages::Cut;
+pub use pages::{Cut, Passable};
 pub use stream::{Executed, KeysNews, StreamId, Write, baton_holds_connection, continues_a_stream};
 pub use vfs::{Recycler, initialize as initialize_sqlite, report_crash_with};
 

@@ -6,6 +6,7 @@
 //! | [`conformance`] | The real `Log` does only what the owner in that model may. | |
 //! | [`fence`] | A cell that cannot be read is fenced, with the record or without, and no segment is destroyed. | |
 //! | [`read_leases`] | No read that arrives after a term's seal passes its gate. | |
+//! | [`passing`] | A read passes over only those commits that nobody can know of, or has been told to look for. | `read_leases` |
 //! | [`packs`] | Packs keep what the record lacks, and go only when nobody needs them. | `log` |
 //! | [`ownership`] | A database has one history, with every acknowledged commit in it. | `log`, `packs` |
 //! | [`layers`] | A layer that the record names is there. | |
@@ -28,6 +29,7 @@ pub mod layers;
 pub mod log;
 pub mod ownership;
 pub mod packs;
+pub mod passing;
 pub mod read_leases;
 mod set;
 mod swap;

@@ -149,6 +149,7 @@ impl Draft<'_> {
             state = self.fill_from_bucket(inspector, state).await??;
         }
         erase_unused_bytes(self.file).await.map_err(unwritable)?;
+        inspector.until_read_by_all(&state).await;
         Ok(state.record.txid.0)
     }
 

@@ -102,7 +102,7 @@ fn examine(
         }
         // No sound file has more rows than bytes, nor more indexes than pages.
         file.allow_time_for_each_of(header.database_bytes() * u64::from(header.page_count));
-        schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, usual)?;
+        schema::replay(file, &sql::connect(empty, &Settings::default(), false, None)?, usual)?;
         #[cfg(feature = "deliberate-crashes")]
         vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");
         libsql::adopt_vector_indexes(file)?;

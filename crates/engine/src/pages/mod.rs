@@ -5,10 +5,12 @@ mod header;
 mod history;
 mod map;
 mod overlay;
+mod past;
 mod turn;
 mod view;
 
 pub use header::{ChangeCounter, SchemaCookie};
 pub use history::{Cut, Footprint, History};
+pub use past::{Passable, Past};
 pub use turn::{Turn, TurnQueue, Waiter};
 pub use view::{Refusal, View};

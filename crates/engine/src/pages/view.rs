@@ -9,6 +9,7 @@ use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
 use super::header::{ChangeCounter, SchemaCookie};
 use super::history::{Footprint, History, Version};
 use super::overlay::Overlay;
+use super::past::Earlier;
 use super::turn::{Turn, Waiter};
 use crate::database::Shared;
 use crate::{BadRequest, ExecuteError, PageReader, vfs};
@@ -39,6 +40,8 @@ pub struct View {
     pages_charged: usize,
     /// Held only while SQLite has its shared lock, so an idle connection keeps no old base alive.
     snapshot: Option<Version>,
+    /// What this request takes its snapshots from, if not the newest version.
+    earlier: Option<Earlier>,
     /// Of the snapshot's base, from the request's first page that was not cached.
     reader: Option<Box<dyn PageReader>>,
     /// Taken with SQLite's reserved lock, and kept until the request's commits are published.
@@ -54,6 +57,8 @@ pub struct View {
     pub caller_is_read_only: bool,
     /// Something other than a DELETE has written since all changes were last published.
     pub may_have_added: bool,
+    /// The request has taken a snapshot.
+    pub has_read: bool,
     /// Its run could be given up and redone, and need not keep its stack to wait for the turn.
     pub may_step_aside: bool,
     /// It has been given up for that reason.
@@ -72,6 +77,7 @@ impl View {
             committed: None,
             pages_charged: 0,
             snapshot: None,
+            earlier: None,
             reader: None,
             turn: None,
             waiter: Waiter::default(),
@@ -80,6 +86,7 @@ impl View {
             read_only: false,
             caller_is_read_only: false,
             may_have_added: false,
+            has_read: false,
             may_step_aside: false,
             stepped_aside: false,
             own_changes: ChangeCounter::default(),
@@ -108,7 +115,7 @@ impl View {
 
     /// Of its snapshot, or of the one that it would take. `None` if the schema has not changed in this epoch.
     pub fn schema_cookie(&self) -> Option<SchemaCookie> {
-        match &self.snapshot {
+        match self.snapshot.as_ref().or(self.earlier.as_ref().map(Earlier::version)) {
             Some(snapshot) => snapshot.schema_cookie,
             None => self.shared.state.lock().history.head().schema_cookie,
         }
@@ -124,10 +131,24 @@ impl View {
         Refusal::Failed
     }
 
+    /// For the rest of the request. The connection must have that version's schema and statistics.
+    /// What a virtual table remembers of the data, it checks against each snapshot that it gets.
+    pub fn read_from(&mut self, earlier: Earlier) {
+        self.seen = earlier.version().txid;
+        self.earlier = Some(earlier);
+    }
+
+    pub fn is_in_the_past(&self) -> bool {
+        self.earlier.is_some()
+    }
+
     pub fn begin_read(&mut self) {
-        let head = self.shared.state.lock().history.head().clone();
-        self.seen = head.txid;
-        self.snapshot = Some(head);
+        let version = match &self.earlier {
+            Some(earlier) => earlier.version().clone(),
+            None => self.shared.state.lock().history.head().clone(),
+        };
+        (self.seen, self.has_read) = (version.txid, true);
+        self.snapshot = Some(version);
     }
 
     pub fn end_read(&mut self) {
@@ -139,6 +160,7 @@ impl View {
     /// An open transaction keeps its snapshot, but nothing that another request could use.
     pub fn end_request(&mut self) {
         self.reader = None;
+        self.earlier = None;
         self.page_waits = Duration::ZERO;
         self.pages_charged = self.uncommitted_bytes() / PAGE_BYTES;
     }
@@ -210,6 +232,9 @@ impl View {
         }
         if !self.may_write() {
             return Err(Refusal::ReadOnly);
+        }
+        if self.is_in_the_past() {
+            return Err(Refusal::StaleSnapshot);
         }
         self.take_turn()?;
         let snapshot = self.snapshot.as_ref().expect("SQLite writes under its shared lock");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roost_format::{Activity, PAGE_BYTES, TxId};
 
-use super::{Context, Flags, Settings, run_own, schema};
+use super::{Context, Settings, run_own, schema};
 use crate::database::Shared;
 use crate::pages::View;
 use crate::vfs::{self, Connection, SqliteError, codes};
@@ -15,17 +15,23 @@ use crate::{ExecuteError, SourceError};
 const CACHE_PAGES: usize = 64;
 
 /// A connection in autocommit, with a stream's settings and nothing left of any other stream.
-/// Unless it `may_share`, it is a new one.
+/// Unless it `may_share`, it is a new one. A `spare` is one that this request has had before.
 pub fn connect(
     shared: &Arc<Shared>,
     settings: &Settings,
     may_share: bool,
+    spare: Option<Connection>,
 ) -> Result<Connection, ExecuteError> {
     // It belongs to a connection that this request has given up.
     vfs::take_growth();
-    let pooled = may_share.then(|| take_pooled(shared, settings.flags())).flatten();
-    let connection = match pooled {
-        Some(connection) => connection,
+    let pooled = || may_share.then(|| shared.state.lock().pool.take(settings.flags())).flatten();
+    let connection = match spare.or_else(pooled) {
+        Some(connection) => {
+            // It remembers its schema, and virtual tables and the planner remember some of the data too.
+            let seen = connection.context().view.seen();
+            connection.context().view = View::new(shared.clone(), seen);
+            connection
+        }
         None => {
             // Nothing of the client's may come in here, or it could get the database held.
             let before = vfs::note_activity(Activity::Opening);
@@ -40,12 +46,25 @@ pub fn connect(
     Ok(connection)
 }
 
-fn take_pooled(shared: &Arc<Shared>, flags: Flags) -> Option<Connection> {
-    let connection = shared.state.lock().pool.take(flags)?;
-    // It remembers its schema, and virtual tables and the planner remember some of the data too.
-    let seen = connection.context().view.seen();
-    connection.context().view = View::new(shared.clone(), seen);
-    Some(connection)
+/// True if no other stream could tell it from a new connection, once its cache has been emptied.
+pub fn is_shareable(connection: &Connection) -> bool {
+    !connection.context().sandbox.is_tainted()
+        && connection.context().trail.is_shareable()
+        && !connection.has_cached_pages()
+}
+
+/// For a connection that has only read, in a run that is to be redone. `None` if that needs another.
+pub fn reusable(connection: Connection) -> Option<Connection> {
+    let has_failed = connection.context().view.failure().is_some();
+    if has_failed || !connection.is_autocommit() && run_own(&connection, "ROLLBACK").is_err() {
+        return None;
+    }
+    connection.empty_cache();
+    connection.context().weigh();
+    let context = connection.context();
+    let is_current = context.is_current(&context.view.shared().state.lock().history);
+    drop(context);
+    (is_current && is_shareable(&connection)).then_some(connection)
 }
 
 fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {

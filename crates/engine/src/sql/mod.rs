@@ -12,7 +12,7 @@ mod statement;
 mod transaction;
 mod usage;
 
-pub use connect::connect;
+pub use connect::{connect, is_shareable, reusable};
 pub use errors::{KEYS_ARE_ON, PARSE_ERROR, explain, is_constraint, out_of_memory, out_of_time};
 pub use intent::{Intent, intent};
 pub use kind::{Kind, SavepointOp, would_begin};
@@ -98,6 +98,7 @@ impl Context {
     pub fn begin_request(&mut self) {
         self.pace = Pace::new(&self.view);
         self.sandbox.temp_names.clear();
+        self.view.has_read = false;
     }
 
     pub fn begin_statement(&mut self) {

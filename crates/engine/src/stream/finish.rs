@@ -1,6 +1,7 @@
 //! A request from its connection to its reply, and from there to publication.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::{Changes, TxId};
@@ -14,10 +15,10 @@ use super::table::Answer;
 use super::ticket::{Destination, Ticket};
 use crate::blame::Suspect;
 use crate::database::State;
-use crate::pages::Turn;
+use crate::pages::{Passable, Past, Turn};
 use crate::sql::{self, Settings};
 use crate::vfs::{self, Connection};
-use crate::{BadRequest, Caller, Closed, ExecuteError, Request};
+use crate::{BadRequest, Closed, ExecuteError, Request};
 
 #[derive(Debug)]
 pub struct Executed {
@@ -41,7 +42,7 @@ impl From<Answer> for Executed {
 
 /// All that one request committed, which may be nothing. If not, it holds the writer's turn, so publish
 /// it at once. Dropping it discards the commits, and any transaction that the request left open.
-pub struct Write(Box<Finished>);
+pub struct Write(Box<Finished>, Option<Passable>);
 
 impl Write {
     /// The database's size in pages, before and after these commits.
@@ -61,16 +62,32 @@ impl Write {
         self.0.connection.context().view.committed_bytes()
     }
 
+    /// Once these commits are published, reads may pass over them until the clock shows `until`, or what
+    /// is returned is dropped. `None` if memory is short, since passing only saves time.
+    pub fn let_reads_pass(&mut self, until: Duration) -> Option<Passable> {
+        let has_room = self.0.ticket.holder.has_plenty();
+        self.1 = has_room.then(|| Passable::new(until, self.page_bytes()));
+        self.1.clone()
+    }
+
     /// Makes the commits the database's next transaction, and passes the turn on.
     ///
     /// `log` is called under the database's lock: in the order of transaction numbers, never during
     /// a cut, and before any other request can see the commits. It must not call the database.
     pub fn publish(self, log: impl FnOnce(TxId, Changes)) -> Result<TxId, Closed> {
-        self.0.settle(|state, connection, answer| {
+        let Self(finished, passable) = self;
+        finished.settle(|state, connection, answer| {
+            passable.iter().for_each(|passable| Past::keep(passable, state.history.head()));
             let changes = connection.context().view.publish(&mut state.history);
             let txid = state.history.head().txid;
             if connection.context().sandbox.may_have_changed_statistics {
                 state.history.statistics_txid = txid;
+            }
+            // Only if the schema and the statistics are those that the connection was opened with.
+            if let Some(passable) = &passable
+                && connection.context().is_current(&state.history)
+            {
+                state.past.list(txid, passable);
             }
             answer.saw = Some(txid);
             log(txid, changes);
@@ -132,7 +149,9 @@ pub fn run(
     holds.iter().try_for_each(|holds| suspect.check(holds))?;
     let may_share = holds.as_ref().is_none_or(|holds| !holds.isolates(&suspect.evidence()));
     let mut may_step_aside = held.is_none() && turn.is_none();
-    let (mut overran, mut refused) = (Vec::new(), None);
+    let (mut overran, mut refused, mut spare) = (Vec::new(), None, None);
+    // What a stream has held, or has lost, is judged by the newest version.
+    let mut durable = request.durable.filter(|_| request.baton.hold == Hold::Nothing);
     loop {
         let is_fresh = held.is_none();
         let status = match request.baton.hold {
@@ -146,7 +165,7 @@ pub fn run(
                 connection.context().begin_request();
                 connection
             }
-            None => sql::connect(&ticket.shared, &request.baton.settings, may_share)?,
+            None => sql::connect(&ticket.shared, &request.baton.settings, may_share, spare.take())?,
         };
         connection.context().sandbox.may_have_added_to_schema &= !connection.is_autocommit();
         connection.context().sandbox.is_only_copy = !is_fresh;
@@ -155,7 +174,7 @@ pub fn run(
         connection.context().view.caller_is_read_only = request.caller.read_only;
         connection.context().view.waiter =
             ticket.request.waiter(&request.holder().account().tenant);
-        connection.context().view.may_step_aside = std::mem::take(&mut may_step_aside);
+        connection.context().view.may_step_aside = may_step_aside;
         if let Some(turn) = turn.take() {
             connection.context().view.give_turn(turn);
         }
@@ -165,9 +184,9 @@ pub fn run(
         reply.set_finite_floats(request.finite_floats);
         let keys = ForeignKeys::new(baton.settings.keys_pragma(), request.expects_keys_off);
         let mut runner = Runner::new(&connection, status, lost_temp, is_fresh, &overran, keys);
-        runner.refused = refused;
         // The node that took the request sets this for that client.
         runner.is_rust_client = request.finite_floats;
+        (runner.refused, runner.durable) = (refused, durable.take());
         if let (Hold::Connection { stream, .. }, true) = (request.baton.hold, is_fresh) {
             runner.was_reclaimed = ticket.shared.state.lock().streams.was_reclaimed(stream);
         }
@@ -176,6 +195,8 @@ pub fn run(
         if connection.context().view.stepped_aside {
             return Ok(None);
         }
+        let passed_over = connection.context().view.is_in_the_past();
+        may_step_aside &= passed_over;
         if connection.context().overran && !overran.contains(&trace.place) {
             // All that the run did is gone with its connection, and nobody has seen any of it. The
             // next does it again, but for that statement. A transaction from an earlier request is lost.
@@ -188,16 +209,20 @@ pub fn run(
             let place = if is_fresh { unkept.place } else { Place::default() };
             refused = Some(Unkept { place, ..unkept });
         } else if !trace.overtaken {
-            return finish(ticket, request.caller, connection, trace, baton, reply).map(Some);
+            return finish(ticket, request, connection, trace, baton, reply).map(Some);
         }
-        // Nothing can overtake a run that has the turn from its start.
-        turn = connection.context().view.seize_turn();
+        if passed_over {
+            spare = sql::reusable(connection);
+        } else {
+            // Nothing can overtake a run that has the turn from its start.
+            turn = connection.context().view.seize_turn();
+        }
     }
 }
 
 fn finish(
     mut ticket: Ticket,
-    caller: Caller,
+    request: &Request,
     connection: Connection,
     trace: Trace,
     mut baton: Baton,
@@ -218,7 +243,7 @@ fn finish(
     sql::forget_empty_temp(&connection);
     connection.context().view.end_request();
     ticket.commits = connection.context().view.has_commits();
-    let writes = trace.tried_to_write || ticket.commits;
+    let writes = ticket.commits || trace.tried_to_write && !request.is_only_copy;
     if let Some(failure) = connection.context().view.failure() {
         return Err(failure.clone());
     }
@@ -238,7 +263,7 @@ fn finish(
     };
     baton.has_temp_objects = trace.lost_temp || keeps_temp(&connection, trace);
     let baton = (trace.status != Status::Closed)
-        .then(|| shared.engine.baton_key.sign(&shared.name, caller, &baton));
+        .then(|| shared.engine.baton_key.sign(&shared.name, request.caller, &baton));
     // Replies are kept for repeats, so none should carry spare capacity.
     let reply = Bytes::from(reply.finish(baton.as_deref()).into_boxed_slice());
     check_reply_size(&connection, reply.len())?;
@@ -247,7 +272,7 @@ fn finish(
     let answer = Answer { reply: reply.clone(), saw };
     let finished = Finished { connection, ticket, destination, answer };
     let write = if writes {
-        Some(Write(Box::new(finished)))
+        Some(Write(Box::new(finished), None))
     } else {
         finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
         None
@@ -295,12 +320,9 @@ fn destination(
         connection.context().kept_memory = Some(kept);
         let id = ticket.reserve_stream(connection.context().view.caller_is_read_only)?;
         Ok(Destination::Stream { id, sequence, ended_transaction: trace.ended_transaction })
-    } else if connection.context().sandbox.is_tainted()
-        || !connection.context().trail.is_shareable()
-        || connection.has_cached_pages()
-    {
-        Ok(Destination::Nowhere)
-    } else {
+    } else if sql::is_shareable(connection) {
         Ok(Destination::Pool)
+    } else {
+        Ok(Destination::Nowhere)
     }
 }

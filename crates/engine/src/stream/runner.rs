@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use roost_breaks::broken;
+use roost_format::TxId;
 use roost_hrana::{
     Batch, Condition, Description, Effect, Error, NamedArg, Notice, Place, Reply, Rows, Sql,
     Statement, StreamRequest, StreamState, Unkept, Value,
@@ -43,7 +44,8 @@ pub struct Trace {
     /// The close dropped the effect of a statement that the reply calls a success. The run must be
     /// given up, and redone with this as [`Runner::refused`].
     pub unkept: Option<Unkept>,
-    /// Another writer came between a transaction's read and its write, and the run was cut short.
+    /// Another writer came between a transaction's read and its write, and the run was cut short. Or it
+    /// passed over a commit, and then turned out to be more than a read.
     pub overtaken: bool,
     /// How far the run got.
     pub place: Place,
@@ -61,6 +63,10 @@ pub struct Runner<'a> {
     pub refused: Option<Unkept>,
     /// libSQL's Rust client closes its stream after any statement that was prepared before the BEGIN.
     pub is_rust_client: bool,
+    /// The commits after this one may be passed over. It is taken by the first statement that uses the database.
+    pub durable: Option<TxId>,
+    /// The pipeline closes its stream, and so leaves no transaction open.
+    closes: bool,
     trace: Trace,
     leftovers: Leftovers,
     /// Its transaction was lost before the request came.
@@ -115,6 +121,8 @@ impl<'a> Runner<'a> {
             was_reclaimed: false,
             refused: None,
             is_rust_client: false,
+            durable: None,
+            closes: false,
             trace,
             leftovers: Leftovers::default(),
             came_lost: status == Status::LostTransaction,
@@ -139,6 +147,7 @@ impl<'a> Runner<'a> {
         let last = close.and_then(|close| requests[..close].iter().rposition(has_statements));
         self.leftovers.is_close_unasked = self.is_rust_client
             && matches!(requests, [.., StreamRequest::GetAutocommit, StreamRequest::Close]);
+        self.closes = close.is_some();
         for (index, request) in requests.iter().enumerate() {
             if !self.may_go_on(reply.bytes()) {
                 break;
@@ -187,6 +196,9 @@ impl<'a> Runner<'a> {
                 }
             }
         }
+        if self.trace.tried_to_write || self.may_write_later() {
+            self.trace.overtaken |= self.connection.context().view.is_in_the_past();
+        }
         if self.halted.is_some() {
             reply.add_notice(Notice::Halted);
         }
@@ -214,6 +226,36 @@ impl<'a> Runner<'a> {
         vfs::refusal().into_iter().for_each(|refusal| self.fail(refusal.into()));
         check_reply_size(self.connection, reply_bytes).is_ok()
             && self.connection.context().view.failure().is_none()
+    }
+
+    /// Whether a transaction is open that a later request may write in. On an older version it could not.
+    fn may_write_later(&self) -> bool {
+        !self.closes
+            && !self.connection.is_autocommit()
+            && self.connection.context().view.may_write()
+    }
+
+    /// For a statement that only reads. If it is the request's first, it chooses their version.
+    fn pass_over_commits(&mut self) {
+        let Some(durable) = self.durable.take().filter(|_| !self.may_write_later()) else { return };
+        let mut context = self.connection.context();
+        let shared = context.view.shared();
+        let (now, state) = (shared.engine.env.now(), shared.state.lock());
+        // Some statements read as they are compiled, and what they found must wait at the gate.
+        let may_pass = !context.view.has_read && context.is_current(&state.history);
+        let earlier = may_pass.then(|| state.past.oldest(state.history.head().txid, durable, now));
+        drop(state);
+        earlier.flatten().into_iter().for_each(|earlier| context.view.read_from(earlier));
+    }
+
+    /// For any other statement. It cuts the run short if that has passed over a commit.
+    fn need_newest_version(&mut self) -> Result<(), Failure> {
+        self.durable = None;
+        if self.connection.context().view.is_in_the_past() {
+            self.trace.overtaken = true;
+            return Err(Failure::Invalid(Error::new("SQLITE_ABORT", "")));
+        }
+        Ok(())
     }
 
     /// As the client should see it: a lost transaction is still open.
@@ -336,6 +378,7 @@ impl<'a> Runner<'a> {
     /// It works in a lost transaction too, since some clients describe a ROLLBACK before they send it.
     fn describe(&mut self, sql: &str, reply: &mut Reply) -> Result<(), Error> {
         self.begin_statement()?;
+        self.pass_over_commits();
         self.trace.touched_data = true;
         let connection = self.connection;
         vfs::note_activity(connection.context().trail.statement(sql));
@@ -506,6 +549,11 @@ impl<'a> Runner<'a> {
             // SQLite asks nothing about a DROP TRIGGER IF EXISTS that finds none, and calls it a read.
             let is_query = is_readonly && kind != Kind::Unknown && !optimizes;
             writes = !controls && !is_query && !statement.is_explain();
+            if !is_query {
+                self.need_newest_version()?;
+            } else if !controls {
+                self.pass_over_commits();
+            }
             sql::bind(&mut statement, args, named_args)?;
             if writes {
                 self.pin_schema_for_temp_search_tables();

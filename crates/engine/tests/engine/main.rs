@@ -16,6 +16,7 @@ mod limits;
 mod losses;
 mod memory;
 mod pages;
+mod passing;
 mod protocol;
 mod regexp;
 mod runaway;

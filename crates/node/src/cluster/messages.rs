@@ -132,7 +132,7 @@ pub(crate) struct Call {
     /// On the receiver's clock. Nothing of the call is published after it.
     pub deadline: Instant,
     /// An earlier call for the same copy of the request may have applied, unknown to its client.
-    #[serde(deserialize_with = "roost_format::appended")]
+    #[serde(deserialize_with = "true_unless_said")]
     pub is_in_doubt: bool,
     /// False if the sender is another node that is serving. Such a node hears of every seal and
     /// sends no call to a term that has one, so the call itself confirms a read.
@@ -141,6 +141,11 @@ pub(crate) struct Call {
     /// Finds the reply to an earlier copy that a fleet of format 1 answered.
     #[serde(deserialize_with = "roost_format::appended")]
     pub former_key: Option<Box<FormerKey>>,
+}
+
+/// For a field that an older sender leaves out, and whose safe value is true.
+fn true_unless_said<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(rest).unwrap_or(true))
 }
 
 impl Call {

@@ -11,13 +11,28 @@ use super::commit::{Room, commit_bytes};
 use super::open::{OpenDatabase, Runner};
 use super::repeats::{FirstCopy, Ungated, read_for_next_copy};
 use super::{Term, foreign_keys};
+use crate::cluster::messages::{Call, Sql};
 use crate::request::Failure;
 use crate::runtime::scheduler::Permit;
 use crate::tenants::SizeChange;
 use crate::tenants::memory::until_room;
+use crate::wal::PASSED_OVER_FOR;
 use crate::world::Instant;
 
 impl OpenDatabase {
+    /// Tells the engine which waits for the log the request can be spared.
+    pub fn spare_waits(&self, request: &mut roost_engine::Request, call: &Call, sql: &Sql) {
+        // Whether a commit may still be passed over is a matter of clocks, and a strict read trusts none.
+        if !sql.strict {
+            request.pass_over_commits_after(self.timeline.gate.durable());
+        }
+        // Only its router has copies of a keyless request, and sends one more only if this answer never
+        // reaches the client. A step of a transaction is keyed by its baton, which the client has.
+        if !sql.key_is_clients && !call.is_in_doubt && !request.in_transaction() {
+            request.take_for_the_only_copy();
+        }
+    }
+
     /// Runs a request, and hands whatever it committed to the log.
     pub async fn execute(
         self: &Arc<Self>,
@@ -45,8 +60,8 @@ impl OpenDatabase {
             let remember = foreign_keys::remember(term, self, request, news, deadline);
             needs = needs.max(Some(Box::pin(remember).await?));
         }
-        let Some(write) = executed.write else {
-            return Ok(Ungated { reply: executed.reply, needs, committed: false });
+        let Some(mut write) = executed.write else {
+            return Ok(Ungated::of_read(executed.reply, needs));
         };
         if !first.may_commit {
             drop(write);
@@ -72,9 +87,12 @@ impl OpenDatabase {
         let idempotency_record = first.record(executed.reply.clone());
         let room =
             Room { caller: request.caller(), page_bytes: write.page_bytes(), memory, deadline };
+        // The deadline is when its sender may be told to look.
+        let passable =
+            write.let_reads_pass(deadline.min(term.tasks.now() + PASSED_OVER_FOR).since_origin());
         let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;
         drop(asking);
         self.quota.give_back(change);
-        Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })
+        Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true, passable })
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_breaks::broken;
-use roost_engine::{Caller, ExecuteError, Executed, Request};
+use roost_engine::{Caller, ExecuteError, Executed, Passable, Request};
 use roost_format::{IdempotencyRecord, RequestKey, Step, TxId};
 use roost_protocol::idempotency::has_expired;
 use roost_protocol::scheduler::memory::{Holder, Use};
@@ -29,6 +29,15 @@ pub(super) struct Ungated {
     pub reply: Bytes,
     pub needs: Option<TxId>,
     pub committed: bool,
+    /// Reads pass over its commit for as long as this is kept.
+    pub passable: Option<Passable>,
+}
+
+impl Ungated {
+    /// For a request that has committed nothing.
+    pub fn of_read(reply: Bytes, needs: Option<TxId>) -> Self {
+        Self { reply, needs, committed: false, passable: None }
+    }
 }
 
 pub(super) enum Recalled {
@@ -221,7 +230,7 @@ pub(super) async fn recall(
         && let Some(Executed { reply, saw, .. }) =
             database.engine.answer_again(request, u128::from_le_bytes(key.0))
     {
-        return Ok(Recalled::Repeat(Ungated { reply, needs: saw, committed: false }));
+        return Ok(Recalled::Repeat(Ungated::of_read(reply, saw)));
     }
     // A step commits only in a transaction that this epoch has open, so no copy of it did before.
     let refusal = match step {
@@ -242,7 +251,7 @@ fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled
         return Err(Failure::reply_deleted());
     }
     let needs = Some(database.engine.txid());
-    Ok(Recalled::Repeat(Ungated { reply: record.reply, needs, committed: false }))
+    Ok(Recalled::Repeat(Ungated::of_read(record.reply, needs)))
 }
 
 /// The latest record that `key` finds. `holder` pays for unpacking it.

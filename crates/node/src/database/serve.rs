@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{Either, lazy, pending};
 use roost_breaks::broken;
-use roost_engine::Request;
+use roost_engine::{Passable, Request};
 use roost_format::{DatabaseRecord, PAGE_BYTES, TxId};
 use roost_hrana::Pipeline;
 use roost_protocol::read_lease;
@@ -80,6 +80,7 @@ pub(super) async fn run(
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
                 request.date_next_baton(in_use.age(term.tasks.now()));
+                in_use.spare_waits(&mut request, call, sql);
                 if foreign_keys::are_expected_off(term, &in_use, &request).await? {
                     request.expect_foreign_keys_off();
                 }
@@ -129,15 +130,16 @@ pub(super) async fn run(
     let _withheld = database.engine.withhold(&request, key()).map(Box::new);
     drop(request);
     let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
-    let (outcome, needs) = match ungated {
-        Ok(Ungated { reply, needs, .. }) => {
-            // The SQL that built it has just given back as much.
-            inside.memory.resize(inside.memory.bytes() + reply.len());
-            (Outcome::Reply(reply), needs)
+    let (outcome, needs, _passable) = match ungated {
+        Ok(Ungated { reply, needs, passable, .. }) => {
+            // The SQL that built them has just given back as much.
+            let kept_bytes = reply.len() + passable.as_ref().map_or(0, Passable::bytes);
+            inside.memory.resize(inside.memory.bytes() + kept_bytes);
+            (Outcome::Reply(reply), needs, passable)
         }
         // That a key is bound, or a baton has been used before, is news of a commit too.
         Err(bad @ Failure::BadRequest { .. }) => {
-            (Outcome::Failed(bad), Some(database.engine.txid()))
+            (Outcome::Failed(bad), Some(database.engine.txid()), None)
         }
         Err(failure) => return Err(failure.into()),
     };

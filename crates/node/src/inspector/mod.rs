@@ -35,8 +35,9 @@ use crate::storage::cache;
 use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, unpack_all};
 use crate::storage::record::{read_record, replay};
 use crate::storage::store::Store;
+use crate::wal::PASSED_OVER_FOR;
 use crate::wal::recovery::RecoveryLogs;
-use crate::world::{Bucket, Condition, Host};
+use crate::world::{Bucket, Condition, Host, Instant};
 
 /// Nothing here is as pressing as a client's request.
 const WHY: Purpose<'_> = Purpose::Cleanup;
@@ -61,6 +62,8 @@ pub struct StoredState {
     pub commits_in_log: usize,
     /// The owner's log says that a newer record has been written, and may have dropped commits since.
     pub is_superseded: bool,
+    /// Until then its owner may not know that the last commits have landed, and let reads pass over them.
+    passed_over_until: Instant,
 }
 
 impl StoredState {
@@ -119,7 +122,12 @@ impl Inspector {
             let (mut record, when) = read_record(&self.store, WHY, name).await?;
             let Some(owner) = record.owner else {
                 let is_used = when != Condition::Absent;
-                let state = StoredState { record, commits_in_log: 0, is_superseded: false };
+                let state = StoredState {
+                    record,
+                    commits_in_log: 0,
+                    is_superseded: false,
+                    passed_over_until: Instant::default(),
+                };
                 return Ok(is_used.then_some(state));
             };
             if let Some(log) = older_log.filter(|log| log.record.member.term == owner)
@@ -128,7 +136,11 @@ impl Inspector {
                 let is_superseded = log.record.superseded.includes(&record);
                 let replayed = replay(&self.tasks, &mut record, &commits).await;
                 replayed.map_err(Damaged::at(&keys::packs(owner)))?;
+                // The owner's clock may be slower than ours by a tenth.
+                let is_recent = log.tail.is_some() && !commits.is_empty();
+                let wait = PASSED_OVER_FOR * u32::from(is_recent) * 10 / 9;
                 return Ok(Some(StoredState {
+                    passed_over_until: self.tasks.now() + wait,
                     record,
                     commits_in_log: commits.len(),
                     is_superseded,
@@ -137,6 +149,11 @@ impl Inspector {
             older_log = Some(as_read(self.log(owner).await?));
         }
         Err(Damaged::at(&keys::database(name))(Damage::Changing))
+    }
+
+    /// Returns once no read through a node can show an older state than this.
+    pub async fn until_read_by_all(&self, state: &StoredState) {
+        self.tasks.sleep(state.passed_over_until - self.tasks.now()).await;
     }
 
     /// The state as a SQLite file. After an error, ask whether it [has moved on](Self::has_moved_on).

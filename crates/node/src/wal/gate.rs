@@ -1,10 +1,15 @@
 //! Where everything that was computed from a commit waits for the commit to be durable.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use roost_format::TxId;
+
+/// For how long after its publishing a commit may be passed over by reads. It is about as long as the
+/// slowest commits take, and shorter than a client waits before it gives up and looks unasked.
+pub(crate) const PASSED_OVER_FOR: Duration = Duration::from_secs(1);
 
 /// One epoch's progress through the log: how much of it is durable, and how much needs the log no more.
 pub(crate) struct Gate(Mutex<State>);
@@ -34,6 +39,10 @@ impl Gate {
             opened
         };
         opened.await.expect("the gate outlives those who wait at it");
+    }
+
+    pub fn durable(&self) -> TxId {
+        self.0.lock().durable
     }
 
     pub fn open_to(&self, durable: TxId) {

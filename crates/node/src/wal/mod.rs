@@ -33,7 +33,7 @@ use self::confirmation::Confirmations;
 use self::epochs::LoggedEpochs;
 pub(crate) use self::fence::{Unfenced, behind_fence, fence_without_record};
 use self::garbage::Series;
-pub(crate) use self::gate::Gate;
+pub(crate) use self::gate::{Gate, PASSED_OVER_FOR};
 use self::lease::Lease;
 pub(crate) use self::look::look;
 use self::overflow::Overflows;

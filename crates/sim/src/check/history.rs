@@ -7,6 +7,7 @@ use roost_format::DatabaseName;
 use super::{Finding, require};
 use crate::Sim;
 use crate::clients::sql::{Effect, Model, State, Write};
+use crate::world::CLOCK_STOPPED;
 
 /// What a write's client was told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,9 @@ struct Database {
     writes: BTreeMap<u64, (Write, Fate)>,
     /// By their number of writes.
     states_seen: BTreeMap<u64, State>,
+    /// The writes whose clients were told to look, in that order. Each has the fewest writes that were
+    /// shown by a reply that was asked for afterwards.
+    looks: Vec<(u64, u64)>,
 }
 
 impl History {
@@ -44,6 +48,22 @@ impl History {
 
     pub fn writes_seen(&mut self, name: &DatabaseName) -> u64 {
         self.database(name).states_seen.last_key_value().map_or(0, |(&writes, _)| writes)
+    }
+
+    /// Every copy of the write has had an answer, and one of those was a 504.
+    pub fn tell_to_look(&mut self, name: &DatabaseName, write: Write) {
+        self.database(name).looks.push((write.id, u64::MAX));
+    }
+
+    pub fn told_to_look(&mut self, name: &DatabaseName) -> usize {
+        self.database(name).looks.len()
+    }
+
+    /// A reply has shown `state`, and was asked for when so many writers had been `told` to look.
+    pub fn look(&mut self, name: &DatabaseName, told: usize, state: State) {
+        for (_, fewest) in &mut self.database(name).looks[..told] {
+            *fewest = state.writes.min(*fewest);
+        }
     }
 
     /// A reply has shown `state`, and had to show at least `due` writes.
@@ -67,6 +87,10 @@ impl History {
             "P4: all that was seen is whole writes, and stays",
             database.states_explained(chain),
         );
+        // A deadline on a clock that has stood still is too late.
+        if sim.times_reached(CLOCK_STOPPED) == 0 {
+            uphold("a look settles a 504", database.looks_settled(chain));
+        }
         for (id, _) in database.writes.iter().filter(|(_, (_, fate))| *fate == Fate::InDoubt) {
             let outcome = if chain.contains(id) { "had" } else { "had not" };
             sim.reach(&format!("client: a write in doubt {outcome} committed"));
@@ -101,6 +125,13 @@ impl Database {
                 require(chain.get(nth as usize - 1) == Some(id), || format!("{id} was {fate:?}"))
             }
             Fate::InDoubt | Fate::NotExecuted => Ok(()),
+        })
+    }
+
+    fn looks_settled(&self, chain: &[u64]) -> Finding {
+        self.looks.iter().try_for_each(|&(id, seen)| {
+            let appeared = chain.get(seen as usize..).is_some_and(|later| later.contains(&id));
+            require(!appeared, || format!("{id} appeared after a look that found {seen} writes"))
         })
     }
 

@@ -77,6 +77,8 @@ impl Manner {
 /// A request that never got a reply.
 struct GaveUp {
     may_have_run: bool,
+    /// Every attempt had an answer from a node, so none can still apply.
+    may_look: bool,
 }
 
 /// The start of an operation: all that was seen before this must be in whatever it sees.
@@ -84,6 +86,7 @@ struct GaveUp {
 struct Began {
     at: Duration,
     writes_seen: u64,
+    told_to_look: usize,
 }
 
 impl Clients {
@@ -191,7 +194,9 @@ impl Clients {
     }
 
     fn begin(&self, name: &DatabaseName) -> Began {
-        Began { at: self.sim().now(), writes_seen: self.history.lock().writes_seen(name) }
+        let mut history = self.history.lock();
+        let (writes_seen, told_to_look) = (history.writes_seen(name), history.told_to_look(name));
+        Began { at: self.sim().now(), writes_seen, told_to_look }
     }
 
     fn request(&self, name: &DatabaseName, body: Bytes, manner: Manner) -> Request {
@@ -216,8 +221,14 @@ impl Clients {
     ) -> Option<State> {
         let request = self.request(name, body, manner);
         let (state, fate) = match self.send(&request, manner).await {
-            Err(GaveUp { may_have_run: true }) => (None, Fate::InDoubt),
-            Err(GaveUp { may_have_run: false }) => (None, Fate::NotExecuted),
+            Err(GaveUp { may_have_run: true, may_look }) => {
+                if may_look {
+                    self.history.lock().tell_to_look(name, write);
+                    self.sim().reach("client: told to look");
+                }
+                (None, Fate::InDoubt)
+            }
+            Err(GaveUp { may_have_run: false, .. }) => (None, Fate::NotExecuted),
             Ok(reply) => {
                 let began = Began { writes_seen: began.writes_seen + 1, ..began };
                 let state = self.observe(name, began, &Reply::parse(&reply));
@@ -252,11 +263,13 @@ impl Clients {
             }
         };
         self.history.lock().observe(sim, name, began.writes_seen, state);
+        self.history.lock().look(name, began.told_to_look, state);
         Some(state)
     }
 
     async fn send(&self, request: &Request, manner: Manner) -> Result<Bytes, GaveUp> {
         let (sim, name, mut may_have_run) = (self.sim(), &request.name, false);
+        let mut may_look = true;
         for _ in 0..manner.attempts {
             let via = manner.via.unwrap_or_else(|| sim.dice().pick(&self.fleet.machines()));
             let answer = sim.within(manner.timeout, self.fleet.request(via, request.clone())).await;
@@ -286,11 +299,12 @@ impl Clients {
                 return Ok(reply);
             }
             may_have_run |= is_doubt;
+            may_look &= !matches!(answer, None | Some(Err(Unanswered::Broken)));
             if may_have_run && !manner.keyed {
                 break;
             }
             sim.sleep(sim.dice().seconds(0.02..0.5)).await;
         }
-        Err(GaveUp { may_have_run })
+        Err(GaveUp { may_have_run, may_look })
     }
 }

@@ -11,6 +11,7 @@ use super::InForce;
 use crate::cpu::CpuCost;
 use crate::sim::{Process, Sim};
 
+pub(crate) const CLOCK_STOPPED: &str = "fault: a clock stood still";
 /// Some time in 2030.
 const WALL_CLOCK_S: f64 = 1.9e9;
 
@@ -94,6 +95,7 @@ impl Host {
     /// As when a hypervisor hides a pause. Only strict reads are meant to survive this beside a partition.
     pub fn stop_clock(&self) -> InForce {
         let (sim, clock) = (self.sim.clone(), self.clock.clone());
+        sim.reach(CLOCK_STOPPED);
         clock.lock().change(sim.now(), |clock| clock.stops += 1);
         InForce::until(move || clock.lock().change(sim.now(), |clock| clock.stops -= 1))
     }

@@ -29,6 +29,7 @@ mod overlaps;
 mod overload;
 mod partitions;
 mod parts;
+mod passing;
 mod progress;
 mod quarantine;
 mod rebalancing;
