@@ -71,7 +71,7 @@ impl Database {
             page_waits: Duration::ZERO,
             closed: false,
         };
-        let turn = Arc::default();
+        let turn = Arc::new(TurnQueue::new(engine.env.clone()));
         let seats = Semaphore::new(engine.limits.seated_writers);
         Self(Arc::new(Shared {
             engine,
@@ -120,8 +120,7 @@ impl Database {
                 return Ok(executed);
             }
             drop(place.take());
-            let waiter = RequestId { key, body_hash: request.body_hash }
-                .waiter(&request.holder().account().tenant);
+            let waiter = RequestId { key, body_hash: request.body_hash }.waiter(request);
             turn = Some(Box::pin(Turn::wait_aside(&self.0, waiter, deadline)).await?);
         }
     }

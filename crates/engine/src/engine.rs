@@ -212,7 +212,11 @@ impl Request {
 
     /// Whether it could begin a transaction and leave it open.
     pub fn may_open_transaction(&self) -> bool {
-        !self.in_transaction() && !matches!(self.requests.last(), Some(StreamRequest::Close))
+        !self.in_transaction() && !self.closes_its_stream()
+    }
+
+    pub(crate) fn closes_its_stream(&self) -> bool {
+        matches!(self.requests.last(), Some(StreamRequest::Close))
     }
 
     /// Whether a statement of it begins with the word CREATE, which is a good sign of a new database.

@@ -6,6 +6,12 @@
 //!
 //! A transaction that has begun holds a snapshot and a stack, and may not wait as long as a crowd that
 //! has stepped aside. So while there is such a crowd, every other turn goes to those that have begun.
+//!
+//! An interactive transaction keeps the turn while its first read waits for the last commit to be durable.
+//! A *brief* request, which ends its own transactions, keeps it for microseconds. So after each holder
+//! that was not brief comes a *round*, in which the brief requests that are waiting go first. Each of
+//! those then waits for one interactive transaction, and not for a line of them. A round takes no longer
+//! than the holder before it did, so slow requests cannot starve that line in their turn.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,38 +22,53 @@ use parking_lot::Mutex;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use tokio::sync::oneshot;
 
-use crate::ExecuteError;
 use crate::database::{Shared, State};
 use crate::engine::Common;
+use crate::{Environment, ExecuteError};
 
 /// How often, within the time that a holder may idle, a waiter looks whether it has.
 const CHECKS_PER_IDLE_LIMIT: u32 = 5;
 /// For this long, and for this many requests, a place is kept for a repeat.
 const PLACE_KEPT: Duration = Duration::from_secs(10);
 const MAX_KEPT_PLACES: usize = 1024;
+const LONGEST_DISK_READ: Duration = Duration::from_millis(5);
 
-/// The same for all copies of a request.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Waiter {
+    /// The same for all copies of a request.
     pub request: u64,
     /// A hash of its name.
     pub tenant: u64,
+    /// It is expected to pass the turn on when it ends.
+    pub is_brief: bool,
 }
 
 /// The lowest goes first.
 type Place = u64;
 
-#[derive(Default)]
-pub struct TurnQueue(Mutex<Places>);
+pub struct TurnQueue {
+    env: Arc<dyn Environment>,
+    places: Mutex<Places>,
+}
+
+#[derive(Clone, Copy)]
+struct Round {
+    last: Place,
+    ends: Duration,
+}
 
 #[derive(Default)]
 struct Places {
     holder: Option<Place>,
+    /// When it got the turn, unless it is brief.
+    held_since: Option<Duration>,
+    round: Option<Round>,
     waiting: BTreeMap<Place, oneshot::Sender<()>>,
     /// The same places by tenant, in the order of the tenants' turns. None is empty.
     tenants: VecDeque<(u64, BTreeSet<Place>)>,
     /// Whose the latest turn was that was given in order.
     last_served: Option<u64>,
+    brief: BTreeSet<Place>,
     /// Those that cannot step aside.
     begun: BTreeSet<Place>,
     /// The latest turn was given out of order.
@@ -67,12 +88,15 @@ impl Places {
 
     fn kept_for(&mut self, waiter: Waiter, now: Duration) -> Option<Place> {
         self.kept.retain(|&(.., left)| now < left + PLACE_KEPT);
-        let index = self.kept.iter().position(|&(kept, ..)| kept == waiter)?;
+        let is_a_copy = |it: Waiter| (it.request, it.tenant) == (waiter.request, waiter.tenant);
+        let index = self.kept.iter().position(|&(kept, ..)| is_a_copy(kept))?;
         self.kept.remove(index).map(|(_, place, _)| place)
     }
 
-    fn join(&mut self, place: Place, tenant: u64, wake: oneshot::Sender<()>) {
+    fn join(&mut self, place: Place, waiter: Waiter, wake: oneshot::Sender<()>) {
+        let Waiter { tenant, is_brief, .. } = waiter;
         self.waiting.insert(place, wake);
+        self.brief.extend(is_brief.then_some(place));
         match self.tenants.iter_mut().find(|(it, _)| *it == tenant) {
             Some((_, places)) => _ = places.insert(place),
             // Last, unless it is a repeat.
@@ -86,6 +110,7 @@ impl Places {
     fn leave(&mut self, place: Place) -> Option<oneshot::Sender<()>> {
         self.tenants.retain_mut(|(_, places)| !places.remove(&place) || !places.is_empty());
         self.begun.remove(&place);
+        self.brief.remove(&place);
         self.waiting.remove(&place)
     }
 
@@ -98,14 +123,35 @@ impl Places {
         places.first().copied()
     }
 
-    fn serve_next(&mut self) {
-        if self.holder.is_some() {
-            return;
-        }
+    fn next_in_round(&mut self, now: Duration) -> Option<Place> {
+        let round = self.round.take().filter(|round| now < round.ends)?;
+        let place = self.brief.first().copied().filter(|&place| place <= round.last)?;
+        self.round = Some(round);
+        Some(place)
+    }
+
+    fn next_of_all(&mut self) -> Option<Place> {
         let may_pass = self.waiting.len() > RUNNING_PER_DATABASE && !self.was_passed;
         let passing = self.begun.first().copied().filter(|_| may_pass);
         self.was_passed = passing.is_some();
-        self.holder = passing.or_else(|| self.next_in_order());
+        passing.or_else(|| self.next_in_order())
+    }
+
+    fn serve_next(&mut self, now: impl FnOnce() -> Duration) {
+        if self.holder.is_some() {
+            return;
+        }
+        let held_since = self.held_since.take();
+        if self.waiting.is_empty() {
+            (self.round, self.was_passed) = (None, false);
+            return;
+        }
+        let now = now();
+        if let Some(since) = held_since {
+            self.round = Some(Round { last: self.last, ends: now + now.saturating_sub(since) });
+        }
+        self.holder = self.next_in_round(now).or_else(|| self.next_of_all());
+        self.held_since = self.holder.filter(|place| !self.brief.contains(place)).map(|_| now);
         if let Some(wake) = self.holder.and_then(|place| self.leave(place)) {
             // If it has just given up, it is about to pass the turn on.
             let _ = wake.send(());
@@ -114,17 +160,26 @@ impl Places {
 }
 
 impl TurnQueue {
+    pub fn new(env: Arc<dyn Environment>) -> Self {
+        Self { env, places: Mutex::default() }
+    }
+
+    /// Whether its holder is not brief.
+    pub fn is_held_for_long(&self) -> bool {
+        self.places.lock().held_since.is_some()
+    }
+
     /// Nobody gets the turn from now on.
     pub fn close(&self) {
-        *self.0.lock() = Places { is_closed: true, ..Places::default() };
+        *self.places.lock() = Places { is_closed: true, ..Places::default() };
     }
 
     pub fn set_quiescing(&self, is_quiescing: bool) {
-        self.0.lock().is_quiescing = is_quiescing;
+        self.places.lock().is_quiescing = is_quiescing;
     }
 
     pub fn is_closed(&self) -> bool {
-        self.0.lock().is_closed
+        self.places.lock().is_closed
     }
 }
 
@@ -138,7 +193,7 @@ pub struct Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let mut places = self.queue.0.lock();
+        let mut places = self.queue.places.lock();
         places.leave(self.place);
         if let Some((waiter, seen)) = self.waiter {
             if places.kept.len() == MAX_KEPT_PLACES {
@@ -147,36 +202,47 @@ impl Drop for Turn {
             places.kept.push_back((waiter, self.place, seen));
         }
         places.holder.take_if(|holder| *holder == self.place);
-        places.serve_next();
+        places.serve_next(|| self.queue.env.now());
     }
 }
 
 impl Turn {
     /// Never passes a waiter, since the turn is free only when there is none.
-    pub fn try_take(shared: &Shared) -> Option<Self> {
-        let mut places = shared.turn.0.lock();
+    pub fn try_take(shared: &Shared, waiter: Waiter) -> Option<Self> {
+        let mut places = shared.turn.places.lock();
         if places.holder.is_some() || places.is_closed {
             return None;
         }
         let place = places.at_the_back();
         places.holder = Some(place);
+        places.held_since = (!waiter.is_brief).then(|| shared.engine.env.now());
         Some(Self { queue: shared.turn.clone(), place, waiter: None })
     }
 
     /// Whether anyone waits for it.
     pub fn is_wanted(&self) -> bool {
-        !self.queue.0.lock().waiting.is_empty()
+        !self.queue.places.lock().waiting.is_empty()
+    }
+
+    /// Returns once another writer waits, and not before a page could have come from a disk.
+    pub async fn until_wanted(&self) {
+        loop {
+            self.queue.env.sleep(LONGEST_DISK_READ).await;
+            if self.is_wanted() {
+                return;
+            }
+        }
     }
 
     /// The receiver hears when the turn has come, and fails if the database is closed first.
     fn queue_up(shared: &Shared, waiter: Waiter, has_begun: bool) -> (Self, oneshot::Receiver<()>) {
         let (now, (wake, woken)) = (shared.engine.env.now(), oneshot::channel());
-        let mut places = shared.turn.0.lock();
+        let mut places = shared.turn.places.lock();
         let place = places.kept_for(waiter, now).unwrap_or_else(|| places.at_the_back());
         if !places.is_closed {
-            places.join(place, waiter.tenant, wake);
+            places.join(place, waiter, wake);
             places.begun.extend(has_begun.then_some(place));
-            places.serve_next();
+            places.serve_next(|| now);
         }
         (Self { queue: shared.turn.clone(), place, waiter: Some((waiter, now)) }, woken)
     }
@@ -234,7 +300,8 @@ impl Turn {
             let pause = env.sleep(pause.min(deadline - now));
             if let Either::Left((woken, _)) = select(&mut woken, pause).await {
                 turn.waiter = None;
-                let may_write = woken.is_ok() && (has_begun || !shared.turn.0.lock().is_quiescing);
+                let may_write =
+                    woken.is_ok() && (has_begun || !shared.turn.places.lock().is_quiescing);
                 return may_write.then_some(Some(turn)).ok_or(ExecuteError::Closed);
             }
         }
@@ -248,11 +315,11 @@ mod tests {
     /// The order in which places are served, if their tenants join with them in this one.
     fn served(joining: &[(Place, u64)]) -> Vec<Place> {
         let mut places = Places::default();
-        joining
-            .iter()
-            .for_each(|&(place, tenant)| places.join(place, tenant, oneshot::channel().0));
+        for &(place, tenant) in joining {
+            places.join(place, Waiter { tenant, ..Waiter::default() }, oneshot::channel().0);
+        }
         let next = || {
-            places.serve_next();
+            places.serve_next(Duration::default);
             places.holder.take()
         };
         std::iter::from_fn(next).collect()

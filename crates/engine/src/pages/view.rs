@@ -1,9 +1,11 @@
 //! The file that one connection sees.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::{Either, select};
 use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
 
 use super::header::{ChangeCounter, SchemaCookie};
@@ -63,6 +65,10 @@ pub struct View {
     pub may_step_aside: bool,
     /// It has been given up for that reason.
     pub stepped_aside: bool,
+    /// Until then it lets another writer have the turn while it waits for a page. Its run is then redone.
+    pub gives_way_until: Duration,
+    /// It has been given up for that reason.
+    pub gave_way: bool,
     own_changes: ChangeCounter,
     seen: TxId,
     failure: Option<ExecuteError>,
@@ -89,6 +95,8 @@ impl View {
             has_read: false,
             may_step_aside: false,
             stepped_aside: false,
+            gives_way_until: Duration::ZERO,
+            gave_way: false,
             own_changes: ChangeCounter::default(),
             seen,
             failure: None,
@@ -194,13 +202,40 @@ impl View {
         } else {
             let mut reader = self.reader.take().unwrap_or_else(|| snapshot.base.clone().reader());
             let began = self.shared.engine.env.now();
-            let fetched = self.wait_unless_ready(reader.fetch(number))?;
+            let fetched = self.wait_for_page(reader.fetch(number), began)?;
             self.reader = Some(reader);
             let page = fetched.map_err(|error| self.fail(error.into()))?;
             self.count_page_wait(self.shared.engine.env.now().saturating_sub(began))?;
             copy(&page[..]);
         }
         Ok(())
+    }
+
+    /// If it gives way it still waits, so that the page is in memory for its next run.
+    fn wait_for_page<T: Send>(
+        &mut self,
+        mut fetch: impl Future<Output = T> + Send + Unpin,
+        now: Duration,
+    ) -> Result<T, Refusal> {
+        // SQL that has been offloaded is too slow to be run twice.
+        let may_give_way = now < self.gives_way_until && !vfs::is_offloaded();
+        let Some(turn) = self.turn.take_if(|_| may_give_way) else {
+            return self.wait_unless_ready(fetch);
+        };
+        let first = async {
+            match select(&mut fetch, pin!(turn.until_wanted())).await {
+                Either::Left((page, _)) => Some(page),
+                Either::Right(_) => None,
+            }
+        };
+        if let Some(page) = self.wait(first)? {
+            self.turn = Some(turn);
+            return Ok(page);
+        }
+        drop(turn);
+        self.wait(fetch)?;
+        self.gave_way = true;
+        Err(self.fail(ExecuteError::Busy))
     }
 
     /// A request that pays a round trip for each of thousands of pages would run out of time however
@@ -334,7 +369,7 @@ impl View {
 
     fn take_turn(&mut self) -> Result<(), Refusal> {
         if self.turn.is_none() {
-            self.turn = Turn::try_take(&self.shared);
+            self.turn = Turn::try_take(&self.shared, self.waiter);
         }
         if self.turn.is_none() {
             let shared = self.shared.clone();

@@ -20,6 +20,9 @@ use crate::sql::{self, Settings};
 use crate::vfs::{self, Connection};
 use crate::{BadRequest, Closed, ExecuteError, Request};
 
+/// A writer that is still meeting cold pages after this keeps the turn, so that it ends at last.
+const GIVES_WAY_FOR: Duration = Duration::from_millis(500);
+
 #[derive(Debug)]
 pub struct Executed {
     /// The whole HTTP body.
@@ -149,6 +152,9 @@ pub fn run(
     holds.iter().try_for_each(|holds| suspect.check(holds))?;
     let may_share = holds.as_ref().is_none_or(|holds| !holds.isolates(&suspect.evidence()));
     let mut may_step_aside = held.is_none() && turn.is_none();
+    // One that has stepped aside has given up its place, and may run only while it has the turn.
+    let gives_way_until =
+        if may_step_aside { engine.env.now() + GIVES_WAY_FOR } else { Duration::ZERO };
     let (mut overran, mut refused, mut spare) = (Vec::new(), None, None);
     // What a stream has held, or has lost, is judged by the newest version.
     let mut durable = request.durable.filter(|_| request.baton.hold == Hold::Nothing);
@@ -172,8 +178,8 @@ pub fn run(
         connection.context().trail.begin_request(&suspect, may_share);
         holds.iter().try_for_each(|holds| connection.context().trail.check(&suspect, holds))?;
         connection.context().view.caller_is_read_only = request.caller.read_only;
-        connection.context().view.waiter =
-            ticket.request.waiter(&request.holder().account().tenant);
+        connection.context().view.waiter = ticket.request.waiter(request);
+        connection.context().view.gives_way_until = gives_way_until;
         connection.context().view.may_step_aside = may_step_aside;
         if let Some(turn) = turn.take() {
             connection.context().view.give_turn(turn);
@@ -194,6 +200,9 @@ pub fn run(
         connection.context().trail.blame_request();
         if connection.context().view.stepped_aside {
             return Ok(None);
+        }
+        if connection.context().view.gave_way {
+            continue;
         }
         let passed_over = connection.context().view.is_in_the_past();
         may_step_aside &= passed_over;

@@ -148,6 +148,9 @@ impl<'a> Runner<'a> {
         self.leftovers.is_close_unasked = self.is_rust_client
             && matches!(requests, [.., StreamRequest::GetAutocommit, StreamRequest::Close]);
         self.closes = close.is_some();
+        if self.is_fresh && !self.closes {
+            self.find_out_if_brief(requests, stored);
+        }
         for (index, request) in requests.iter().enumerate() {
             if !self.may_go_on(reply.bytes()) {
                 break;
@@ -226,6 +229,30 @@ impl<'a> Runner<'a> {
         vfs::refusal().into_iter().for_each(|refusal| self.fail(refusal.into()));
         check_reply_size(self.connection, reply_bytes).is_ok()
             && self.connection.context().view.failure().is_none()
+    }
+
+    /// Behind an interactive transaction, a pipeline that leaves its stream open goes ahead of the next
+    /// one if its last statement ends a transaction, or is a write with none before it.
+    fn find_out_if_brief(&self, requests: &[StreamRequest], stored: &BTreeMap<i32, String>) {
+        if !self.connection.context().view.shared().turn.is_held_for_long() {
+            return;
+        }
+        let mut with_statements = requests.iter().filter(|request| has_statements(request));
+        let (last, is_alone) = match with_statements.next_back() {
+            Some(StreamRequest::Execute(statement)) => (Some(statement), true),
+            Some(StreamRequest::Batch(Batch { steps })) => {
+                (steps.last().map(|step| &step.statement), steps.len() == 1)
+            }
+            _ => return,
+        };
+        let Some(Ok(sql)) = last.map(|last| text(&last.sql, stored)) else { return };
+        self.connection.context().begin_statement();
+        let is_brief = match sql::intent(self.connection, sql) {
+            Intent::Commit | Intent::Rollback => true,
+            Intent::Write => is_alone && with_statements.next().is_none(),
+            Intent::Harmless => false,
+        };
+        self.connection.context().view.waiter.is_brief = is_brief;
     }
 
     /// Whether a transaction is open that a later request may write in. On an older version it could not.

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use super::baton::StreamId;
 use crate::pages::{Footprint, Waiter};
 use crate::vfs::Connection;
-use crate::{BadRequest, ExecuteError, Limits};
+use crate::{BadRequest, ExecuteError, Limits, Request};
 
 /// How many ended streams are remembered. Forgetting one is safe: if its last request wrote, the
 /// node has the reply, and if not, a repeat is rightly told that nothing was committed.
@@ -28,10 +28,11 @@ pub struct RequestId {
 
 impl RequestId {
     /// A client that sends no key gets a new one with each copy, so only its body can tell a repeat.
-    pub fn waiter(self, tenant: &Tenant) -> Waiter {
+    pub fn waiter(self, of: &Request) -> Waiter {
         let key = RequestKey(self.key.to_le_bytes());
         let request = if key.is_made_up() { self.body_hash } else { key.fingerprint() };
-        Waiter { request, tenant: tenant.as_name().spread() }
+        let tenant = of.holder().account().tenant.as_name().spread();
+        Waiter { request, tenant, is_brief: of.closes_its_stream() }
     }
 }
 

@@ -25,6 +25,7 @@ mod sharing;
 mod socket;
 mod sqlite;
 mod transactions;
+mod turns;
 mod unkept;
 mod values;
 mod vectors;

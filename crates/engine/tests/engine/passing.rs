@@ -118,7 +118,7 @@ async fn a_transaction_that_stays_open_passes_commits_only_if_it_cannot_write() 
     assert_eq!(pass(&mut reader, durable, &["BEGIN TRANSACTION READONLY", ALL]).await.1, durable);
     assert_eq!(pass(&mut reader, newest, &[ALL]).await, (vec![older], durable));
     for begin in ["BEGIN", "SAVEPOINT s", "BEGIN IMMEDIATE"] {
-        let mut writer = db.client();
+        let (mut writer, newest) = (db.client(), db.opened.txid());
         assert_eq!(pass(&mut writer, durable, &[begin, ALL]).await.1, newest, "{begin}");
         writer.all_ok(&["INSERT INTO t VALUES (3)", "ROLLBACK"]).await;
     }
