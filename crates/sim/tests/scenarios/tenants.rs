@@ -462,7 +462,12 @@ fn a_failed_write_does_not_take_the_number_that_the_ledger_is_being_asked_about(
         let held = hold_up_the_ledger(&stage).await;
         let fail_meanwhile = async {
             stage.sim.sleep(seconds(2)).await;
-            let fails = stage.timed(stage.sql(0, &["INSERT INTO missing VALUES (1)"]));
+            // With no key it would commit no record, and so want no number.
+            let insert =
+                json!({"type": "execute", "stmt": {"sql": "INSERT INTO missing VALUES (1)"}});
+            let mut request = pipeline(0, json!({"requests": [insert]}).to_string());
+            request.idempotency_key = Some("key".into());
+            let fails = stage.timed(stage.request(Machine(0), request));
             let release = async {
                 stage.sim.sleep(seconds(2)).await;
                 drop(held);
