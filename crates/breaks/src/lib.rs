@@ -63,6 +63,10 @@ macro_rules! breaks {
 breaks! {
     /// A 409 or a 503 is taken to mean that another writer has won.
     AConflictIsALoss,
+    /// The watermark goes on past a roll whose packs are slow to land.
+    ALateRollIsPassed,
+    /// A term's record drops the packs that a merge absorbs as soon as the merge begins.
+    AMergeCountsAtOnce,
     /// A drain leaves out the commits of a pack that its record does not name yet.
     ADrainForgetsAPack,
     /// A read passes over a commit whose sender has been told to look.

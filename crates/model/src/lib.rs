@@ -8,6 +8,7 @@
 //! | [`read_leases`] | No read that arrives after a term's seal passes its gate. | |
 //! | [`passing`] | A read passes over only those commits that nobody can know of, or has been told to look for. | `read_leases` |
 //! | [`packs`] | Packs keep what the record lacks, and go only when nobody needs them. | `log` |
+//! | [`rolls`] | Rolls and merges may land in any order, and the term's record names all that is needed. | `log` |
 //! | [`ownership`] | A database has one history, with every acknowledged commit in it. | `log`, `packs` |
 //! | [`layers`] | A layer that the record names is there. | |
 //! | [`forks`] | For format 4: a shared layer stays while a fork uses it or ever could, and no longer. | `layers` |
@@ -31,5 +32,6 @@ pub mod ownership;
 pub mod packs;
 pub mod passing;
 pub mod read_leases;
+pub mod rolls;
 mod set;
 mod swap;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use roost_format::Ring;
+use roost_protocol::packs::PackLimits;
 use roost_protocol::scheduler::tuning;
 
 #[derive(Clone, Debug)]
@@ -13,6 +14,7 @@ pub struct Config {
     pub address: String,
     pub lease: Duration,
     pub ring: Ring,
+    pub packs: PackLimits,
     /// All that the process may hold.
     pub memory_bytes: u64,
     /// Memory for what is cached. The commits that wait for a checkpoint are held in proportion.
@@ -47,6 +49,7 @@ impl Config {
             address: address.into(),
             lease: Duration::from_secs(10),
             ring: roost_protocol::log::RING,
+            packs: PackLimits::default(),
             memory_bytes: 4096 << 20,
             cache_bytes: 512 << 20,
             disk_bytes: 4096 << 20,

@@ -31,6 +31,10 @@ pub const MAX_INLINE_BYTES: usize = 256 << 10;
 const _: () = assert!(LEAST_TAIL_BYTES >= 2 * MAX_INLINE_BYTES * TAIL_ROOM_PARTS);
 /// This much earns those that it overtakes the room for one of the largest commits.
 const OVERTAKING_BYTES: usize = 4 * MAX_INLINE_BYTES;
+/// Only these may use the longer tail of a fast link.
+const SMALL_COMMIT_BYTES: usize = 32 << 10;
+/// The tail has room for at least so many rolls, so that commits go on entering while some are written.
+const ROLLS_IN_THE_TAIL: usize = 4;
 
 /// `T` is the caller's tag on a commit, handed back when the commit may enter the log.
 pub struct Intake<T> {
@@ -38,8 +42,13 @@ pub struct Intake<T> {
     tail: VecDeque<(Tenant, usize)>,
     bytes_by_tenant: FxHashMap<Tenant, usize>,
     tail_bytes: usize,
+    /// What has entered since the last roll was cut, and how much makes the next.
+    fresh_bytes: usize,
+    roll_bytes: usize,
     /// What a seal could move in good time.
     movable_bytes: usize,
+    /// What small commits may fill on a fast link.
+    busy_bytes: usize,
     /// For the smallest commits. It is never less than what the tail holds.
     limit_bytes: usize,
     /// In order of arrival.
@@ -62,13 +71,16 @@ struct Waiting<T> {
     skips_thresholds: bool,
 }
 
-impl<T> Default for Intake<T> {
-    fn default() -> Self {
+impl<T> Intake<T> {
+    pub fn new(roll_bytes: usize) -> Self {
         Self {
             tail: VecDeque::new(),
             bytes_by_tenant: FxHashMap::default(),
             tail_bytes: 0,
+            fresh_bytes: 0,
+            roll_bytes,
             movable_bytes: LinkState::default().tail_bytes,
+            busy_bytes: 0,
             limit_bytes: LinkState::default().tail_bytes * SMALL_COMMITS_TAIL,
             waiting: VecDeque::new(),
             held_up: FxHashSet::default(),
@@ -77,9 +89,7 @@ impl<T> Default for Intake<T> {
             favoured: FxHashSet::default(),
         }
     }
-}
 
-impl<T> Intake<T> {
     /// Returns the commit if it may enter the log at once. A database's commits must be offered in
     /// order. A pointer waits for [`Self::handle_uploaded`].
     pub fn offer(&mut self, tenant: &Tenant, record: LogRecord, tag: T) -> Option<(LogRecord, T)> {
@@ -138,18 +148,34 @@ impl<T> Intake<T> {
     }
 
     pub fn set_link(&mut self, link: LinkState) {
-        self.movable_bytes = link.tail_bytes;
+        (self.movable_bytes, self.busy_bytes) = (link.tail_bytes, link.busy_tail_bytes);
         self.shrink_limit();
     }
 
-    /// Whether the next pack is worth writing before its usual time.
-    pub fn is_filling_up(&self) -> bool {
-        self.is_full || self.tail_bytes >= self.limit_bytes / 2
+    /// What the tail holds, and what it may.
+    pub fn fill(&self) -> (usize, usize) {
+        (self.tail_bytes, self.limit_bytes)
+    }
+
+    /// Whether some commit waits for room.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// Whether enough has entered since the last [cut](Self::handle_cut) to be packed at once.
+    pub fn has_a_roll(&self) -> bool {
+        self.fresh_bytes >= self.roll_bytes.min(self.limit_bytes / ROLLS_IN_THE_TAIL)
+    }
+
+    /// A pack has been begun.
+    pub fn handle_cut(&mut self) {
+        self.fresh_bytes = 0;
     }
 
     /// A tail that is too long for the link by now keeps some of its room, for small commits.
     fn shrink_limit(&mut self) {
-        let for_the_link = (self.movable_bytes * SMALL_COMMITS_TAIL).min(MOST_TAIL_BYTES);
+        let usual = (self.movable_bytes * SMALL_COMMITS_TAIL).min(MOST_TAIL_BYTES);
+        let for_the_link = usual.max(self.busy_bytes);
         let with_some_room = self.tail_bytes + MAX_INLINE_BYTES * TAIL_ROOM_PARTS;
         self.limit_bytes = self.limit_bytes.min(with_some_room).max(for_the_link);
     }
@@ -169,11 +195,13 @@ impl<T> Intake<T> {
             // A part of the room, which shrinks as the tenant comes to hold more than is left.
             let has_room = bytes * TAIL_ROOM_PARTS * (room + *held) <= room * room;
             // The largest stop at half of what is movable, and smaller ones later in proportion.
-            let is_short = 2 * bytes * self.tail_bytes <= MAX_INLINE_BYTES * self.movable_bytes;
+            let is_short = 2 * bytes * self.tail_bytes <= MAX_INLINE_BYTES * self.movable_bytes
+                && (bytes <= SMALL_COMMIT_BYTES || self.tail_bytes + bytes <= MOST_TAIL_BYTES);
             if has_room && is_short || skips_thresholds && 2 * bytes <= room {
                 self.overtaking_bytes += if self.is_full && !skips_thresholds { bytes } else { 0 };
                 *held += bytes;
                 self.tail_bytes += bytes;
+                self.fresh_bytes += bytes;
                 self.tail.push_back((commit.tenant, bytes));
                 return Some((commit.record, commit.tag));
             }
@@ -189,6 +217,11 @@ impl<T> Intake<T> {
 mod tests {
     use super::*;
     use crate::log::tests::record;
+    use crate::packs::PackLimits;
+
+    fn intake() -> Intake<()> {
+        Intake::new(PackLimits::default().roll_bytes)
+    }
 
     fn txids(released: Vec<(LogRecord, ())>) -> Vec<u64> {
         released.iter().map(|(record, ())| record.txid.0).collect()
@@ -210,7 +243,7 @@ mod tests {
 
     #[test]
     fn a_large_commit_holds_up_only_its_own_database_until_it_is_uploaded() {
-        let mut intake = Intake::default();
+        let mut intake = intake();
         let pointer = |txid| record("a", txid, 1 << 20).split(txid).0;
         assert!(!enters(&mut intake, "t", pointer(1)));
         assert!(!enters(&mut intake, "t", record("a", 2, 100)));
@@ -224,10 +257,10 @@ mod tests {
 
     #[test]
     fn a_full_tail_stops_larger_commits_first_and_a_pack_lets_them_in() {
-        let mut intake = Intake::default();
+        let mut intake = intake();
         intake.set_link(link(64 << 20));
         let entered = fill(&mut intake, 200_000);
-        assert!(intake.is_filling_up() && entered * 200_000 <= 64 << 20);
+        assert!(intake.is_full() && entered * 200_000 <= 64 << 20);
         assert!(!enters(&mut intake, "t", record("a", 2, 100)));
         assert!(enters(&mut intake, "t", record("b", 1, 30_000)));
         intake.set_link(link(8 << 20));
@@ -238,7 +271,7 @@ mod tests {
 
     #[test]
     fn a_tenant_that_fills_the_tail_leaves_room_for_the_larger_commits_of_others() {
-        let mut intake = Intake::default();
+        let mut intake = intake();
         intake.set_link(link(64 << 20));
         fill(&mut intake, 10_000);
         assert!(enters(&mut intake, "calm", record("b", 1, 100_000)));
@@ -246,12 +279,26 @@ mod tests {
 
     #[test]
     fn small_commits_still_enter_a_tail_that_has_become_too_long_for_its_link() {
-        let mut intake = Intake::default();
+        let mut intake = intake();
         intake.set_link(link(64 << 20));
         fill(&mut intake, 200_000);
         intake.set_link(link(LEAST_TAIL_BYTES));
         assert!(!enters(&mut intake, "t", record("b", 1, 100_000)));
         assert!(enters(&mut intake, "t", record("c", 1, 5_000)));
+    }
+
+    #[test]
+    fn on_a_fast_link_only_small_commits_fill_a_longer_tail_and_rolls_are_cut_meanwhile() {
+        let mut intake = intake();
+        intake.set_link(LinkState { busy_tail_bytes: 240 << 20, ..link(64 << 20) });
+        assert!(!intake.has_a_roll());
+        assert!(fill(&mut intake, 200_000) * 200_000 < 48 << 20);
+        assert!(intake.has_a_roll());
+        intake.handle_cut();
+        assert!(!intake.has_a_roll());
+        let small = record("b", 1, 10_000);
+        while enters(&mut intake, "t", small.clone()) {}
+        assert!((230 << 20..=240 << 20).contains(&intake.fill().0));
     }
 
     /// Offers so many commits of 30 KB, which all enter. Returns those that this lets in besides.
@@ -265,7 +312,7 @@ mod tests {
 
     #[test]
     fn a_large_commit_is_not_starved_by_small_ones() {
-        let mut intake = Intake::default();
+        let mut intake = intake();
         overtake(&mut intake, 200);
         assert!(!enters(&mut intake, "t", record("a", 7, 235_000)));
         assert_eq!(overtake(&mut intake, 40), [7]);
@@ -273,7 +320,7 @@ mod tests {
 
     #[test]
     fn overtaken_commits_add_a_quarter_to_the_tail_and_their_tenants_take_turns() {
-        let mut intake = Intake::default();
+        let mut intake = intake();
         overtake(&mut intake, 200);
         assert!((1..100).all(|txid| !enters(&mut intake, "greedy", record("a", txid, 235_000))));
         assert!(!enters(&mut intake, "calm", record("b", 1000, 235_000)));

@@ -12,6 +12,7 @@ pub mod mending;
 pub mod merge;
 pub mod misses;
 pub mod ownership;
+pub mod packs;
 pub mod padding;
 pub mod pauses;
 pub mod peer_clock;

@@ -1,4 +1,4 @@
-//! Keeping packs, and each database's layers, down to a handful.
+//! Keeping each database's layers down to a handful.
 
 /// A new object absorbs older ones that are not much larger than itself, so sizes grow geometrically
 /// with age: there are few objects, and each byte is rewritten only a few times.
@@ -11,7 +11,6 @@ pub struct MergePolicy {
     max_count: usize,
 }
 
-pub const PACKS: MergePolicy = MergePolicy { ratio: 1, max_bytes: 48 << 20, max_count: 12 };
 const LAYERS: MergePolicy = MergePolicy { ratio: 2, max_bytes: MAX_MERGE_BYTES, max_count: 4 };
 
 /// The most that a checkpoint takes from older layers. It holds that in memory, twice.
@@ -98,17 +97,15 @@ mod tests {
 
     #[test]
     fn objects_stay_few_and_bytes_are_rewritten_only_a_few_times() {
-        for (policy, rounds, most_rewrites) in [(PACKS, 200, 5), (LAYERS, 100, 8)] {
-            let (mut sizes, mut written) = (Vec::new(), 0);
-            for _ in 0..rounds {
-                let absorbed = policy.absorbed(1 << 20, &sizes);
-                let size = (1 << 20) + sizes.drain(..absorbed).sum::<u64>();
-                sizes.insert(0, size);
-                written += size >> 20;
-                assert!(sizes.len() <= policy.max_count);
-            }
-            assert!(written <= rounds * most_rewrites, "{written}");
+        let (mut sizes, mut written) = (Vec::new(), 0);
+        for _ in 0..100 {
+            let absorbed = LAYERS.absorbed(1 << 20, &sizes);
+            let size = (1 << 20) + sizes.drain(..absorbed).sum::<u64>();
+            sizes.insert(0, size);
+            written += size >> 20;
+            assert!(sizes.len() <= LAYERS.max_count);
         }
+        assert!(written <= 100 * 8, "{written}");
     }
 
     fn layer(stored_mib: u64, live_mib: u64) -> LayerSize {

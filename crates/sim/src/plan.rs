@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use roost_format::{PART_BYTES, Ring};
 use roost_node::Config;
+use roost_protocol::packs::PackLimits;
 
 use crate::clients::{Hostile, Load};
 use crate::dice::Dice;
@@ -66,11 +67,14 @@ impl Plan {
         let lease = dice.pick(&[4, 10, 10].map(Duration::from_secs));
         let ring = Ring::of(dice.magnitude(40.0..512.0) as u16);
         let cache_bytes = dice.magnitude(4e5..64e6) as u64;
+        // With dice of their own, so that the seeds which have failed keep the rest of their plans.
+        let packs = draw_pack_limits(&Dice::new(cache_bytes));
         Self {
             nodes,
             config: Config {
                 lease,
                 ring,
+                packs,
                 cache_bytes,
                 disk_bytes: dice.magnitude(1e5..16e6) as u64,
                 slice_bytes: (cache_bytes / 32).max(256 << 10) as usize,
@@ -98,4 +102,8 @@ impl Plan {
             hiccups: sometimes(0.000_1..0.01),
         }
     }
+}
+
+fn draw_pack_limits(dice: &Dice) -> PackLimits {
+    PackLimits { roll_bytes: dice.magnitude(1e4..12e6) as usize, few: dice.pick(&[2, 2, 3, 4, 8]) }
 }

@@ -1,174 +1,141 @@
-//! Rolls the log into a few packs, so that a successor has little to read and the ring's cells can be
-//! used again.
+//! Rolls the log into packs, so that a seal has little to move and the ring's cells can be used again.
+//!
+//! It is a pipeline of three stages, and none waits for the one after it:
+//!
+//! 1. [`cut`] takes the commits up to a new watermark, a *roll*, and begins to write its packs.
+//! 2. [`name`] puts each roll's packs and watermark into the term's next record.
+//! 3. [`confirm`] frees the roll's cells, and its room in the tail, once the bucket has that record.
+//!
+//! **Rolls land in any order, and are named in the order of their cuts.** A watermark tells a sealer that
+//! it need read no segment below it. So a record may have a roll's watermark only together with the
+//! packs of that roll and of all before it. A pack that has landed and is not named means nothing to
+//! anyone: if the term ends, its commits are still in segments, and the sweep deletes it.
+//!
+//! Merges go on beside all this, in the [`Shelf`].
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use futures::channel::oneshot;
+use futures::future::{join_all, join3, select};
 use roost_breaks::broken;
-use roost_format::bundle::Label;
-use roost_format::{LogRecord, PackId, PackRef, TermId, TermRecord, bundle, keys};
-use roost_protocol::merge;
+use roost_format::Slot;
+use tokio::sync::watch;
 
-use super::garbage::Series;
-use super::gate::Gate;
-use super::{Wal, lease};
-use crate::cluster::Cluster;
-use crate::runtime::purpose::Purpose;
+use super::shelf::{Logged, Pack, Shelf, is_needed};
+use super::{Wal, lease, pack};
 use crate::runtime::tasks::unless;
-use crate::storage::store::Written;
-use crate::world::{Condition, Instant};
+use crate::world::{Instant, Runtime};
 
-/// A larger pack is written as several objects, side by side.
-const OBJECT_BYTES: usize = 32 << 20;
-const OBJECTS_AT_ONCE: usize = 4;
-/// A pack that is still needed is rewritten this long after any part of it ceased to be. That part
-/// may be of a database that has been deleted since, by this owner or a later one.
-const NEEDLESS_KEPT: Duration = Duration::from_secs(300);
+/// A pack is sent again once a roll has landed that was cut this much later. The store's own second
+/// copy allows for the narrowest link, and comes seconds later, when the tail of a busy log is full.
+const OVERTAKEN_BY: Duration = Duration::from_millis(700);
 
-/// A pack, and those of its records that no checkpoint has made needless. They are kept so that
-/// merging reads nothing back; the cap on what is not checkpointed bounds them.
-struct Pack {
-    objects: Vec<PackRef>,
-    records: Vec<(LogRecord, Arc<Gate>)>,
-    rewrite_at: Option<Instant>,
-    /// Of all the records that it was written with, for [`LoggedEpochs`](super::epochs::LoggedEpochs).
-    _gates: Vec<Arc<Gate>>,
+struct Roll {
+    watermark: Slot,
+    /// They come once they have landed.
+    packs: oneshot::Receiver<Vec<Pack>>,
 }
 
-impl Pack {
-    /// Returns whether any record is left.
-    fn drop_needless(&mut self, now: Instant) -> bool {
-        let before = self.records.len();
-        keep_needed(&mut self.records);
-        if self.records.len() < before {
-            self.rewrite_at.get_or_insert(now + NEEDLESS_KEPT);
-        }
-        !self.records.is_empty()
-    }
+/// A roll that is in the term's record from this revision on.
+struct Named {
+    revision: u64,
+    watermark: Slot,
+    /// The numbers of the packs that are no longer in it.
+    dropped: Vec<u64>,
 }
 
+/// The queues between the stages hold only rolls that are still in the tail, whose size is limited.
 pub(super) async fn compact(wal: Arc<Wal>) {
-    // Newest first.
-    let mut packs: Vec<Pack> = Vec::new();
-    let mut packs_written = 0;
+    let ((to_name, rolls), (to_confirm, named)) = (mpsc::unbounded(), mpsc::unbounded());
+    join3(cut(&wal, to_name), name(&wal, rolls, to_confirm), confirm(&wal, named)).await;
+}
+
+async fn cut(wal: &Arc<Wal>, to_name: UnboundedSender<Roll>) {
+    let period = lease::period(wal.cluster.config.lease);
     let mut due = wal.tasks.now();
+    // When the newest of the rolls that have landed was cut.
+    let landed = watch::Sender::new(due);
     loop {
-        due = wal.tasks.now().max(due + lease::period(wal.cluster.config.lease));
-        let on_time = wal.tasks.sleep(due - wal.tasks.now());
-        if unless(wal.log.filling_up(), on_time).await.is_none() {
+        due = wal.tasks.now().max(due + period);
+        let on_time = async {
+            wal.tasks.sleep(due - wal.tasks.now()).await;
+            wal.log.all_published().await;
+        };
+        if unless(wal.log.wants_pack(), on_time).await.is_none() {
             due = wal.tasks.now();
         }
 
-        let (mut records, watermark) = wal.log.take_unpacked();
+        let (records, watermark) = wal.log.cut();
+        if broken!(ReuseBeforeTheWatermarkIsPublished) {
+            wal.log.free_cells(watermark);
+        }
+        let (written, packs) = oneshot::channel();
+        let roll = write_roll(wal.clone(), records, wal.tasks.now(), landed.clone());
+        wal.tasks.spawn(Runtime::Background, async move { _ = written.send(roll.await) });
+        to_name.unbounded_send(Roll { watermark, packs }).expect("the stages end together");
+    }
+}
+
+async fn write_roll(
+    wal: Arc<Wal>,
+    records: Arc<Vec<Logged>>,
+    cut_at: Instant,
+    landed: watch::Sender<Instant>,
+) -> Vec<Pack> {
+    let mut records: Vec<_> = records.iter().filter(|it| is_needed(it)).cloned().collect();
+    if broken!(WatermarkPassesUnpackedRecords) {
+        records.pop();
+    }
+    pack::lay_out(&wal.cluster, wal.id, &mut records, |(record, _)| record);
+    let write = async |records: &[Logged]| {
+        let number = wal.packs.lock().issue();
+        let again = async {
+            _ = landed.subscribe().wait_for(|&newest| newest >= cut_at + OVERTAKEN_BY).await;
+            Pack::write(&wal, number, records).await
+        };
+        select(pin!(Pack::write(&wal, number, records)), pin!(again)).await.factor_first().0
+    };
+    let writes = pack::divide(&records, |(record, _)| record).into_iter().map(&write);
+    let packs = join_all(Vec::from_iter(writes)).await;
+    if !packs.is_empty() {
+        landed.send_modify(|newest| *newest = cut_at.max(*newest));
+    }
+    packs
+}
+
+async fn name(wal: &Arc<Wal>, mut rolls: UnboundedReceiver<Roll>, to: UnboundedSender<Named>) {
+    let mut shelf = Shelf::default();
+    while let Some(Roll { watermark, packs }) = rolls.next().await {
+        let packs = if broken!(ALateRollIsPassed) {
+            wal.tasks.within(OVERTAKEN_BY, packs).await.unwrap_or(Ok(Vec::new()))
+        } else {
+            packs.await
+        };
+        let Ok(packs) = packs else { return };
+        // While the tail still holds the roll's gates, and before the shelf drops any.
         let published = wal.lease.published().0.watermark;
         wal.epochs.lock().expire(published, wal.cluster.config.ring.end(watermark));
-        if broken!(WatermarkPassesUnpackedRecords) {
-            records.pop();
-        }
-        if broken!(ReuseBeforeTheWatermarkIsPublished) {
-            wal.log.handle_published(watermark);
-        }
-        let now = wal.tasks.now();
-        keep_needed(&mut records);
-        packs.retain_mut(|pack| pack.drop_needless(now));
-        let overdue = packs.extract_if(.., |pack| pack.rewrite_at.is_some_and(|at| at <= now));
-        records.extend(overdue.take(1).flat_map(|pack| pack.records));
-        if !records.is_empty() {
-            let live_bytes: Vec<_> = packs.iter().map(|pack| stored_bytes(&pack.records)).collect();
-            let absorbed = merge::PACKS.absorbed(stored_bytes(&records), &live_bytes);
-            records.extend(packs.drain(..absorbed).flat_map(|pack| pack.records));
-            let next_id = || {
-                packs_written += 1;
-                own_pack(wal.id, packs_written - 1)
-            };
-            let contents = records.iter().map(|(record, _)| record).collect();
-            let Some(objects) =
-                write_pack(&wal.cluster, Purpose::Upkeep, wal.id, next_id, contents).await
-            else {
-                return wal.give_up("a pack's key was taken");
-            };
-            let mut gates: Vec<_> = records.iter().map(|(_, gate)| gate.clone()).collect();
-            gates.sort_unstable_by_key(Arc::as_ptr);
-            gates.dedup_by_key(|gate| Arc::as_ptr(gate));
-            gates.shrink_to_fit();
-            packs.insert(0, Pack { objects, records, rewrite_at: None, _gates: gates });
-        }
-
         let needless = wal.log.announce_cells(&wal.cluster.store, watermark).await;
-        let references: Vec<_> = packs.iter().flat_map(|pack| &pack.objects).copied().collect();
-        let needed = references.iter().map(|pack| pack.id.number).collect();
-        // After the needless commits were dropped, so that it covers every checkpoint that made them so.
-        wal.lease.amend(|record| wal.serials.lock().publish_in(record));
         let unwritten = wal.log.unwritten_cells(watermark);
-        let change = |record: &mut TermRecord| {
-            (record.packs, record.watermark, record.unwritten) = (references, watermark, unwritten);
-            record.needless = needless;
-        };
-        wal.lease.publish(change).await;
+        let dropped = shelf.take_in(wal, packs);
+        let revision = wal.lease.amend(|record| {
+            // After the needless commits were dropped, so that it covers every checkpoint that made them so.
+            wal.serials.lock().publish_in(record);
+            (record.packs, record.watermark) = (shelf.references(), watermark);
+            (record.unwritten, record.needless) = (unwritten, needless);
+        });
+        _ = to.unbounded_send(Named { revision, watermark, dropped });
+    }
+}
+
+async fn confirm(wal: &Wal, mut named: UnboundedReceiver<Named>) {
+    while let Some(Named { revision, watermark, dropped }) = named.next().await {
+        wal.lease.hasten(revision).await;
         wal.log.handle_published(watermark);
-        *wal.packs.lock() = Series { written: packs_written, needed };
-    }
-}
-
-pub(super) fn own_pack(term: TermId, number: u64) -> PackId {
-    PackId { term, writer: term, number }
-}
-
-fn keep_needed(records: &mut Vec<(LogRecord, Arc<Gate>)>) {
-    records.retain(|(record, gate)| gate.needs_log_for(record.txid));
-}
-
-fn stored_bytes(records: &[(LogRecord, Arc<Gate>)]) -> u64 {
-    records.iter().map(|(record, _)| record.stored_bytes() as u64).sum()
-}
-
-/// Lays `term`'s records out by the node that would inherit them, so that each successor's share is in
-/// one piece. `None` if something else already has the key of one of the objects.
-async fn write_pack(
-    cluster: &Cluster,
-    why: Purpose<'_>,
-    term: TermId,
-    mut next_id: impl FnMut() -> PackId,
-    mut records: Vec<&LogRecord>,
-) -> Option<Vec<PackRef>> {
-    let view = cluster.roster.view();
-    records.sort_by_cached_key(|record| {
-        (view.successor(&record.name, term), record.name.spread(), record.epoch, record.txid)
-    });
-    let write = async |id, records: &[&LogRecord]| {
-        let bytes = bundle::encode(Label::Pack(id), records.iter().copied());
-        let head_bytes = bundle::head_bytes(&bytes).expect("just encoded");
-        match cluster.store.write(why, &keys::pack(id), bytes, Condition::Absent).await {
-            Written::Won(_) => Some(PackRef { id, head_bytes }),
-            Written::Lost(_) => None,
-        }
-    };
-    let (mut writes, mut rest) = (Vec::new(), &records[..]);
-    while !rest.is_empty() {
-        let mut bytes = 0;
-        let is_past_the_limit = |record: &&LogRecord| {
-            bytes += record.stored_bytes();
-            bytes > OBJECT_BYTES
-        };
-        let count = rest.iter().position(is_past_the_limit).map_or(rest.len(), |at| at.max(1));
-        writes.push(write(next_id(), rest.split_off(..count)?));
-    }
-    stream::iter(writes).buffered(OBJECTS_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
-}
-
-/// Packs records of a term that is over.
-pub(crate) async fn pack_for_another(
-    cluster: &Cluster,
-    term: TermId,
-    records: &[LogRecord],
-) -> Vec<PackRef> {
-    // A name that nobody else, and no other attempt of ours, will use.
-    let new_id = || PackId { term, writer: TermId(cluster.tasks.random()), number: 0 };
-    loop {
-        let contents = records.iter().collect();
-        if let Some(objects) = write_pack(cluster, Purpose::Seal, term, new_id, contents).await {
-            return objects;
-        }
+        wal.packs.lock().retire(&dropped);
     }
 }

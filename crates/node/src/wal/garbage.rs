@@ -22,6 +22,17 @@ pub(super) struct Series {
 }
 
 impl Series {
+    /// For an object that is about to be written. It is needed until it is [retired](Self::retire).
+    pub fn issue(&mut self) -> u64 {
+        self.needed.insert(self.written);
+        self.written += 1;
+        self.written - 1
+    }
+
+    pub fn retire(&mut self, numbers: &[u64]) {
+        self.needed.retain(|number| !numbers.contains(number));
+    }
+
     fn is_garbage(&self, number: u64) -> bool {
         number < self.written && !self.needed.contains(&number)
     }

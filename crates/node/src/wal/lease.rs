@@ -42,11 +42,6 @@ impl Lease {
         }
     }
 
-    /// Returns once a swap of the record has made the change known.
-    pub async fn publish(&self, change: impl FnOnce(&mut TermRecord)) {
-        self.hasten(self.amend(change)).await;
-    }
-
     /// Leaves the change to the next renewal, and returns the revision that will have it.
     pub fn amend(&self, change: impl FnOnce(&mut TermRecord)) -> u64 {
         let next = &mut self.state.lock().next;

@@ -12,7 +12,9 @@ mod lease;
 mod look;
 pub(crate) mod mend;
 mod overflow;
+mod pack;
 pub(crate) mod recovery;
+mod shelf;
 mod shipper;
 mod survey;
 pub(crate) mod taker;
@@ -28,7 +30,6 @@ use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::cells::{is_free, seal_for};
-pub(crate) use self::compactor::pack_for_another;
 use self::confirmation::Confirmations;
 use self::epochs::LoggedEpochs;
 pub(crate) use self::fence::{Unfenced, behind_fence, fence_without_record};
@@ -37,6 +38,7 @@ pub(crate) use self::gate::{Gate, PASSED_OVER_FOR};
 use self::lease::Lease;
 pub(crate) use self::look::look;
 use self::overflow::Overflows;
+pub(crate) use self::pack::pack_for_another;
 use self::shipper::Shipper;
 pub(crate) use self::shipper::{Look, Remembered};
 pub(crate) use self::survey::Survey;
@@ -57,7 +59,7 @@ pub(crate) struct Wal {
     /// Cancelled when the term must be given up.
     pub contradicted: CancellationToken,
     cluster: Arc<Cluster>,
-    /// As of the latest renewal.
+    /// Those that are being written are needed, as are those that the published record may name.
     packs: Mutex<Series>,
     overflows: Overflows,
     confirmations: Confirmations,
@@ -69,7 +71,7 @@ impl Wal {
         Arc::new(Self {
             id,
             lease: Lease::new(record, version.clone()),
-            log: Shipper::new(record, tasks.clone(), cluster.config.lease),
+            log: Shipper::new(record, tasks.clone(), &cluster.config),
             serials: Mutex::default(),
             epochs: Mutex::default(),
             contradicted: CancellationToken::new(),
@@ -115,7 +117,7 @@ impl Wal {
 
     async fn collect_garbage(self: Arc<Self>) {
         let (store, tasks, id) = (&self.cluster.store, &self.tasks, self.id);
-        let pack = |number| keys::pack(compactor::own_pack(id, number));
+        let pack = |number| keys::pack(shelf::own_pack(id, number));
         let overflow = |number| keys::overflow_object(id, number);
         join(
             garbage::collect(store, tasks, keys::packs(id), pack, || self.packs.lock().clone()),

@@ -1,6 +1,6 @@
 //! Runs a term's [`Log`] against the bucket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,8 @@ use tokio::sync::Notify;
 use super::Wal;
 use super::cells::{Cells, Fate};
 use super::gate::Gate;
+use super::shelf::{Logged, is_needed};
+use crate::config::Config;
 use crate::runtime::tasks::{Tasks, unless, until};
 use crate::storage::store::Store;
 use crate::world::{Condition, Runtime};
@@ -36,7 +38,7 @@ pub(crate) struct Shipper {
     read_lease: Mutex<ReadLease>,
     work_arrived: Notify,
     landed: Notify,
-    filling_up: Notify,
+    tail_changed: Notify,
     tasks: Tasks,
 }
 
@@ -45,29 +47,36 @@ struct State {
     log: Log<Arc<Gate>>,
     /// Waiting for the next pack, durable or not, so that no record can hold the watermark back. Each
     /// is with the first slot that it could be sent in.
-    unpacked: Vec<(Slot, (LogRecord, Arc<Gate>))>,
-    /// In a pack that the term's record does not name yet.
-    unpublished: Vec<(LogRecord, Arc<Gate>)>,
+    unpacked: Vec<(Slot, Logged)>,
+    /// The rolls that have been cut, and whose watermarks are not published yet. Oldest first.
+    unpublished: VecDeque<Arc<Vec<Logged>>>,
     /// While the shipper keeps its pace, appending needs to wake no thread.
     idle: bool,
 }
 
+impl State {
+    fn wants_pack(&self) -> bool {
+        // A commit that waits for room gets it from a roll that is under way.
+        self.intake.has_a_roll() || self.intake.is_full() && self.unpublished.is_empty()
+    }
+}
+
 impl Shipper {
-    pub fn new(record: &TermRecord, tasks: Tasks, lease: Duration) -> Self {
+    pub fn new(record: &TermRecord, tasks: Tasks, config: &Config) -> Self {
         let log = Log::new(fillable(record.ring), tasks.now());
         Self {
             state: Mutex::new(State {
-                intake: Intake::default(),
+                intake: Intake::new(config.packs.roll_bytes),
                 log,
                 unpacked: Vec::new(),
-                unpublished: Vec::new(),
+                unpublished: VecDeque::new(),
                 idle: false,
             }),
             cells: Cells::new(record.member.term, record.ring),
-            read_lease: Mutex::new(ReadLease::new(lease)),
+            read_lease: Mutex::new(ReadLease::new(config.lease)),
             work_arrived: Notify::new(),
             landed: Notify::new(),
-            filling_up: Notify::new(),
+            tail_changed: Notify::new(),
             tasks,
         }
     }
@@ -86,20 +95,26 @@ impl Shipper {
     where
         R: IntoIterator<Item = (LogRecord, Arc<Gate>)>,
     {
-        self.give_work(|State { intake, log, unpacked, .. }| {
+        self.give_work(|state| {
+            let State { intake, log, unpacked, .. } = state;
             for (record, gate) in step(intake).into_iter().chain(intake.release_overtaken()) {
                 unpacked.push((log.next_slot(), (record.clone(), gate.clone())));
                 log.append(record, gate);
             }
-            if intake.is_filling_up() {
-                self.filling_up.notify_waiters();
+            if state.wants_pack() {
+                self.tail_changed.notify_waiters();
             }
         });
     }
 
     /// Returns once the next pack is worth writing before its usual time.
-    pub(super) async fn filling_up(&self) {
-        until(&self.filling_up, || self.state.lock().intake.is_filling_up().then_some(())).await;
+    pub(super) async fn wants_pack(&self) {
+        until(&self.tail_changed, || self.state.lock().wants_pack().then_some(())).await;
+    }
+
+    /// Returns once every roll's watermark is published.
+    pub(super) async fn all_published(&self) {
+        until(&self.tail_changed, || self.state.lock().unpublished.is_empty().then_some(())).await;
     }
 
     /// What a request that arrives now needs of a read lease. A strict one trusts no clock, and asks for
@@ -151,16 +166,23 @@ impl Shipper {
         self.state.lock().log.room()
     }
 
+    /// The bytes of commits that no published pack has, and the most that there may be.
+    pub fn tail(&self) -> (usize, usize) {
+        self.state.lock().intake.fill()
+    }
+
     /// A new watermark, and the records that must be packed before it is published.
     ///
     /// Those that came after the newest landed segment was sent stay behind. So no commit enters
     /// the bucket unless the log was alive after it ran, whatever this node's clock says.
-    pub(super) fn take_unpacked(&self) -> (Vec<(LogRecord, Arc<Gate>)>, Slot) {
+    pub(super) fn cut(&self) -> (Arc<Vec<Logged>>, Slot) {
         let mut state = self.state.lock();
         let watermark = state.log.landed_to();
         let count = state.unpacked.partition_point(|&(first_slot, _)| first_slot < watermark);
-        state.unpublished = state.unpacked.drain(..count).map(|(_, record)| record).collect();
-        (state.unpublished.clone(), watermark)
+        let roll = Arc::new(state.unpacked.drain(..count).map(|(_, record)| record).collect());
+        state.unpublished.push_back(Arc::clone(&roll));
+        state.intake.handle_cut();
+        (roll, watermark)
     }
 
     pub(super) fn unwritten_cells(&self, watermark: Slot) -> Vec<Cell> {
@@ -176,13 +198,17 @@ impl Shipper {
         self.cells.announce(watermark)
     }
 
+    /// For the oldest roll that has been [cut](Self::cut).
     pub(super) fn handle_published(&self, watermark: Slot) {
-        let packed = {
-            let mut state = self.state.lock();
-            state.log.handle_published(watermark, self.tasks.now());
-            std::mem::take(&mut state.unpublished)
-        };
-        self.take_in(|intake| intake.handle_packed(packed.len()));
+        self.free_cells(watermark);
+        let roll = self.state.lock().unpublished.pop_front().expect("it has been cut");
+        self.take_in(|intake| intake.handle_packed(roll.len()));
+        self.tail_changed.notify_waiters();
+    }
+
+    pub(super) fn free_cells(&self, watermark: Slot) {
+        let log = &mut self.state.lock().log;
+        log.handle_published(watermark.max(log.watermark()), self.tasks.now());
     }
 
     /// What a sealer would find from `watermark` on, as far as the holder knows.
@@ -196,8 +222,9 @@ impl Shipper {
         let mut remembered = Remembered { in_flight, ..Remembered::default() };
         if state.log.is_all_durable() {
             let unpublished = state.unpublished.iter().filter(|_| !broken!(ADrainForgetsAPack));
-            let recent = unpublished.chain(state.unpacked.iter().map(|(_, record)| record));
-            let needed = recent.filter(|(record, gate)| gate.needs_log_for(record.txid));
+            let unpacked = state.unpacked.iter().map(|(_, record)| record);
+            let recent = unpublished.flat_map(|roll| roll.iter()).chain(unpacked);
+            let needed = recent.filter(|logged| is_needed(logged));
             remembered.records = needed.map(|(record, _)| record.clone()).collect();
             remembered.landed = landed;
         }

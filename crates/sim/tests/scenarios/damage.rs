@@ -8,6 +8,7 @@ use roost_format::{Cell, DatabaseName, Slot, keys};
 use roost_layout as layout;
 use roost_node::{Config, Failure, Inspector};
 use roost_protocol::log::RING;
+use roost_protocol::packs::PackLimits;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
@@ -508,7 +509,9 @@ fn a_term_record_that_is_lost_while_its_node_lives_stops_only_its_databases() {
 
 #[test]
 fn an_older_term_record_whose_pack_has_been_merged_away_stops_only_its_databases() {
-    play(1, config(), async |stage| {
+    // Merged before the ring comes round, or the older record would miss its segments first.
+    let packs = PackLimits { few: 2, ..PackLimits::default() };
+    play(1, Config { packs, ..config() }, async |stage| {
         stage.write(0, ROW).await;
         stage.sim.sleep(seconds(15)).await;
         let [term, pack] =

@@ -27,6 +27,7 @@ mod merges;
 mod newer;
 mod overlaps;
 mod overload;
+mod packs;
 mod partitions;
 mod parts;
 mod passing;

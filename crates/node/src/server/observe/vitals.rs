@@ -164,6 +164,12 @@ fn gauges(server: &Server) -> Registry {
         levels.ring_room as f64,
     );
     gauge("roost_ring_slots", "The size of the log's ring.", server.config.ring.cells() as f64);
+    let term = server.service.term();
+    let (tail, limit) = term.as_ref().map_or((0, 0), |term| term.wal.log.tail());
+    gauge("roost_log_tail_bytes", "Commits that no published pack has yet.", tail as f64);
+    gauge("roost_log_tail_limit_bytes", "With so many, commits wait for a pack.", limit as f64);
+    let packs = term.map_or(0, |term| term.wal.lease.published().0.packs.len());
+    gauge("roost_packs", "The packs that a successor would read.", packs as f64);
 
     let memory = &server.service.memory;
     let held = Use::ALL.map(|purpose| (purpose.label(), memory.held_bytes(purpose) as f64));

@@ -40,6 +40,8 @@ pub struct LinkState {
     pub window_bytes: usize,
     /// What a seal could move in good time over a link like this one.
     pub tail_bytes: usize,
+    /// What small commits may fill, if that is more.
+    pub busy_tail_bytes: usize,
     /// The hedged copies that the tail may hold besides. On a full link they gain nothing.
     pub tail_copy_bytes: usize,
 }
@@ -140,7 +142,9 @@ impl<T> Link<T> {
             (tail_bytes, moved_in(2.0 * TAIL_TRANSFER_S))
         };
         let round_trip = Duration::from_secs_f64(self.round_trip_s);
-        LinkState { round_trip, window_bytes, tail_bytes, tail_copy_bytes }
+        let most_busy = if self.is_congested() { LEAST_TAIL_BYTES } else { MOST_BUSY_TAIL_BYTES };
+        let busy_tail_bytes = moved_in(BUSY_TAIL_TRANSFER_S).min(most_busy);
+        LinkState { round_trip, window_bytes, tail_bytes, busy_tail_bytes, tail_copy_bytes }
     }
 
     /// Whether the window has nearly closed. It does within a second or two of the link's filling up,

@@ -125,6 +125,11 @@ pub const TAIL_ROOM_PARTS: usize = 4;
 pub const LEAST_TAIL_BYTES: usize = 4 << 20;
 /// A node with 500 commits a second has about a tenth of this.
 pub const MOST_TAIL_BYTES: usize = 64 << 20;
+/// On a fast link, small commits may go past that, to what one transfer moves in this long. A commit stays
+/// in the tail for up to two seconds, so a log can take in as much as one transfer moves.
+pub const BUSY_TAIL_TRANSFER_S: f64 = 3.0;
+/// A node with 10,000 commits a second has about a sixth of this.
+pub const MOST_BUSY_TAIL_BYTES: usize = 256 << 20;
 
 // Prefetch that can wait.
 
