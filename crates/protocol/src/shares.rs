@@ -55,7 +55,7 @@ impl Shares {
         })
     }
 
-    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+    pub fn runs(&self) -> impl ExactSizeIterator<Item = &Run> {
         self.runs.iter().map(|(run, _)| run)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join, try_join, try_join_all};
-use quick_cache::UnitWeighter;
+use quick_cache::{UnitWeighter, Weighter};
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
     Borrowed, Damage, DatabaseRecord, LogRecord, Overflow, PackId, PackRef, TermId, TermRecord,
@@ -28,15 +28,28 @@ use crate::storage::store::Store;
 const BLOCK_BYTES: u64 = 512 << 10;
 /// A forged index could name more blocks than there is memory to wait for.
 const BLOCKS_AT_ONCE: u64 = 64;
-const INDEXES_KEPT: usize = 512;
+/// Every claim looks in all of its dead term's indexes, so those of a whole zone must fit: eight busy
+/// logs have 700 packs, with three million runs. A run takes about 100 bytes.
+const RUNS_KEPT: u64 = 3 << 20;
+/// However small they are.
+const INDEXES_KEPT: usize = 2048;
 
 pub(crate) struct RecoveryLogs {
     /// Of the packs that have been read lately. Each is fetched once however many want it.
-    indexes: cache::Memory<PackId, Arc<Shares>, UnitWeighter>,
+    indexes: cache::Memory<PackId, Arc<Shares>, ByRuns>,
     /// The last packs that sealers have told of.
     expected: cache::Memory<TermId, PackRef, UnitWeighter>,
     foretold: Notify,
     pub mending: Attempts,
+}
+
+#[derive(Clone)]
+struct ByRuns;
+
+impl Weighter<PackId, Arc<Shares>> for ByRuns {
+    fn weight(&self, _: &PackId, index: &Arc<Shares>) -> u64 {
+        (index.runs().len() as u64).max(RUNS_KEPT / INDEXES_KEPT as u64)
+    }
 }
 
 pub(crate) enum Unreadable {
@@ -48,7 +61,7 @@ pub(crate) enum Unreadable {
 impl Default for RecoveryLogs {
     fn default() -> Self {
         Self {
-            indexes: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
+            indexes: cache::new(INDEXES_KEPT, RUNS_KEPT, ByRuns),
             expected: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
             foretold: Notify::new(),
             mending: Attempts::default(),
