@@ -57,7 +57,9 @@ impl Drop for Offload {
 
 impl Runtimes {
     pub fn start(request_threads: NonZeroUsize) -> io::Result<Self> {
-        let background_threads = if request_threads.get() >= 4 { 2 } else { 1 };
+        // Checkpoints take about a sixth of what requests do, in pieces of many milliseconds. A pack
+        // should seldom find every thread in one, since the log's tail grows while it waits.
+        let background_threads = (request_threads.get() / 2).max(1);
         Ok(Self {
             log: Threads::start(Runtime::Log, 1)?,
             requests: Threads::start(Runtime::Requests, request_threads.get())?,
