@@ -11,6 +11,7 @@ When you add a file, add its line here.
 - [changed-ranges](changed-ranges.md): A commit logs the bytes that changed, not whole pages.
 - [ring-of-slots](ring-of-slots.md): Log objects are overwritten in a ring, which saves deleting them.
 - [large-commits](large-commits.md): Large commits go beside the log, so that a seal moves little.
+- [packs-side-by-side](packs-side-by-side.md): Packs are written side by side, and the emptiest are merged beside the watermark.
 - [slowest-commits](slowest-commits.md): What the slowest thousandth of commits wait for.
 
 ## Storage

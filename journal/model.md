@@ -66,6 +66,8 @@ a read lease dated from its resend, and one trusted for 1.85 s. In `Suspicion`: 
 | packs | every durable commit can be recovered | leaving out before the checkpoint wins; publishing or fencing before the pack is written; deleting before the renewal wins; a successor that reads before the fence, or claims with no condition |
 | | every named pack is there | deleting after a lost renewal |
 | | no false alarm of damage | a sweep that deletes before its swap; not reading the term again on a missing pack |
+| rolls | every durable commit can be recovered | naming rolls as they land; dropping what a merge absorbs before it has landed; taking a renewal to have what was named while it was under way |
+| | every named pack is there | deleting all that a renewal does not name |
 | ownership | every acknowledged commit can be recovered | a claim without a seal, or that keeps its replay in memory; resuming after an unknown release; packing before the checkpoint wins; a sweep that does not settle, or gives up on a lost swap |
 | | the same, with deletions | a deletion that starts afresh, leaves its epoch open, or is acknowledged when it seems lost |
 | | a record holds only what has been in a log | a deletion that does not wait at the gate |
