@@ -80,6 +80,8 @@ spec:
               valueFrom: { fieldRef: { fieldPath: status.podIP } }
             - { name: ROOST_ADVERTISE, value: "$(POD_IP):7070" }
             - { name: ROOST_THREADS, value: "2" }
+            # Within the ephemeral storage below, which a node cannot see, with room for imports.
+            - { name: ROOST_DISK_MB, value: "12288" }
             - { name: ROOST_KEYS, value: /etc/roost/keys/roost.pub }
             - { name: ROOST_TLS_CERT, value: /etc/roost/tls/tls.crt }
             - { name: ROOST_TLS_KEY, value: /etc/roost/tls/tls.key }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use roost_breaks::broken;
 use serde::{Deserialize, Serialize};
 
-use crate::{Age, Damage, Epoch, IdempotencyBlock, PackedPage, PageNo, Stored};
+use crate::{Age, Damage, Epoch, IdempotencyBlock, PAGE_BYTES, PackedPage, PageNo, Stored};
 
 /// An upload shows no progress until it ends, so a larger one that is lost would be missed too late.
 pub const PART_BYTES: u32 = 4 << 20;
@@ -121,6 +121,19 @@ impl LayerRef {
         u64::from(self.index_bytes) + u64::from(self.idempotency_bytes)
     }
 
+    /// No less than its size, which only its index tells exactly.
+    pub fn most_bytes(&self) -> u64 {
+        // An entry takes at least 6 bytes, and 7 unless its page is tiny. Packing adds under 32 to a page.
+        let of_pages = u64::from(self.index_bytes).div_ceil(7) * (PAGE_BYTES as u64 + 32);
+        let of_parts = (u64::from(self.last_part) + 1) * u64::from(self.part_bytes);
+        (self.head_bytes() + of_pages).min(if self.last_part == 0 { u64::MAX } else { of_parts })
+    }
+
+    /// The size of its first object, if there are several.
+    pub fn first_part_bytes(&self) -> Option<u64> {
+        (self.last_part > 0).then_some(self.part_bytes.into())
+    }
+
     /// Says that the layer, of `layer_bytes` in all, is stored as objects of at most `part_bytes`.
     pub(crate) fn cut(&mut self, layer_bytes: u64, part_bytes: u32) {
         let last_part = (layer_bytes - 1) / u64::from(part_bytes);
@@ -223,7 +236,6 @@ impl NewLayer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::PAGE_BYTES;
 
     fn layer(fill: u8) -> NewLayer {
         let page = |n: u8| (PageNo(n.into()), PackedPage::pack(&[n + fill; PAGE_BYTES]));
@@ -258,6 +270,18 @@ mod tests {
                 assert!(read.eq(&layer.bytes[start..end]));
             }
         }
+    }
+
+    #[test]
+    fn a_reference_bounds_the_size_of_a_layer_that_does_not_compress() {
+        let noise = |n: u32| {
+            let byte = |at: usize| xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()) as u8;
+            (PageNo(n), PackedPage::pack(&std::array::from_fn(byte)))
+        };
+        let id = layer(0).reference.id;
+        let NewLayer { reference, bytes, .. } =
+            NewLayer::new(id, (1..128).map(noise).collect(), vec![]);
+        assert!((1.0..1.05).contains(&(reference.most_bytes() as f64 / bytes.len() as f64)));
     }
 
     #[test]

@@ -1,8 +1,9 @@
-//! The node's disk: scratch files, which are never synced and never outlive the process.
+//! The node's disk: scratch files, which are never synced. Only the cache's file and its catalog outlive the process.
 //!
 //! Any call to a file system may block for ever, even one that opens or closes a file. So all of
 //! them are made on a few threads that do nothing else, and that nothing waits for at exit. They have
-//! [descriptors of their own](crate::descriptors), so a file is of no use on any other thread.
+//! [descriptors of their own](crate::descriptors), so a file is of no use on any other thread. The one
+//! exception is a second descriptor of the cache's file, for the [reads that cannot block](crate::resident).
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -19,9 +20,11 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use crate::descriptors::leave_shared_descriptors;
+use crate::resident::{Medium, Resident, is_in_memory};
 
 const THREAD_NAME: &str = "disk";
 const FILE_NAME: &str = "scratch";
+const CATALOG_NAME: &str = "catalog";
 const MAX_THREADS: usize = 16;
 /// Further operations fail at once, and their callers turn to the bucket.
 const MAX_OPERATIONS: usize = 4096;
@@ -33,26 +36,47 @@ pub struct ScratchFile(Arc<Inner>);
 
 struct Inner {
     directory: Arc<Path>,
+    /// How much of an earlier process's file may stay.
+    kept_bytes: u64,
     /// Empty until the disk has let it be opened, which every operation tries.
     file: OnceLock<File>,
+    /// Empty for good if the disk was not working at the start.
+    resident: Arc<OnceLock<Resident>>,
     threads: Arc<Threads>,
 }
 
 impl ScratchFile {
-    /// Takes `directory` for this process alone, and discards what an earlier one left.
+    /// Takes `directory` for this process alone, and discards what an earlier one left beyond `kept_bytes`.
     ///
     /// It fails if the directory is the wrong one. A disk that is only hung, full or broken is no
     /// reason not to start.
-    pub async fn open(directory: &Path) -> io::Result<Self> {
+    pub async fn open(directory: &Path, kept_bytes: u64) -> io::Result<Self> {
         let (directory, threads) = (directory.into(), Arc::new(Threads::new()?));
-        let scratch = Self(Arc::new(Inner { directory, file: OnceLock::new(), threads }));
-        let opened = timeout(OPEN_LIMIT, scratch.with_file(|_| Ok(()))).await;
+        let scratch = Self::of(directory, kept_bytes, OnceLock::new(), threads);
+        let opened = timeout(OPEN_LIMIT, scratch.with_file(|file| Ok(Medium::prepare(file)))).await;
         match opened.unwrap_or_else(|late| Err(late.into())) {
-            Ok(()) => {}
+            Ok(Some(medium)) => scratch.open_resident(medium)?,
+            Ok(None) => {}
             Err(error) if is_operators_mistake(&error) => return Err(error),
             Err(error) => tracing::warn!(%error, "starting without the cache's disk"),
         }
         Ok(scratch)
+    }
+
+    fn of(
+        directory: Arc<Path>,
+        kept_bytes: u64,
+        file: OnceLock<File>,
+        threads: Arc<Threads>,
+    ) -> Self {
+        Self(Arc::new(Inner { directory, kept_bytes, file, resident: Arc::default(), threads }))
+    }
+
+    /// On a thread that has the process's descriptors, and that nothing waits for.
+    fn open_resident(&self, medium: Medium) -> io::Result<()> {
+        let (path, resident) = (self.0.directory.join(FILE_NAME), self.0.resident.clone());
+        let open = move || _ = Resident::open(&path, medium).map(|opened| resident.set(opened));
+        thread::Builder::new().spawn(open).map(drop)
     }
 
     /// For other work on the same disk. `operation` must close whatever it opens.
@@ -96,8 +120,10 @@ impl Inner {
             }
             opened => opened?,
         };
-        // Emptied only once it is ours. The lock also lets only one of our own threads get this far.
-        file.set_len(0)?;
+        // Cut only once it is ours. The lock also lets only one of our own threads get this far.
+        let kept_bytes =
+            if self.directory.join(CATALOG_NAME).exists() { self.kept_bytes } else { 0 };
+        file.set_len(file.metadata()?.len().min(kept_bytes))?;
         Ok(self.file.get_or_init(|| file))
     }
 }
@@ -150,16 +176,37 @@ impl Disk for ScratchFile {
         })
     }
 
+    fn read_now(&self, offset: u64, out: &mut [u8]) -> bool {
+        self.0.resident.get().is_some_and(|resident| resident.read(offset, out))
+    }
+
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         self.with_file(move |file| file.write_all_at(&bytes, offset))
+    }
+
+    fn free_bytes(&self) -> BoxFuture<'static, io::Result<u64>> {
+        self.with_file(|file| {
+            let status = rustix::fs::fstatvfs(file)?;
+            Ok(if is_in_memory(file) { 0 } else { status.f_bavail.saturating_mul(status.f_frsize) })
+        })
+    }
+
+    fn catalog(&self) -> BoxFuture<'static, io::Result<Bytes>> {
+        let path = self.0.directory.join(CATALOG_NAME);
+        self.with_file(move |_| Ok(fs::read(&path)?.into()))
+    }
+
+    /// A torn catalog is as good as none.
+    fn save_catalog(&self, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        let path = self.0.directory.join(CATALOG_NAME);
+        self.with_file(move |_| fs::write(&path, &bytes))
     }
 
     fn another(&self) -> BoxFuture<'static, io::Result<Arc<dyn Disk>>> {
         let (directory, threads) = (self.0.directory.clone(), self.0.threads.clone());
         self.with_file(move |_| {
             let file = tempfile::tempfile_in(&directory)?.into();
-            let (directory, threads) = (directory.clone(), threads.clone());
-            Ok(Arc::new(Self(Arc::new(Inner { directory, file, threads }))) as _)
+            Ok(Arc::new(Self::of(directory.clone(), 0, file, threads.clone())) as _)
         })
     }
 }
@@ -246,9 +293,9 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_directory_serves_one_node_at_a_time_and_each_starts_empty() {
+    async fn a_directory_serves_one_node_at_a_time_and_starts_empty_without_a_catalog() {
         let directory = tempfile::tempdir().unwrap();
-        let open = || ScratchFile::open(directory.path());
+        let open = || ScratchFile::open(directory.path(), 1 << 20);
         let first = open().await.unwrap();
         first.write(4096, Bytes::from("page")).await.unwrap();
         assert!(open().await.is_err());
@@ -263,12 +310,23 @@ mod tests {
         assert!(second.read(4096, 4).await.is_err());
     }
 
+    #[tokio::test]
+    async fn a_file_with_a_catalog_is_kept_up_to_its_new_size() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(FILE_NAME), "pages").unwrap();
+        fs::write(directory.path().join(CATALOG_NAME), "catalog").unwrap();
+        let disk = ScratchFile::open(directory.path(), 4).await.unwrap();
+        assert_eq!(disk.catalog().await.unwrap(), "catalog");
+        assert_eq!(disk.read(0, 4).await.unwrap(), "page");
+        assert!(disk.read(0, 5).await.is_err());
+    }
+
     #[test]
     fn a_hung_disk_holds_up_no_name_look_up_and_skips_what_was_given_up() {
         let runtime = Builder::new_current_thread().max_blocking_threads(1).enable_all().build();
         runtime.unwrap().block_on(async {
             let directory = tempfile::tempdir().unwrap();
-            let disk = ScratchFile::open(directory.path()).await.unwrap();
+            let disk = ScratchFile::open(directory.path(), 0).await.unwrap();
             let recovered = Arc::new(OnceLock::new());
             let stuck = Arc::new(Barrier::new(MAX_THREADS + 1));
             for _ in 0..MAX_THREADS {

@@ -7,6 +7,8 @@ mod disk;
 mod memory;
 mod network;
 mod port;
+#[cfg_attr(not(target_os = "linux"), path = "resident_elsewhere.rs")]
+mod resident;
 mod rest;
 mod runtimes;
 
@@ -15,7 +17,7 @@ pub use bucket::{
 };
 pub use descriptors::leave_shared_descriptors;
 pub use disk::ScratchFile;
-pub use memory::memory_limit_bytes;
+pub use memory::{machine_memory_bytes, memory_limit_bytes};
 pub use network::{MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, TcpNetwork};
 pub use port::{Listener, Port};
 pub use runtimes::{Handles, Runtimes};

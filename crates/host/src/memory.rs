@@ -9,19 +9,25 @@ pub fn memory_limit_bytes() -> Option<u64> {
     limit_under(Path::new("/"))
 }
 
+pub fn machine_memory_bytes() -> Option<u64> {
+    machine_under(Path::new("/"))
+}
+
+fn machine_under(root: &Path) -> Option<u64> {
+    let info = read_to_string(root.join("proc/meminfo")).ok()?;
+    let line = info.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
+    Some(line.trim().strip_suffix("kB")?.trim().parse::<u64>().ok()? << 10)
+}
+
 fn limit_under(root: &Path) -> Option<u64> {
     let read = |path: &Path| read_to_string(root.join(path)).ok();
-    let machine = read(Path::new("proc/meminfo")).and_then(|info| {
-        let line = info.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
-        Some(line.trim().strip_suffix("kB")?.trim().parse::<u64>().ok()? << 10)
-    });
     let memberships = read(Path::new("proc/self/cgroup")).unwrap_or_default();
     let limits = memberships.lines().filter_map(memory_cgroup).flat_map(|(mount, group, file)| {
         // A container may have its own group mounted as the root, which is the last of these.
         let files = group.ancestors().map(move |group| Path::new(mount).join(group).join(file));
         files.filter_map(|file| read(&file)?.trim().parse().ok())
     });
-    limits.chain(machine).min()
+    limits.chain(machine_under(root)).min()
 }
 
 /// For a line of `/proc/self/cgroup`: where its hierarchy is mounted, the group, and the limit's file.

@@ -19,7 +19,12 @@ pub struct Config {
     pub memory_bytes: u64,
     /// Memory for what is cached. The commits that wait for a checkpoint are held in proportion.
     pub cache_bytes: u64,
+    /// The most of that which decides how long commits wait. A cache that is large only because the
+    /// machine is must not lengthen a failover.
+    pub patient_cache_bytes: u64,
     pub disk_bytes: u64,
+    /// The disk's cache grows past `disk_bytes`, up to this, while it leaves as much free as it takes.
+    pub disk_growth_bytes: u64,
     /// An import or a fork is written in layers of this size, memory allowing. A scan reads ahead only within one.
     pub slice_bytes: usize,
     /// A larger layer is stored as several objects, and no database's record is as large.
@@ -52,7 +57,9 @@ impl Config {
             packs: PackLimits::default(),
             memory_bytes: 4096 << 20,
             cache_bytes: 512 << 20,
+            patient_cache_bytes: u64::MAX,
             disk_bytes: 4096 << 20,
+            disk_growth_bytes: 0,
             slice_bytes: 16 << 20,
             part_bytes: roost_format::PART_BYTES,
             borrow_from: (1 << 20, Duration::from_secs(2)),
@@ -65,6 +72,10 @@ impl Config {
             max_gc_intents: 4096,
             limits: roost_engine::Limits::default(),
         }
+    }
+
+    pub fn most_disk_bytes(&self) -> u64 {
+        self.disk_bytes.max(self.disk_growth_bytes)
     }
 
     /// What is left to charge to tenants.
@@ -83,6 +94,11 @@ impl Config {
         self.cache_bytes / 8
     }
 
+    /// For the pages that are on their way from the bucket to the disk.
+    pub(crate) fn load_bytes(&self) -> u64 {
+        (self.cache_bytes / 4).min(256 << 20)
+    }
+
     /// The most of an imported file that is kept in memory.
     pub(crate) fn spool_bytes(&self) -> usize {
         (self.cache_bytes / 128).min(4 << 20) as usize
@@ -91,7 +107,8 @@ impl Config {
     /// Checkpoints keep what a failover must move below this. It grows with
     /// the databases, or a node with many would spend its budget on tiny checkpoints.
     pub(crate) fn uncheckpointed_target_bytes(&self, databases: usize) -> u64 {
-        (databases as u64 * (64 << 10)).clamp(self.cache_bytes * 3 / 8, self.cache_bytes * 3 / 4)
+        let least = self.cache_bytes.min(self.patient_cache_bytes) * 3 / 8;
+        (databases as u64 * (64 << 10)).clamp(least, self.cache_bytes * 3 / 4)
     }
 
     /// How long the node that took a request may repeat it, with slack for a clock that runs slow.

@@ -289,7 +289,14 @@ pub enum CallError {
 /// One scratch file. It may hang, fail, fill up or return anything: its reader checks what it gets.
 pub trait Disk: Send + Sync {
     fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, std::io::Result<Bytes>>;
+    /// Fills `out` and returns true, if that takes no waiting for a device.
+    fn read_now(&self, offset: u64, out: &mut [u8]) -> bool;
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, std::io::Result<()>>;
+    /// How much more the file system could hold. Zero if that would take memory.
+    fn free_bytes(&self) -> BoxFuture<'static, std::io::Result<u64>>;
+    /// What was last saved beside the file, by any process. The file may have changed since.
+    fn catalog(&self) -> BoxFuture<'static, std::io::Result<Bytes>>;
+    fn save_catalog(&self, bytes: Bytes) -> BoxFuture<'static, std::io::Result<()>>;
     /// An empty file beside this one, which is gone once it is dropped or the process ends.
     fn another(&self) -> BoxFuture<'static, std::io::Result<Arc<dyn Disk>>>;
 }

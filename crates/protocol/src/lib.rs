@@ -3,6 +3,7 @@
 pub mod breaker;
 pub mod custody;
 pub mod dialling;
+pub mod disk_space;
 pub mod health;
 pub mod idempotency;
 pub mod intake;

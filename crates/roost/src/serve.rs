@@ -19,11 +19,13 @@ use roost_format::keys;
 use roost_host::settings::{Finding, Grade, MANY_ATTEMPTS, Review, Survey, Witness};
 use roost_host::{
     CloudBucket, Handles, Location, OnProbation, PeerServer, Port, Runtimes, ScratchFile,
-    TcpNetwork, memory_limit_bytes,
+    TcpNetwork, machine_memory_bytes, memory_limit_bytes,
 };
 use roost_node::world::World;
 use roost_node::{Config, Node};
-use roost_protocol::scheduler::tuning::memory::max_connections;
+use roost_protocol::scheduler::tuning::memory::{
+    default_cache_bytes, max_connections, most_default_disk_bytes,
+};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::time::timeout;
 
@@ -67,13 +69,14 @@ pub struct Args {
     /// machine's memory]
     #[arg(long, env = "ROOST_MEMORY_MB", value_name = "N", value_parser = value_parser!(u32).range(256..))]
     memory_mb: Option<u32>,
-    /// The part of that for cached pages and recent commits, in MiB [default: 512, or a quarter of
-    /// the memory if that is less]
+    /// The part of that for cached pages and recent commits, in MiB [default: an eighth of the
+    /// memory, or a 32nd if that is the whole machine's; at least 512 if that is under a quarter]
     #[arg(long, env = "ROOST_CACHE_MB", value_name = "N")]
     cache_mb: Option<u32>,
-    /// Disk for cached pages, in MiB
-    #[arg(long, env = "ROOST_DISK_MB", value_name = "N", default_value_t = 4096)]
-    disk_mb: u32,
+    /// Disk for cached pages, in MiB [default: 4096, and up to four times the memory while it
+    /// leaves as much free as it takes]
+    #[arg(long, env = "ROOST_DISK_MB", value_name = "N")]
+    disk_mb: Option<u32>,
     /// The bucket writes a second that the whole fleet may make
     #[arg(long, env = "ROOST_BUCKET_WRITES_PER_S", value_name = "N", default_value_t = 3500.0, value_parser = rate)]
     bucket_writes_per_s: f64,
@@ -126,7 +129,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
 
     let (host, memory_bytes) = (handles.clone(), config.memory_bytes);
     let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &handles));
-    let disk = ScratchFile::open(&args.data)
+    let disk = ScratchFile::open(&args.data, config.most_disk_bytes())
         .await
         .with_context(|| format!("cannot use the directory {}", args.data.display()))?;
     let unusable = || format!("cannot use the bucket {}", args.place.bucket);
@@ -265,7 +268,6 @@ impl Args {
         let name = self.name.clone().unwrap_or_else(|| address.clone());
         let mut config = Config {
             lease: self.lease,
-            disk_bytes: u64::from(self.disk_mb) << 20,
             bucket_writes_per_s: self.bucket_writes_per_s,
             bucket_reads_per_s: self.bucket_reads_per_s,
             rebalance: self.rebalance,
@@ -275,7 +277,15 @@ impl Args {
         let bytes = |mb: Option<u32>| mb.map(|mb| u64::from(mb) << 20);
         let memory =
             bytes(self.memory_mb).or_else(memory_limit_bytes).unwrap_or(config.memory_bytes);
-        let cache = bytes(self.cache_mb).unwrap_or(config.cache_bytes.min(memory / 4));
+        let cache = bytes(self.cache_mb).unwrap_or_else(|| {
+            let may_be_shared = self.memory_mb.is_none() && machine_memory_bytes() == Some(memory);
+            config.patient_cache_bytes = config.cache_bytes;
+            default_cache_bytes(memory, may_be_shared, config.threads)
+        });
+        match bytes(self.disk_mb) {
+            Some(disk) => config.disk_bytes = disk,
+            None => config.disk_growth_bytes = most_default_disk_bytes(memory),
+        }
         ensure!(cache <= memory / 2, "--cache-mb may be half of the node's {} MiB", memory >> 20);
         (config.memory_bytes, config.cache_bytes) = (memory, cache);
         config.limits.allows_vectors = self.sqlite_vec;

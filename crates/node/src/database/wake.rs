@@ -123,6 +123,9 @@ impl<'a> Wake<'a> {
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
 
+        if is_failover {
+            service.storage.prefetcher.make_way(service.tasks.now());
+        }
         let heads = service.storage.open_layers(account, &record, memory.read_replies_at());
         let (claimed, heads) = join(self.claim(record, when, &mut memory, &mut steps), heads).await;
         let Some(claimed) = claimed? else { return Ok(None) };

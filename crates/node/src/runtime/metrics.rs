@@ -62,6 +62,7 @@ pub(crate) struct Metrics {
     pub databases: IntGauge,
     pub uncheckpointed_bytes: IntGauge,
     pub page_misses: IntCounter,
+    pub cold_pages: IntCounter,
     pub peer_bytes: IntCounter,
     pub terms_lost: IntCounter,
     pub damage: IntCounter,
@@ -136,6 +137,10 @@ impl Metrics {
             page_misses: counter(
                 "roost_page_misses_total",
                 "Times that a request needed a page which was not in memory.",
+            ),
+            cold_pages: counter(
+                "roost_cold_pages_total",
+                "Times that a request waited for a page which was not on the disk either.",
             ),
             peer_bytes: counter(
                 "roost_peer_bytes_total",
@@ -231,7 +236,7 @@ fn label_of(purpose: Purpose<'_>) -> usize {
     match purpose {
         Purpose::Lease => 0,
         Purpose::Seal => 1,
-        Purpose::Client(_) | Purpose::InTurn => 2,
+        Purpose::Client(_) | Purpose::Called(_) | Purpose::InTurn => 2,
         Purpose::Recovery(_) => 3,
         Purpose::Upkeep | Purpose::Checkpoint(_) | Purpose::Background(_) => 4,
         Purpose::Cleanup => 5,

@@ -15,6 +15,8 @@ pub(crate) enum Purpose<'a> {
     Recovery(&'a Account),
     /// Anything else that a client is waiting for.
     Client(&'a Account),
+    /// The same, for a read that has waited for its token already.
+    Called(&'a Account),
     /// The same, for work that has had its turn, or that is too rare to need one.
     InTurn,
     /// Packs, and checkpoints and sweeps that have had their turn.
@@ -30,7 +32,9 @@ impl<'a> Purpose<'a> {
     pub fn runtime(self) -> Runtime {
         match self {
             Self::Lease | Self::Seal => Runtime::Log,
-            Self::Recovery(_) | Self::Client(_) | Self::InTurn => Runtime::Requests,
+            Self::Recovery(_) | Self::Client(_) | Self::Called(_) | Self::InTurn => {
+                Runtime::Requests
+            }
             Self::Upkeep | Self::Checkpoint(_) | Self::Background(_) | Self::Cleanup => {
                 Runtime::Background
             }
@@ -42,11 +46,16 @@ impl<'a> Purpose<'a> {
             Self::Lease | Self::InTurn | Self::Upkeep => Priority::Vital,
             Self::Seal => Priority::Seal,
             Self::Recovery(_) => Priority::Failover,
-            Self::Client(_) => Priority::Client,
+            Self::Client(_) | Self::Called(_) => Priority::Client,
             Self::Checkpoint(_) => Priority::Checkpoint,
             Self::Background(_) => Priority::Upkeep,
             Self::Cleanup => Priority::Cleanup,
         }
+    }
+
+    /// For the requests that follow its first.
+    pub fn again(self) -> Self {
+        if let Self::Called(account) = self { Self::Client(account) } else { self }
     }
 
     /// `None` for the node's own work.
@@ -54,6 +63,7 @@ impl<'a> Purpose<'a> {
         match self {
             Self::Recovery(account)
             | Self::Client(account)
+            | Self::Called(account)
             | Self::Checkpoint(account)
             | Self::Background(account) => Some(account),
             _ => None,

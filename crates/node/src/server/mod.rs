@@ -323,7 +323,7 @@ impl Server {
         tasks.spawn(Runtime::Log, watch_load(service.scheduler.clone(), tasks.clone()));
         tasks.spawn(Runtime::Background, service.cpu_meter.clone().keep_sampling(tasks.clone()));
         tasks.spawn(Runtime::Background, prefetch(service.storage.clone()));
-        tasks.spawn(Runtime::Background, service.storage.clone().sweep_caches());
+        tasks.spawn(Runtime::Background, service.storage.clone().tend_caches());
         tasks.spawn(Runtime::Background, observe::keep_history(self.clone()));
         tasks.spawn(Runtime::Background, observe::keep_ranking(self.clone()));
         tasks.spawn(Runtime::Requests, dialling::watch(self.cluster.clone()));

@@ -74,6 +74,7 @@ impl Image {
     }
 
     pub fn handle_miss(&self) {
+        self.storage.metrics.cold_pages.inc();
         let urgency = self.misses.lock().handle_miss(self.storage.tasks.now());
         urgency.into_iter().for_each(|urgency| self.prefetch(urgency));
     }
@@ -150,7 +151,11 @@ impl PageSource for Image {
 
         let caches = &self.storage.caches;
         match self.locate(number)? {
-            Place::InLayer(spot) => self.in_memory(spot, number),
+            Place::InLayer(spot) => self.in_memory(spot, number).or_else(|| {
+                let packed = self.layers[spot.layer].page_now(spot.position)?;
+                self.storage.metrics.page_misses.inc();
+                self.unpack(spot, &packed).ok()
+            }),
             Place::Inline(packed) => caches.page(self.source, number).or_else(|| {
                 let page = packed.unpack().ok()?;
                 caches.keep_page(self.source, number, page.clone());

@@ -1,11 +1,11 @@
-//! A layer whose index is in memory, and whose pages are fetched as they are needed.
+//! A layer whose index is in memory. Its pages come from the disk, from a [load](super::load) that is
+//! under way, or else from the bucket, a chunk at a time.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use roost_format::{
     Age, Damage, IdempotencyBlock, LayerIndex, LayerRef, NewLayer, PackedPage, keys,
 };
@@ -14,13 +14,17 @@ use roost_protocol::scan::{CHUNK_PAGES, Extent};
 use roost_protocol::scheduler::Account;
 
 use super::Storage;
-use super::cache::{BlockKey, DiskPlace, SourceId};
+use super::cache::{BlockKey, DiskCopy, Room, SourceId};
+use super::load::Loads;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::world::Runtime;
 
-const CHUNKS_PER_SPAN: usize = 32;
-const CHUNKS_MERGED_AT_ONCE: usize = 16;
+/// A merge reads this many chunks in one request, and makes two at once.
+const CHUNKS_MERGED_AT_ONCE: usize = 8;
+/// A new layer has its database's latest pages, and the next merge will read it. So it begins with
+/// as good a claim to the disk as one that has been read this often.
+const READS_OF_A_NEW_LAYER: f64 = 8.0;
 
 type Delete = Box<dyn Fn(&LayerRef) + Send + Sync>;
 
@@ -28,22 +32,29 @@ pub(crate) struct Layer {
     pub reference: LayerRef,
     pub index: LayerIndex,
     pub source: SourceId,
-    storage: Arc<Storage>,
+    pub(super) storage: Arc<Storage>,
     pub account: Account,
-    on_disk: Mutex<Vec<Option<DiskPlace>>>,
+    pub(super) on_disk: Arc<DiskCopy>,
+    pub(super) loads: Loads,
     retired: OnceLock<Delete>,
 }
 
-/// Whole chunks of a layer, not yet checked.
+/// A layer's index, and its idempotency records unless they have expired.
+pub(super) type Head = (LayerIndex, Vec<IdempotencyBlock>);
+
+/// Some bytes of a layer, not yet checked.
 #[derive(Clone)]
 pub(super) struct Span {
-    chunks: Range<usize>,
-    bytes: Bytes,
+    pub start: u64,
+    pub bytes: Bytes,
 }
 
 impl Span {
-    fn of_chunk(chunk: usize, bytes: Bytes) -> Self {
-        Self { chunks: chunk..chunk + 1, bytes }
+    /// The bytes at `place` in the layer, if it has them.
+    pub fn at(&self, place: Range<u64>) -> Option<Bytes> {
+        let start = place.start.checked_sub(self.start)? as usize;
+        let end = (place.end - self.start) as usize;
+        (end <= self.bytes.len()).then(|| self.bytes.slice(start..end))
     }
 }
 
@@ -55,65 +66,56 @@ impl Layer {
         reference: LayerRef,
         age: Age,
     ) -> Result<(Arc<Self>, Vec<IdempotencyBlock>), Damaged> {
-        let name = &account.database;
-        let key = keys::layer(name, reference.id);
-        let with_idempotency_records = has_live_idempotency_records(&reference, age);
-        let end = if with_idempotency_records {
-            reference.head_bytes()
-        } else {
-            reference.index_bytes.into()
-        };
-        let check = |head: &Bytes| {
-            let index = reference.index(head).map_err(Damaged::at(&key))?;
-            let idempotency_records = if with_idempotency_records {
-                reference.idempotency_records(head)
-            } else {
-                Ok(Vec::new())
-            };
-            Ok((index, idempotency_records.map_err(Damaged::at(&key))?))
-        };
-        let (index, idempotency_records) = storage
-            .store
-            .read_layer(Purpose::Client(account), name, &reference, 0..end, check)
-            .await?;
+        let head = read_head(storage, Purpose::Client(account), account, &reference, age);
+        let (index, idempotency_records) = head.await?;
         Ok((Self::new(storage, account, reference, index), idempotency_records))
     }
 
-    /// A layer that has just been written, and goes straight to the disk if it is still of use here.
+    /// A layer that has just been written. It goes to the disk, and with `is_kept_open` false that is not
+    /// waited for, since it can serve only a later wake.
     pub async fn written(
         storage: &Arc<Storage>,
         account: &Account,
         new: NewLayer,
-        keep: bool,
+        is_kept_open: bool,
     ) -> Arc<Self> {
-        let layer = Self::new(storage, account, new.reference, new.index);
-        if keep {
-            layer.keep_on_disk(&layer.all_chunks(&new.bytes)).await;
+        let (layer, keeping) = Self::of_own_bytes(storage, account, new);
+        if is_kept_open {
+            keeping.await;
+        } else {
+            storage.tasks.spawn(Runtime::Background, keeping);
         }
         layer
     }
 
     /// The same for a layer that requests are waiting for, so it does not wait for the disk.
     pub fn spilled(storage: &Arc<Storage>, account: &Account, new: NewLayer) -> Arc<Self> {
-        let layer = Self::new(storage, account, new.reference, new.index);
-        layer.keep_on_disk_later(layer.all_chunks(&new.bytes));
+        let (layer, keeping) = Self::of_own_bytes(storage, account, new);
+        storage.tasks.spawn(Runtime::Background, keeping);
         layer
     }
 
-    fn all_chunks(&self, whole: &Bytes) -> Span {
-        let bytes = whole.slice(self.reference.head_bytes() as usize..);
-        Span { chunks: 0..self.chunk_count(), bytes }
+    fn of_own_bytes(
+        storage: &Arc<Storage>,
+        account: &Account,
+        new: NewLayer,
+    ) -> (Arc<Self>, impl Future<Output = ()> + Send + use<>) {
+        let layer = Self::new(storage, account, new.reference, new.index);
+        layer.on_disk.count_reads(READS_OF_A_NEW_LAYER);
+        let keeping = layer.keep(0..layer.chunk_count(), Span { start: 0, bytes: new.bytes });
+        (layer, keeping)
     }
 
-    fn new(
+    pub(super) fn new(
         storage: &Arc<Storage>,
         account: &Account,
         reference: LayerRef,
         index: LayerIndex,
     ) -> Arc<Self> {
         Arc::new(Self {
+            on_disk: storage.caches.disk.open(&account.database, &reference),
+            loads: Loads::default(),
             reference,
-            on_disk: Mutex::new(vec![None; index.page_count().div_ceil(CHUNK_PAGES)]),
             index,
             source: storage.caches.new_source(),
             storage: storage.clone(),
@@ -134,7 +136,16 @@ impl Layer {
 
     /// A swap of ours has taken it out of the record. `delete` is called when its last reader is done.
     pub fn retire(&self, delete: impl Fn(&LayerRef) + Send + Sync + 'static) {
+        self.on_disk.discard();
         self.retired.get_or_init(|| Box::new(delete));
+    }
+
+    /// The page at `position`, if the disk can give it without waiting.
+    pub(super) fn page_now(&self, position: usize) -> Option<PackedPage> {
+        let place = self.index.place(position..position + 1);
+        let bytes = self.on_disk.read_now(position / CHUNK_PAGES, place)?;
+        self.on_disk.count_page();
+        self.index.verify(position, bytes).ok()
     }
 
     /// The page at `position`, for a request that is waiting. `missed` is told if it takes a fetch.
@@ -148,15 +159,16 @@ impl Layer {
         let chunk = position / CHUNK_PAGES;
         let key = BlockKey::Chunk(self.source, chunk);
         let caches = &self.storage.caches;
-        let bytes = if let Some(bytes) = caches.cached_block(key) {
+        self.on_disk.count_page();
+        let bytes = if let Some(bytes) = caches.cached_block(key).or_else(|| self.loaded(chunk)) {
             bytes
         } else if let Some(page) = self.page_from_disk(position, from_disk).await {
             return Ok((page, None));
         } else {
             missed();
-            caches.block(key, self.fetch_on_miss(chunk)).await?
+            caches.block(key, Box::pin(self.fetch_on_miss(chunk))).await?
         };
-        let span = Span::of_chunk(chunk, bytes);
+        let span = self.span_from(chunk, bytes);
         if let Ok(page) = self.page_in(&span, position) {
             return Ok((page, Some(span)));
         }
@@ -169,12 +181,7 @@ impl Layer {
         self: Arc<Self>,
         chunks: Range<usize>,
     ) -> Result<Span, Damaged> {
-        let span = self.fetch(chunks, Purpose::Client(&self.account)).await?;
-        // Otherwise the scan would push everything else off the disk, and then its own start.
-        if self.fits_on_disk() {
-            self.keep_on_disk_later(span.clone());
-        }
-        Ok(span)
+        self.fetch_and_keep(chunks, Purpose::Client(&self.account)).await
     }
 
     /// The pages at `positions`, which are in order, for a merge.
@@ -183,70 +190,53 @@ impl Layer {
         positions: &[usize],
         why: Purpose<'_>,
     ) -> Result<Vec<PackedPage>, Damaged> {
-        let by_chunk = positions.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES);
-        let reads: Vec<_> = by_chunk.map(|positions| self.pages_of_chunk(positions, why)).collect();
-        stream::iter(reads).buffered(CHUNKS_MERGED_AT_ONCE).try_concat().await
+        let stretch_of = |position: &usize| position / (CHUNK_PAGES * CHUNKS_MERGED_AT_ONCE);
+        let stretches = positions.chunk_by(|a, b| stretch_of(a) == stretch_of(b));
+        let reads = Vec::from_iter(stretches.map(|stretch| self.pages_of_stretch(stretch, why)));
+        stream::iter(reads).buffered(2).try_concat().await
     }
 
-    async fn pages_of_chunk(
+    /// Whatever follows the first chunk that the disk lacks takes one read of the bucket.
+    async fn pages_of_stretch(
         &self,
         positions: &[usize],
         why: Purpose<'_>,
     ) -> Result<Vec<PackedPage>, Damaged> {
-        let chunk = positions[0] / CHUNK_PAGES;
-        let pick = |span: Span| -> Result<Vec<_>, Damaged> {
-            // The rest of the chunk may be garbage, for which a merge is not charged.
+        let pick = |span: Span, positions: &[usize]| -> Result<Vec<_>, Damaged> {
+            // The rest of the span may be garbage, for which a merge is not charged.
             positions.iter().map(|&at| Ok(self.page_in(&span, at)?.detached())).collect()
         };
-        if let Some(intact) = self.chunk_from_disk(chunk, |span| pick(span).ok()).await {
-            return Ok(intact);
+        let mut pages = Vec::with_capacity(positions.len());
+        for of_chunk in positions.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES) {
+            let intact = |span| pick(span, of_chunk).ok();
+            match self.chunk_from_disk(of_chunk[0] / CHUNK_PAGES, intact).await {
+                Some(intact) => pages.extend(intact),
+                None => break,
+            }
         }
-        let check = |bytes: &Bytes| pick(Span::of_chunk(chunk, bytes.clone()));
-        let place = self.place(chunk..chunk + 1);
-        self.storage
-            .store
-            .read_layer(why, &self.account.database, &self.reference, place, check)
-            .await
+        let rest = &positions[pages.len()..];
+        if let (Some(&first), Some(&last)) = (rest.first(), rest.last()) {
+            let (place, name) = (self.index.place(first..last + 1), &self.account.database);
+            let start = place.start;
+            let check = |bytes: &Bytes| pick(Span { start, bytes: bytes.clone() }, rest);
+            let store = &self.storage.store;
+            pages.extend(store.read_layer(why, name, &self.reference, place, check).await?);
+        }
+        Ok(pages)
     }
 
-    /// Stretches of chunks, each fit for one read, that cover what is not on the disk and could be.
-    pub fn missing_spans(&self) -> Vec<Range<usize>> {
-        if !self.fits_on_disk() {
-            return Vec::new();
-        }
-        let starts = (0..self.chunk_count()).step_by(CHUNKS_PER_SPAN);
-        starts.filter_map(|start| self.missing_of(start..start + CHUNKS_PER_SPAN)).collect()
-    }
-
-    /// Brings a span to the disk. False if the object is gone or the disk is of no use.
-    pub async fn prefetch(&self, span: Range<usize>, why: Purpose<'_>) -> bool {
-        if self.storage.caches.disk.bypassed().contains(&true) {
-            return false;
-        }
-        let Some(span) = self.missing_of(span) else { return true };
-        match self.fetch(span, why).await {
-            Ok(span) => self.keep_on_disk(&span).await,
-            Err(_) => false,
-        }
-    }
-
-    /// From the first of these chunks that is not on the disk to the last.
-    pub fn missing_of(&self, mut chunks: Range<usize>) -> Option<Range<usize>> {
-        let (on_disk, disk) = (self.on_disk.lock(), &self.storage.caches.disk);
-        chunks.end = chunks.end.min(on_disk.len());
-        let mut missing = chunks.filter(|&chunk| on_disk[chunk].is_none_or(|at| !disk.offers(at)));
-        let first = missing.next()?;
-        Some(first..missing.next_back().unwrap_or(first) + 1)
-    }
-
-    async fn fetch(&self, chunks: Range<usize>, why: Purpose<'_>) -> Result<Span, Damaged> {
-        let place = self.place(chunks.clone());
-        let bytes = self
-            .storage
-            .store
-            .layer_range(why, &self.account.database, &self.reference, place)
-            .await?;
-        Ok(Span { chunks, bytes })
+    /// It does not wait for the disk.
+    pub(super) async fn fetch_and_keep(
+        self: &Arc<Self>,
+        chunks: Range<usize>,
+        why: Purpose<'_>,
+    ) -> Result<Span, Damaged> {
+        let (place, name) = (self.place(chunks.clone()), &self.account.database);
+        let start = place.start;
+        let bytes = self.storage.store.layer_range(why, name, &self.reference, place).await?;
+        let span = Span { start, bytes };
+        self.storage.tasks.spawn(Runtime::Background, self.keep(chunks, span.clone()));
+        Ok(span)
     }
 
     /// For a page that failed its checksum in a chunk, which may have been garbled on its way.
@@ -256,22 +246,8 @@ impl Layer {
             let verified = self.index.verify(position, bytes.clone());
             verified.map_err(|damage| self.damaged(position, damage))
         };
-        self.storage
-            .store
-            .read_layer(
-                Purpose::Client(&self.account),
-                &self.account.database,
-                &self.reference,
-                place,
-                verify,
-            )
-            .await
-    }
-
-    async fn fetch_on_miss(self: &Arc<Self>, chunk: usize) -> Result<Bytes, Damaged> {
-        let span = self.fetch(chunk..chunk + 1, Purpose::Client(&self.account)).await?;
-        self.keep_on_disk_later(span.clone());
-        Ok(span.bytes)
+        let (why, name) = (Purpose::Client(&self.account), &self.account.database);
+        self.storage.store.read_layer(why, name, &self.reference, place, verify).await
     }
 
     async fn page_from_disk(&self, position: usize, extent: Extent) -> Option<PackedPage> {
@@ -279,7 +255,7 @@ impl Layer {
         if extent == Extent::Page {
             let place = self.index.place(position..position + 1);
             let verify = |bytes| self.index.verify(position, bytes).ok();
-            return self.read_disk(chunk, place, verify).await;
+            return self.on_disk.read(chunk, place, verify).await;
         }
         // Damage to the disk must not get as far as memory, where it would be blamed on the bucket.
         let verify = |span| self.is_intact(&span, chunk).then_some(span);
@@ -293,46 +269,21 @@ impl Layer {
         chunk: usize,
         check: impl FnOnce(Span) -> Option<T>,
     ) -> Option<T> {
-        let check = |bytes| check(Span::of_chunk(chunk, bytes));
-        self.read_disk(chunk, self.place(chunk..chunk + 1), check).await
+        let check = |bytes| check(self.span_from(chunk, bytes));
+        self.on_disk.read(chunk, self.place(chunk..chunk + 1), check).await
     }
 
-    /// `place` is in the layer, and within `chunk`.
-    async fn read_disk<T>(
-        &self,
-        chunk: usize,
-        place: Range<u64>,
-        check: impl FnOnce(Bytes) -> Option<T>,
-    ) -> Option<T> {
-        let on_disk = self.on_disk.lock()[chunk]?;
-        let offset = place.start - self.place(chunk..chunk + 1).start;
-        self.storage
-            .caches
-            .disk
-            .read(on_disk, offset, (place.end - place.start) as usize, check)
-            .await
+    /// Room on the disk for these chunks, unless other layers have a better use for it.
+    pub(super) fn reserve(&self, chunks: Range<usize>) -> Option<Room> {
+        self.on_disk.reserve(self.place(chunks), self.stored_bytes())
     }
 
-    fn keep_on_disk_later(self: &Arc<Self>, span: Span) {
-        let layer = self.clone();
-        self.storage
-            .tasks
-            .spawn(Runtime::Background, async move { _ = layer.keep_on_disk(&span).await });
-    }
-
-    async fn keep_on_disk(&self, span: &Span) -> bool {
-        for chunk in span.chunks.clone() {
-            let Some(bytes) = self.part_of(span, self.place(chunk..chunk + 1)) else {
-                return false;
-            };
-            // Nor must a garbled reply get as far as the disk, which would be blamed for it.
-            if !self.is_intact(span, chunk) {
-                continue;
-            }
-            let Some(place) = self.storage.caches.disk.store(bytes).await else { return false };
-            self.on_disk.lock()[chunk] = Some(place);
-        }
-        true
+    /// Writes the `chunks` that `room` is for. False if `span` lacks some, or the disk failed.
+    pub(super) async fn write(&self, room: Room, chunks: Range<usize>, span: &Span) -> bool {
+        let Some(bytes) = span.at(self.place(chunks.clone())) else { return false };
+        // Nor must a garbled reply be read from the disk, which would be blamed for it.
+        let intact = Vec::from_iter(chunks.clone().filter(|&chunk| self.is_intact(span, chunk)));
+        room.write(bytes, chunks, &intact).await
     }
 
     fn is_intact(&self, span: &Span, chunk: usize) -> bool {
@@ -341,23 +292,16 @@ impl Layer {
     }
 
     pub(super) fn page_in(&self, span: &Span, position: usize) -> Result<PackedPage, Damaged> {
-        let bytes = self.part_of(span, self.index.place(position..position + 1));
+        let bytes = span.at(self.index.place(position..position + 1));
         let verified = bytes.ok_or(Damage::Malformed).and_then(|b| self.index.verify(position, b));
         verified.map_err(|damage| self.damaged(position, damage))
     }
 
-    /// The bytes at `place` in the layer, if `span` has them.
-    fn part_of(&self, span: &Span, place: Range<u64>) -> Option<Bytes> {
-        let start = self.place(span.chunks.clone()).start;
-        let within = place.start.checked_sub(start)? as usize..(place.end - start) as usize;
-        (within.end <= span.bytes.len()).then(|| span.bytes.slice(within))
+    fn span_from(&self, chunk: usize, bytes: Bytes) -> Span {
+        Span { start: self.place(chunk..chunk + 1).start, bytes }
     }
 
-    fn fits_on_disk(&self) -> bool {
-        self.storage.caches.disk.could_hold(self.stored_bytes())
-    }
-
-    fn chunk_count(&self) -> usize {
+    pub(super) fn chunk_count(&self) -> usize {
         self.index.page_count().div_ceil(CHUNK_PAGES)
     }
 
@@ -374,6 +318,32 @@ impl Drop for Layer {
             delete(&self.reference);
         }
     }
+}
+
+/// Reads a layer's head alone.
+pub(super) async fn read_head(
+    storage: &Storage,
+    why: Purpose<'_>,
+    account: &Account,
+    reference: &LayerRef,
+    age: Age,
+) -> Result<Head, Damaged> {
+    let name = &account.database;
+    let key = keys::layer(name, reference.id);
+    let end = if has_live_idempotency_records(reference, age) {
+        reference.head_bytes()
+    } else {
+        reference.index_bytes.into()
+    };
+    let check = |bytes: &Bytes| parse_head(reference, age, bytes).map_err(Damaged::at(&key));
+    storage.store.read_layer(why, name, reference, 0..end, check).await
+}
+
+/// `bytes` are the start of the layer.
+pub(super) fn parse_head(reference: &LayerRef, age: Age, bytes: &[u8]) -> Result<Head, Damage> {
+    let index = reference.index(bytes)?;
+    let is_live = has_live_idempotency_records(reference, age);
+    Ok((index, if is_live { reference.idempotency_records(bytes)? } else { Vec::new() }))
 }
 
 pub(crate) fn has_live_idempotency_records(layer: &LayerRef, age: Age) -> bool {

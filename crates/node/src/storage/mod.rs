@@ -3,6 +3,7 @@
 pub(crate) mod cache;
 pub(crate) mod image;
 pub(crate) mod layer;
+mod load;
 pub(crate) mod pages;
 pub(crate) mod prefetch;
 mod read_ahead;
@@ -12,6 +13,8 @@ pub(crate) mod store;
 pub(crate) mod warm;
 
 use std::sync::Arc;
+
+use futures::future::join;
 
 use self::cache::Caches;
 use self::prefetch::Prefetcher;
@@ -35,8 +38,8 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub async fn sweep_caches(self: Arc<Self>) {
-        self.caches.keep_sweeping(&self.tasks).await;
+    pub async fn tend_caches(self: Arc<Self>) {
+        join(self.caches.keep_sweeping(&self.tasks), self.caches.disk.keep_tending()).await;
     }
 
     pub fn new(
@@ -49,7 +52,7 @@ impl Storage {
         Arc::new(Self {
             store: Arc::new(Store::new(bucket, tasks.clone(), metrics.clone(), config)),
             caches: Caches::new(config, disk, &tasks),
-            prefetcher: Prefetcher::default(),
+            prefetcher: Prefetcher::new(config),
             warm_layers: WarmLayers::default(),
             scan_turns: ScanTurns::default(),
             tasks,

@@ -1,4 +1,7 @@
-//! Bringing the rest of a database's layers to the disk, behind the requests that run on it.
+//! How many bytes a node may [load](super::load) at once, and the loads that no client's read has taken along.
+//!
+//! Loads in flight are bounded by memory, and by the speed that large transfers have lately had. On a
+//! narrow route they slow each other, so few are allowed, and clients' reads stay small.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,11 +11,15 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_protocol::misses::Urgency;
-use roost_protocol::scheduler::tuning::bucket::{AFTERMATH, AFTERMATH_BYTES_PER_S, BACKLOG_TIME};
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::tuning::bucket::{
+    BACKLOG_TIME, PREFETCH_IN_FLIGHT, READS_ARE_SHORT,
+};
 use tokio::sync::Notify;
 
 use super::Storage;
 use super::layer::Layer;
+use crate::config::Config;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::until;
 use crate::world::Instant;
@@ -21,73 +28,142 @@ use crate::world::Instant;
 const URGENT_READS: usize = 8;
 /// Beyond this a span is not prefetched, and is fetched when it is missed.
 const MAX_QUEUED: usize = 100_000;
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-#[derive(Default)]
 pub(crate) struct Prefetcher {
     now: Queue,
     later: Queue,
+    last_failover: Mutex<Option<Instant>>,
+    loading_bytes: Arc<Mutex<u64>>,
+    max_loading_bytes: u64,
 }
 
 #[derive(Default)]
 struct Queue {
     spans: Mutex<VecDeque<(Weak<Layer>, Range<usize>)>>,
     added: Notify,
-    last_failover: Mutex<Option<Instant>>,
+}
+
+/// The right to have so many bytes on their way to the disk.
+pub(super) struct Allowance {
+    pub bytes: u64,
+    loading_bytes: Arc<Mutex<u64>>,
+}
+
+impl Drop for Allowance {
+    fn drop(&mut self) {
+        *self.loading_bytes.lock() -= self.bytes;
+    }
 }
 
 impl Prefetcher {
-    /// A failover has brought a database here. Its successors would all fetch gigabytes just when the
+    pub(super) fn new(config: &Config) -> Self {
+        Self {
+            now: Queue::default(),
+            later: Queue::default(),
+            last_failover: Mutex::default(),
+            loading_bytes: Arc::default(),
+            max_loading_bytes: config.load_bytes(),
+        }
+    }
+
+    /// A failover is bringing a database here. Its successors would all fetch gigabytes just when the
     /// bucket and their own threads have the most to do for clients, so what can wait does.
     pub fn make_way(&self, now: Instant) {
-        *self.later.last_failover.lock() = Some(now);
+        *self.last_failover.lock() = Some(now);
     }
 
     pub(super) fn add(&self, layer: &Arc<Layer>, urgency: Urgency) {
         let queue = if urgency == Urgency::Now { &self.now } else { &self.later };
-        let missing = layer.missing_spans().into_iter().map(|span| (Arc::downgrade(layer), span));
-        let mut spans = queue.spans.lock();
-        let room = MAX_QUEUED - spans.len();
-        spans.extend(missing.take(room));
-        queue.added.notify_waiters();
+        let missing = Vec::from_iter(layer.missing_spans().map(|it| (Arc::downgrade(layer), it)));
+        if !missing.is_empty() {
+            let mut spans = queue.spans.lock();
+            let room = MAX_QUEUED - spans.len();
+            spans.extend(missing.into_iter().take(room));
+            queue.added.notify_waiters();
+        }
+    }
+
+    /// Whether some of the layer is being loaded, or is about to be.
+    pub(super) fn is_busy_with(&self, layer: &Arc<Layer>) -> bool {
+        let is_it = |(queued, _): &(Weak<Layer>, _)| queued.as_ptr() == Arc::as_ptr(layer);
+        self.now.spans.lock().iter().any(is_it) || layer.is_loading()
+    }
+
+    pub(super) fn largest_load(&self) -> u64 {
+        self.max_loading_bytes / 4
+    }
+
+    fn is_making_way(&self, now: Instant) -> bool {
+        self.last_failover.lock().is_some_and(|last| now - last < BACKLOG_TIME)
+    }
+
+    /// `fits` is told how many bytes are loading already.
+    fn allow(&self, bytes: u64, fits: impl FnOnce(u64) -> bool) -> Option<Allowance> {
+        let mut loading = self.loading_bytes.lock();
+        (*loading == 0 || *loading + bytes <= self.max_loading_bytes).then_some(())?;
+        fits(*loading).then(|| {
+            *loading += bytes;
+            Allowance { bytes, loading_bytes: self.loading_bytes.clone() }
+        })
+    }
+}
+
+impl Storage {
+    /// For a load that takes the place of a client's smaller read.
+    pub(super) fn allow_beside_a_read(&self, bytes: u64) -> Option<Allowance> {
+        // A failover's reads all come before any has shown how wide the route is.
+        let must_wait = self.prefetcher.is_making_way(self.tasks.now())
+            && self.store.wait_for_reads() < READS_ARE_SHORT;
+        (!must_wait && self.caches.disk.is_working()).then_some(())?;
+        self.prefetcher.allow(bytes, |loading| self.route_carries(loading + bytes))
+    }
+
+    /// A load that is refused costs a request later, so bytes may take as long as a token does.
+    fn route_carries(&self, bytes: u64) -> bool {
+        let (least, most) = PREFETCH_IN_FLIGHT;
+        self.store.time_to_move(bytes) <= self.store.wait_for_reads().clamp(least, most)
     }
 }
 
 pub(crate) async fn prefetch(storage: Arc<Storage>) {
-    let Prefetcher { now, later } = &storage.prefetcher;
+    let Prefetcher { now, later, .. } = &storage.prefetcher;
     let urgent = join_all((0..URGENT_READS).map(|_| now.work(&storage, Urgency::Now)));
     join(urgent, later.work(&storage, Urgency::Later)).await;
 }
 
 impl Queue {
     async fn work(&self, storage: &Storage, urgency: Urgency) {
+        let Storage { prefetcher, tasks, caches, .. } = storage;
+        let why: fn(&Account) -> Purpose<'_> = match urgency {
+            Urgency::Now => |account| Purpose::Background(account),
+            Urgency::Later => |_| Purpose::Cleanup,
+        };
         loop {
             let (wanted, span) = until(&self.added, || self.spans.lock().pop_front()).await;
-            while self.is_within(BACKLOG_TIME, storage.tasks.now()) {
+            while urgency == Urgency::Later && prefetcher.is_making_way(tasks.now()) {
                 // Unevenly, so that the successors do not all begin together.
-                storage.tasks.sleep_about(BACKLOG_TIME * 2).await;
+                tasks.sleep_about(BACKLOG_TIME * 2).await;
             }
-            let Some(layer) = wanted.upgrade() else { continue };
-            let Some(span) = layer.missing_of(span) else { continue };
-            let (began, place) = (storage.tasks.now(), layer.place(span.clone()));
-            let why = match urgency {
-                Urgency::Now => Purpose::Background(&layer.account),
-                Urgency::Later => Purpose::Cleanup,
-            };
-            if !layer.prefetch(span, why).await {
-                self.spans.lock().retain(|(other, _)| !other.ptr_eq(&wanted));
-            }
-            drop(layer);
-            if self.is_within(AFTERMATH, began) {
-                let takes = (place.end - place.start) as f64 / AFTERMATH_BYTES_PER_S;
-                storage
-                    .tasks
-                    .sleep(began + Duration::from_secs_f64(takes) - storage.tasks.now())
-                    .await;
+            while let Some(layer) = wanted.upgrade().filter(|_| caches.disk.is_working())
+                && let Some(missing) = layer.missing_of(span.clone())
+            {
+                let place = layer.place(missing.clone());
+                let bytes = place.end - place.start;
+                let fits = |loading| {
+                    loading == 0
+                        || urgency == Urgency::Now
+                        || storage.route_carries(loading + bytes)
+                };
+                if let Some(allowance) = prefetcher.allow(bytes, fits) {
+                    if !layer.prefetch(missing, allowance, why).await {
+                        self.spans.lock().retain(|(other, _)| !other.ptr_eq(&wanted));
+                    }
+                    break;
+                }
+                drop(layer);
+                tasks.sleep(LOOK_EVERY).await;
             }
         }
-    }
-
-    fn is_within(&self, of_failover: Duration, now: Instant) -> bool {
-        self.last_failover.lock().is_some_and(|last| now - last < of_failover)
     }
 }

@@ -74,7 +74,7 @@ impl Storage {
                 match found {
                     Some(opened) if has_live_idempotency_records(&reference, age) => Ok(opened),
                     Some((layer, _)) => Ok((layer, Vec::new())),
-                    None => Layer::open(&storage, &account, reference, age).await,
+                    None => Layer::wake(&storage, &account, reference, age).await,
                 }
             }
         }))
@@ -95,9 +95,9 @@ impl Storage {
         let layers: Vec<_> = opened.iter().map(|(layer, _)| layer.clone()).collect();
         let warm = Warm { since: self.tasks.now(), layers: opened, _memory: memory };
         self.warm_layers.0.lock().insert(account.database.clone(), warm);
-        if *with_pages && !self.caches.disk.bypassed().contains(&true) {
+        if *with_pages && self.caches.disk.is_working() {
             layers.iter().for_each(|layer| self.prefetcher.add(layer, Urgency::Now));
-            let is_missing_some = || layers.iter().any(|layer| !layer.missing_spans().is_empty());
+            let is_missing_some = || layers.iter().any(|layer| self.prefetcher.is_busy_with(layer));
             while is_missing_some() && self.tasks.now() < end {
                 self.tasks.sleep(LOOK_EVERY).await;
             }

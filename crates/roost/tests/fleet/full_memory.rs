@@ -37,7 +37,7 @@ impl OwnNode {
         let world = World {
             bucket: Arc::new(fleet.objects().0),
             network: Arc::new(TcpNetwork::new(address.ip(), &handles)),
-            disk: Arc::new(ScratchFile::open(&fleet.data(0)).await.unwrap()),
+            disk: Arc::new(ScratchFile::open(&fleet.data(0), 0).await.unwrap()),
             host: Arc::new(handles),
         };
         let config = Config::new("n0", "127.0.0.1:1");

@@ -30,6 +30,7 @@ pub struct Disk(Arc<Shared>);
 struct Shared {
     sim: Sim,
     file: Mutex<Vec<u8>>,
+    catalog: Mutex<Bytes>,
     faults: Faults<DiskFault>,
     /// What is left for all of the machine's files together.
     free_bytes: Arc<Mutex<usize>>,
@@ -40,6 +41,7 @@ impl Disk {
         Self(Arc::new(Shared {
             sim: sim.clone(),
             file: Mutex::default(),
+            catalog: Mutex::default(),
             faults: Faults::default(),
             free_bytes: Arc::new(Mutex::new(usize::MAX)),
         }))
@@ -47,6 +49,11 @@ impl Disk {
 
     pub fn inject(&self, fault: DiskFault) -> InForce {
         self.0.faults.add(&self.0.sim, fault)
+    }
+
+    /// Leaves the catalog, and fills the file with what belongs a little further on.
+    pub fn shift(&self) {
+        self.0.file.lock().rotate_left(32 << 10);
     }
 
     pub fn set_free_bytes(&self, bytes: usize) {
@@ -99,6 +106,23 @@ impl world::Disk for Disk {
         .boxed()
     }
 
+    /// About half of the file is in the kernel's cache, and none of it on a disk that does not answer.
+    fn read_now(&self, offset: u64, out: &mut [u8]) -> bool {
+        let (disk, file) = (&self.0, self.0.file.lock());
+        let Some(found) = file.get(offset as usize..offset as usize + out.len()) else {
+            return false;
+        };
+        let blocking = [DiskFault::Hung, DiskFault::Slow, DiskFault::Unreadable];
+        if disk.sim.dice().chance(0.5) || blocking.into_iter().any(|fault| disk.strikes(fault)) {
+            return false;
+        }
+        out.copy_from_slice(found);
+        if !out.is_empty() && disk.strikes(DiskFault::Corrupt) {
+            out[disk.sim.dice().among(0..out.len())] ^= 4;
+        }
+        true
+    }
+
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let (disk, place) = (self.0.clone(), offset as usize..offset as usize + bytes.len());
         async move {
@@ -122,10 +146,42 @@ impl world::Disk for Disk {
         .boxed()
     }
 
+    fn free_bytes(&self) -> BoxFuture<'static, io::Result<u64>> {
+        let free_bytes = *self.0.free_bytes.lock() as u64;
+        async move { Ok(free_bytes) }.boxed()
+    }
+
+    fn catalog(&self) -> BoxFuture<'static, io::Result<Bytes>> {
+        let disk = self.0.clone();
+        async move {
+            disk.seek().await;
+            let mut bytes = disk.catalog.lock().to_vec();
+            if !bytes.is_empty() && disk.strikes(DiskFault::Corrupt) {
+                let place = disk.sim.dice().among(0..bytes.len());
+                bytes[place] ^= 4;
+            }
+            Ok(bytes.into())
+        }
+        .boxed()
+    }
+
+    fn save_catalog(&self, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        let disk = self.0.clone();
+        async move {
+            disk.seek().await;
+            if !disk.strikes(DiskFault::Stale) && !disk.strikes(DiskFault::Full) {
+                *disk.catalog.lock() = bytes;
+            }
+            Ok(())
+        }
+        .boxed()
+    }
+
     fn another(&self) -> BoxFuture<'static, io::Result<Arc<dyn world::Disk>>> {
         let (sim, faults) = (self.0.sim.clone(), self.0.faults.clone());
         let free_bytes = self.0.free_bytes.clone();
-        let another = Self(Arc::new(Shared { sim, file: Mutex::default(), faults, free_bytes }));
+        let (file, catalog) = Default::default();
+        let another = Self(Arc::new(Shared { sim, file, catalog, faults, free_bytes }));
         async move {
             another.0.seek().await;
             Ok(Arc::new(another) as _)

@@ -149,6 +149,12 @@ fn a_damaged_or_missing_layer_stops_only_its_database() {
             stage.until_asleep(0).await;
             let layer = stage.bucket.keys(layout::LAYERS).remove(0);
             stage.bucket.tamper(&layer, harm);
+            // Its last owner's disk has an intact copy of the pages.
+            for machine in stage.running() {
+                stage.crash(machine);
+                stage.wipe(machine);
+            }
+            stage.grow(2).await;
             expect_only_the_first_to_stop(&stage, &layer).await;
         });
     }
@@ -542,7 +548,8 @@ fn a_node_does_not_start_without_its_fleets_secret() {
 #[test]
 fn a_replaced_owner_does_not_report_a_layer_that_its_successor_has_merged_away() {
     const SPILLS: Effect = Effect::Row { bytes: 3_000_000 };
-    play(3, sleepy(), async |stage| {
+    // With a disk its merge would read nothing from the bucket.
+    play(3, Config { disk_bytes: 0, ..sleepy() }, async |stage| {
         stage.write(0, SPILLS).await;
         stage.until_asleep(0).await;
         stage.write(0, SPILLS).await;

@@ -4,6 +4,7 @@ mod absence;
 mod backlog;
 mod borrowing;
 mod bucket_shares;
+mod cold_pages;
 mod copies;
 mod cost;
 mod cpu;

@@ -15,7 +15,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use roost_format::{PAGE_BYTES, PackId, Page, PageNo};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-pub(crate) use self::disk::{DiskCache, DiskPlace};
+pub(crate) use self::disk::{DiskCache, DiskCopy, Room};
 use crate::config::Config;
 use crate::request::Damaged;
 use crate::runtime::tasks::Tasks;
@@ -65,7 +65,7 @@ pub(crate) struct Caches {
     pages: Memory<(SourceId, PageNo), Page, quick_cache::UnitWeighter>,
     /// Stretches of packs and layers as they came from the bucket.
     blocks: Memory<BlockKey, Bytes, ByLength>,
-    pub disk: DiskCache,
+    pub disk: Arc<DiskCache>,
     sources: AtomicU64,
     /// Those that nobody can ask for again, and whose entries have yet to be swept out.
     retired: Mutex<FxHashSet<SourceId>>,
@@ -90,7 +90,7 @@ impl Caches {
         Self {
             pages: new(pages as usize, pages, quick_cache::UnitWeighter),
             blocks: new((block_bytes >> 17) as usize, block_bytes, ByLength),
-            disk: DiskCache::new(disk, config.disk_bytes, tasks),
+            disk: DiskCache::new(disk, config, tasks),
             sources: AtomicU64::new(0),
             retired: Mutex::default(),
         }

@@ -1,11 +1,14 @@
 //! Reading and writing a layer as one range of bytes, however many objects it is stored as.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use roost_format::{DatabaseName, LayerRef, NewLayer, keys};
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::bucket::Priority;
 
 use super::confirm::Piece;
 use super::{Store, Written};
@@ -28,13 +31,13 @@ impl Store {
     /// What `check` makes of some bytes of a layer, once they pass it or are confirmed to be the bucket's.
     pub async fn read_layer<T>(
         &self,
-        why: Purpose<'_>,
+        mut why: Purpose<'_>,
         name: &DatabaseName,
         layer: &LayerRef,
         place: Range<u64>,
         check: impl Fn(&Bytes) -> Result<T, Damaged>,
     ) -> Result<T, Damaged> {
-        let mut doubt = self.doubt(why);
+        let mut doubt = self.doubt(why.again());
         loop {
             let pieces = self.pieces(why, name, layer, place.clone()).await?;
             let damaged = match check(&joined(&pieces)) {
@@ -44,6 +47,7 @@ impl Store {
             if Box::pin(doubt.are_as_stored(&pieces)).await {
                 return Err(damaged);
             }
+            why = why.again();
         }
     }
 
@@ -58,14 +62,34 @@ impl Store {
         Ok(joined(&self.pieces(why, name, layer, place).await?))
     }
 
+    /// Waits for the token of a client's read, so that what to read can be decided when it is sent.
+    pub async fn wait_to_read<'a>(&self, account: &'a Account) -> Purpose<'a> {
+        self.reads.take(Priority::Client, account, 1).await;
+        Purpose::Called(account)
+    }
+
+    /// How long a client's read would now wait for its token.
+    pub fn wait_for_reads(&self) -> Duration {
+        Duration::from_secs_f64(self.reads.clients_waiting() as f64 / self.reads.share())
+    }
+
+    /// What the bytes of one large transfer have taken lately. Zero until there has been one.
+    pub fn time_to_move(&self, bytes: u64) -> Duration {
+        let link = self.in_flight.link.lock();
+        if link.is_congested() { link.transfer_time(bytes) } else { link.measured_time(bytes) }
+    }
+
     async fn pieces(
         &self,
-        why: Purpose<'_>,
+        mut why: Purpose<'_>,
         name: &DatabaseName,
         layer: &LayerRef,
         place: Range<u64>,
     ) -> Result<Vec<Piece>, Damaged> {
-        let read = |(part, within)| self.piece(why, keys::part(name, part), within);
+        let again = why.again();
+        let read = |(part, within)| {
+            self.piece(std::mem::replace(&mut why, again), keys::part(name, part), within)
+        };
         try_join_all(layer.locate(place).map(read)).await
     }
 

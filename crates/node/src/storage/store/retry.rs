@@ -80,7 +80,9 @@ impl Store {
         if let Some(account) = why.account() {
             self.metrics.by_account.count(account, |it| it.bucket_requests += cost.requests);
         }
-        rate.take(why.priority(), self.payer(why), cost.requests).await;
+        if !matches!(why, Purpose::Called(_)) {
+            rate.take(why.priority(), self.payer(why), cost.requests).await;
+        }
         let send = |permit, cost| self.attempt(permit, cost, &progress, request(progress.clone()));
         let permit = self.permit(why, cost.bytes).await;
         let mut copies: FuturesUnordered<_> = [send(permit, cost)].into_iter().collect();
@@ -302,8 +304,10 @@ impl Drop for Timing<'_> {
         let took = store.tasks.now() - sent;
         store.metrics.count_trip(cost.trip, cost.requests, answer, took);
         if matches!(answer, Answer::Answered | Answer::Abandoned) {
-            let (bytes, is_answered) =
-                (cost.bytes.max(progress.bytes()), matches!(answer, Answer::Answered));
+            let is_answered = matches!(answer, Answer::Answered);
+            // A range may pass its object's end.
+            let is_cut_short = is_answered && cost.is_read() && progress.bytes() < cost.bytes;
+            let bytes = progress.bytes().max(if is_cut_short { 0 } else { cost.bytes });
             store.in_flight.link.lock().handle_sample(bytes, took, is_answered);
         }
     }

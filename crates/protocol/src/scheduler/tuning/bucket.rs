@@ -131,11 +131,12 @@ pub const BUSY_TAIL_TRANSFER_S: f64 = 3.0;
 /// A node with 10,000 commits a second has about a sixth of this.
 pub const MOST_BUSY_TAIL_BYTES: usize = 256 << 20;
 
-// Prefetch that can wait.
+// Prefetch.
 
 /// How long the requests that piled up in a failover take to run, once their database is claimed.
 pub const BACKLOG_TIME: Duration = Duration::from_secs(2);
-/// For this long after that, every successor has much to fetch, and each keeps to the rate.
-pub const AFTERMATH: Duration = Duration::from_secs(60);
-/// About half of what a node moves at peak, so that all successors together add half to the bucket's traffic.
-pub const AFTERMATH_BYTES_PER_S: f64 = 2e6;
+/// A node has no more of it in flight than one transfer has lately moved in this long: the least and the most.
+pub const PREFETCH_IN_FLIGHT: (Duration, Duration) =
+    (Duration::from_millis(500), Duration::from_secs(2));
+/// When clients' reads wait this long for tokens, requests are shorter than bytes, even in a failover.
+pub const READS_ARE_SHORT: Duration = Duration::from_millis(500);

@@ -12,6 +12,18 @@ pub fn ledger_bytes(process_bytes: u64, cache_bytes: u64) -> usize {
     process_bytes.saturating_sub(margin + cache_bytes) as usize
 }
 
+/// A node's cache, unless it is told. Memory that `may_be_shared` is a whole machine's, on which others may
+/// run. The load that a node can carry goes by its threads, so more than this much for each would lie idle.
+pub fn default_cache_bytes(process_bytes: u64, may_be_shared: bool, threads: usize) -> u64 {
+    let (part, for_a_thread) = (if may_be_shared { 32 } else { 8 }, 512 << 20);
+    (process_bytes / part).clamp(for_a_thread, for_a_thread * threads as u64).min(process_bytes / 4)
+}
+
+/// The same for its disk. Memory bounds how many databases are open, and pays for the list of what is on the disk.
+pub fn most_default_disk_bytes(process_bytes: u64) -> u64 {
+    (4 * process_bytes).min(64 << 30)
+}
+
 /// The allocator keeps what is freed for some seconds, which saves a busy node its page faults. A
 /// process that has more than this resident cannot afford that.
 pub fn purge_above_bytes(process_bytes: u64) -> u64 {

@@ -338,6 +338,7 @@ impl Shared {
             }
             self.sim.sleep(time_left.clamp(Duration::from_nanos(1), TRANSFER_STEP)).await;
         }
+        progress.advance(unreported as u64);
         Ok(())
     }
 
