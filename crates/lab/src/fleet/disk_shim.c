@@ -17,6 +17,7 @@
 #include <unistd.h>
 
 #define LOOK_AGAIN_US 20000
+#define CACHESTAT 451
 
 static const char *disk;
 static const volatile int64_t *hangs;
@@ -69,3 +70,16 @@ HANGS(readv, (int file, const struct iovec *to, int n), (file, to, n))
 HANGS(writev, (int file, const struct iovec *from, int n), (file, from, n))
 HANGS(preadv64, (int file, const struct iovec *to, int n, off64_t at), (file, to, n, at))
 HANGS(pwritev64, (int file, const struct iovec *from, int n, off64_t at), (file, from, n, at))
+
+// A node reads what the kernel has in memory with calls that cannot block, once `cachestat` says that it
+// is there. That call fails during a hang, so that every read meets the hang.
+long system_call(long number, long a, long b, long c, long d, long e, long f) __asm__("syscall");
+long system_call(long number, long a, long b, long c, long d, long e, long f) {
+    static long (*_Atomic real)(long, ...);
+    if (!real) real = dlsym(RTLD_NEXT, "syscall");
+    if (number == CACHESTAT && hangs && *hangs > 0) {
+        errno = EIO;
+        return -1;
+    }
+    return real(number, a, b, c, d, e, f);
+}
