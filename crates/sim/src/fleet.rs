@@ -210,8 +210,8 @@ impl Fleet {
         let enter = async move |node: Node| {
             let account =
                 Account { tenant: request.tenant.clone(), database: request.name.clone() };
-            let attempt = node.begin_attempt(&account);
-            if !attempt.admits(&request.body) {
+            let attempt = node.begin_attempt();
+            if attempt.is_surplus(&account, &request.body) {
                 return Ok(None);
             }
             let answer = node.request(request).await;

@@ -1,16 +1,16 @@
-//! Admitting one HTTP request: who pays for it, whether it is shed, and when it is told of a refusal.
+//! Admitting one HTTP request: who pays for it, and how and when it is told of a refusal.
 
 use http::StatusCode;
 use http_body_util::{Either, Full};
 use hyper::body::{Body as _, Incoming};
-use roost_node::{Account, Attempt, Failure, Node};
-use roost_protocol::scheduler::memory::{Holder, Use};
+use roost_node::{Account, Failure, Node};
+use roost_protocol::scheduler::memory::Holder;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use crate::base::body::{self, RequestBody};
-use crate::base::connections::{Connection, OpenRequest};
+use crate::base::connections::OpenRequest;
 use crate::base::job::Job;
 use crate::base::problem::Problem;
 use crate::base::reply::Reply;
@@ -69,50 +69,17 @@ impl Admission {
         Ok(holder)
     }
 
-    /// Asks the node whether SQL is surplus. [`Self::answer`] acts on that.
-    pub fn begin_attempt(&self, account: &Account) -> Attempt {
-        self.routes.node.begin_attempt(account)
-    }
-
     /// An error is for HTTP/2 to refuse the request with.
-    pub async fn answer(&self, mut received: Box<Received>) -> Result<Reply, h2::Error> {
-        let _place = (received.is_over_share && received.open.connection().is_multiplexed())
+    pub async fn answer(&self, received: Box<Received>) -> Result<Reply, h2::Error> {
+        let Received { job, mut is_over_share, mut body, asked_first, open } = *received;
+        let (arrived, is_http2) = (Instant::now(), open.connection().is_multiplexed());
+        let _place = (is_over_share && is_http2)
             .then(|| self.refused_heads.try_acquire().map_err(|_| self.refuse_stream()))
             .transpose()?;
-        if let Ok(Job::Sql(pass, head)) = &received.job
-            && head.attempt.is_surplus()
-            && let Err(problem) = pass_if_a_step(
-                &head.attempt,
-                &pass.holder,
-                received.open.connection(),
-                &mut received.body,
-            )
-            .await
-        {
-            if let Problem::Surplus = problem {
-                if head.is_http2 {
-                    return Err(self.refuse_stream());
-                }
-                // No longer, since a client that gave up would have to connect again.
-                sleep(REFUSAL_DELAY).await;
-            }
-            received.job = Err(Box::new(problem.into_reply()));
-        }
-        // Boxed, so that a surplus request has no room for it.
-        Ok(Box::pin(self.work_on(*received)).await)
-    }
-
-    fn refuse_stream(&self) -> h2::Error {
-        self.routes.errors.count(StatusCode::TOO_MANY_REQUESTS);
-        h2::Reason::REFUSED_STREAM.into()
-    }
-
-    async fn work_on(&self, received: Received) -> Reply {
-        let Received { job, mut is_over_share, mut body, asked_first, open } = received;
-        let arrived = Instant::now();
         let (refusal, is_body_late) = match job {
-            Ok(job) => match self.routes.run(job, &mut body, open.connection()).await {
-                Ok(reply) => return open.until_sent(reply),
+            Ok(job) => match Box::pin(self.routes.run(job, &mut body, open.connection())).await {
+                Ok(reply) => return Ok(open.until_sent(reply)),
+                Err(Problem::Surplus) if is_http2 => return Err(self.refuse_stream()),
                 Err(late @ Problem::BodyTooSlow) => (late.into_reply(), true),
                 Err(problem) => {
                     is_over_share = problem.is_over_share();
@@ -131,28 +98,11 @@ impl Admission {
             sleep_until(arrived + REFUSAL_DELAY * 4 / 5).await;
         }
         self.routes.errors.count(refusal.status());
-        open.until_sent(refusal)
+        Ok(open.until_sent(refusal))
     }
-}
 
-/// Reads a surplus request's body, to learn whether the node [admits](Attempt::admits) it all the same.
-/// If so, `body` is as if it had not been read.
-async fn pass_if_a_step(
-    attempt: &Attempt,
-    holder: &Holder,
-    connection: &Connection,
-    body: &mut RequestBody,
-) -> Result<(), Problem> {
-    let mut charge = holder.charge(Use::Requests, 0);
-    let read = timeout(REFUSAL_DELAY, body::collect(connection, body, &mut charge)).await;
-    let bytes = match read {
-        // That is final only once its key is bound.
-        Err(_) | Ok(Err(Problem::TooLargeForNode)) => return Err(Problem::Surplus),
-        Ok(read) => read?,
-    };
-    if !attempt.admits(&bytes) {
-        return Err(Problem::Surplus);
+    fn refuse_stream(&self) -> h2::Error {
+        self.routes.errors.count(StatusCode::TOO_MANY_REQUESTS);
+        h2::Reason::REFUSED_STREAM.into()
     }
-    *body = Either::Right(Full::new(bytes));
-    Ok(())
 }

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use http::Version;
 use http::header::EXPECT;
 use http::request::Parts;
 use hyper::body::Incoming;
@@ -89,15 +88,13 @@ impl Authorizer {
         Ok(match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => {
                 let pass = pass(name, Access::read)?;
-                let account = pass.holder.account();
                 let sql = SqlHead {
                     endpoint,
                     idempotency_key: idempotency_key(headers, &pass.access)?,
                     strict: is_strict(headers)?,
                     wants_route: headers.contains_key(&ROOST_ROUTE),
                     finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
-                    is_http2: head.version == Version::HTTP_2,
-                    attempt: self.admission.begin_attempt(account),
+                    attempt: self.node.begin_attempt(),
                 };
                 Job::Sql(pass, sql)
             }

@@ -35,7 +35,6 @@ pub struct SqlHead {
     pub strict: bool,
     pub wants_route: bool,
     pub finite_floats: bool,
-    pub is_http2: bool,
     pub attempt: Attempt,
 }
 

@@ -115,7 +115,7 @@ impl Problem {
     }
 
     pub fn is_over_share(&self) -> bool {
-        matches!(self, Self::Node(Failure::Overloaded(_)))
+        matches!(self, Self::Surplus | Self::Node(Failure::Overloaded(_)))
     }
 
     fn message(&self) -> String {

@@ -3,9 +3,7 @@
 use http::{HeaderValue, StatusCode};
 use roost_hrana::{Endpoint, with_finite_floats};
 use roost_node::{Account, Failure, Request};
-use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use serde_json::json;
-use tokio::time::{Instant, sleep_until};
 
 use super::routes::Routes;
 use crate::base::body::{self, RequestBody, drop_rest};
@@ -25,15 +23,12 @@ impl Routes {
         connection: &Connection,
     ) -> Result<Reply, Problem> {
         let Pass { access, holder } = pass;
-        let SqlHead {
-            endpoint, idempotency_key, strict, wants_route, finite_floats, attempt, ..
-        } = head;
+        let SqlHead { endpoint, idempotency_key, strict, wants_route, finite_floats, attempt } =
+            head;
         let account @ Account { tenant, database: name } = holder.account();
-        let arrived = Instant::now();
         let read = self.count_while(account, body::read(&holder, connection, body)).await;
         if let Err(refusal @ Problem::Node(Failure::Overloaded(_))) = read {
             drop_rest(body, StatusCode::TOO_MANY_REQUESTS).await;
-            sleep_until(arrived + REFUSAL_DELAY).await;
             attempt.end();
             return Err(refusal);
         }
@@ -46,6 +41,9 @@ impl Routes {
                 .into());
         }
         let (body, _charge) = read?;
+        if attempt.is_surplus(account, &body) {
+            return Err(Problem::Surplus);
+        }
         let body = if finite_floats { with_finite_floats(body) } else { body };
         self.confirm(&access, Some(name)).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };

@@ -1,69 +1,75 @@
-//! The first decision about a client's SQL: whether it is shed. It runs the [`Shedder`] on the node's clock.
+//! The first decision about a client's SQL: whether it is [surplus](roost_protocol::scheduler::shedding).
 //!
-//! A host begins an [`Attempt`] as soon as it knows a request's account, before it reads the body.
-//! The HTTP server and the simulator's clients both do, so a simulated flood is shed by the same code.
+//! A host begins an [`Attempt`] as soon as it has a request's head. The HTTP server and the simulator's
+//! clients both do, so a simulated flood is shed by the same code.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use roost_engine::continues_a_stream;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::cpu::Class;
-use roost_protocol::scheduler::shedding::{Shedder, Verdict};
+use roost_protocol::scheduler::shedding::Waste;
+use roost_protocol::scheduler::tuning::cpu::HELD_PER_THREAD;
 
 use crate::cluster::Cluster;
 use crate::world::Instant;
 
-#[derive(Clone)]
-pub(crate) struct Door(Arc<Mutex<Shedder>>);
+pub(crate) struct Door {
+    cluster: Arc<Cluster>,
+    waste: Mutex<Waste>,
+    /// Every request reads this, so it has no lock.
+    flood_ends_ms: AtomicU64,
+}
 
 /// One copy of a request. If it is dropped before [`Attempt::end`], it counts towards a flood.
-pub struct Attempt {
-    door: Door,
-    verdict: Verdict,
-    is_answered: bool,
-}
+pub struct Attempt(Option<Arc<Door>>);
 
 impl Door {
-    pub fn new(threads: usize, now: Instant) -> Self {
-        Self(Arc::new(Mutex::new(Shedder::new(threads, now))))
+    pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
+        Arc::new(Self { cluster, waste: Mutex::default(), flood_ends_ms: AtomicU64::new(0) })
     }
 
-    pub fn begin_attempt(&self, account: &Account, cluster: &Cluster, now: Instant) -> Attempt {
-        let verdict = self.0.lock().judge(account, || is_throttled(account, cluster, now), now);
-        Attempt { door: self.clone(), verdict, is_answered: false }
+    pub fn begin_attempt(self: &Arc<Self>) -> Attempt {
+        Attempt(Some(self.clone()))
+    }
+
+    fn has_room_for(&self, account: &Account) -> bool {
+        let Cluster { tasks, roster, config, .. } = &*self.cluster;
+        let now = tasks.now();
+        if millis(now) >= self.flood_ends_ms.load(Relaxed) {
+            return true;
+        }
+        let view = roster.view();
+        let Some(home) = view.home(&account.database) else { return true };
+        let room = (HELD_PER_THREAD * config.threads).div_ceil(view.peers.len());
+        !home.throttle.holds_its_part(account, room, now)
     }
 }
 
-/// Whether the account's requests wait at this node, since they want more than its share of its home's CPU.
-fn is_throttled(account: &Account, cluster: &Cluster, now: Instant) -> bool {
-    let view = cluster.roster.view();
-    let class = view.home(&account.database).and_then(|it| it.throttle.class_of(account, now));
-    class == Some(Class::Throttled)
+fn millis(time: Instant) -> u64 {
+    time.since_origin().as_millis() as u64
 }
 
 impl Attempt {
-    /// If true, the host must read the body and ask [`Self::admits`] before it does any other work.
-    pub fn is_surplus(&self) -> bool {
-        self.verdict.is_surplus()
-    }
-
-    /// A surplus request is still admitted if it is a step of a transaction, because all the requests
-    /// that have places may be waiting for that transaction to end.
-    pub fn admits(&self, body: &[u8]) -> bool {
-        !self.is_surplus() || continues_a_stream(body)
+    /// If so, the host must refuse it, and do no more for it. A step of a transaction never is, because
+    /// all the requests that are held may be waiting for that transaction to end.
+    pub fn is_surplus(&self, account: &Account, body: &[u8]) -> bool {
+        self.0.as_ref().is_some_and(|door| !door.has_room_for(account)) && !continues_a_stream(body)
     }
 
     /// The node has answered, and the client was still waiting.
     pub fn end(mut self) {
-        self.is_answered = true;
+        self.0 = None;
     }
 }
 
 impl Drop for Attempt {
     fn drop(&mut self) {
-        if !self.is_answered {
-            self.door.0.lock().handle_wasted();
+        let Some(door) = &self.0 else { return };
+        let Cluster { tasks, config, .. } = &*door.cluster;
+        if let Some(end) = door.waste.lock().add(config.threads, tasks.now()) {
+            door.flood_ends_ms.store(millis(end), Relaxed);
         }
     }
 }

@@ -40,7 +40,7 @@ pub(crate) struct Frontend {
     space: Arc<Space>,
     transfers: Turns,
     audits: ledger::Audits,
-    door: Door,
+    door: Arc<Door>,
     /// The requests that are inside.
     clients: Admission,
     pauses: Mutex<Pauses>,
@@ -58,7 +58,7 @@ impl Frontend {
             space: Space::new(disk, service.tasks.clone()),
             transfers: Turns::default(),
             audits: Mutex::default(),
-            door: Door::new(service.config.threads, service.tasks.now()),
+            door: Door::new(service.cluster.clone()),
             clients: Admission::default(),
             pauses: Mutex::default(),
         });
@@ -66,8 +66,8 @@ impl Frontend {
         frontend
     }
 
-    pub fn begin_attempt(&self, account: &Account) -> Attempt {
-        self.door.begin_attempt(account, &self.cluster, self.tasks.now())
+    pub fn begin_attempt(&self) -> Attempt {
+        self.door.begin_attempt()
     }
 
     /// Runs a request wherever its database is, and returns the body of the response.

@@ -9,7 +9,7 @@ use roost_engine::continues_a_stream;
 use roost_format::v1::FormerKey;
 use roost_format::{TermId, TermState};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::cpu::Feedback;
+use roost_protocol::scheduler::cpu::{Feedback, Lane};
 use roost_protocol::scheduler::tuning::cpu::PATIENT_AFTER;
 
 use super::Frontend;
@@ -19,7 +19,7 @@ use crate::cluster::probe::note_overdue;
 use crate::cluster::roster::Peer;
 use crate::database::Origin;
 use crate::request::Failure;
-use crate::runtime::scheduler::Place;
+use crate::runtime::scheduler::{Place, Throttle};
 use crate::runtime::tasks::unless;
 use crate::world::{BoxFuture, CallError, Instant, Line, Runtime};
 
@@ -68,12 +68,16 @@ struct Journey<'a> {
     /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
     /// These are the terms that such attempts went to.
     in_doubt: Vec<TermId>,
-    attempt_under_way: bool,
+    /// Where it went, by which lane if it had a place, and when.
+    attempt_under_way: Option<(Arc<Throttle>, Option<Lane>, Instant)>,
 }
 
 impl Drop for Journey<'_> {
     fn drop(&mut self) {
         self.frontend.cluster.demand.lock().under_way -= 1;
+        if let Some((throttle, place, began)) = &self.attempt_under_way {
+            throttle.note_abandoned(&self.account, *place, *began, self.frontend.tasks.now());
+        }
     }
 }
 
@@ -100,7 +104,7 @@ pub(crate) fn route(
         void_at: now + patience.saturating_sub(VOID_EARLY),
         next: Hop::Home { not: None },
         in_doubt: Vec::new(),
-        attempt_under_way: false,
+        attempt_under_way: None,
     };
     async move {
         let travel = async {
@@ -113,7 +117,7 @@ pub(crate) fn route(
         };
         match frontend.tasks.within(patience, travel).await {
             Some(ended) => ended,
-            None if journey.in_doubt.is_empty() && !journey.attempt_under_way => {
+            None if journey.in_doubt.is_empty() && journey.attempt_under_way.is_none() => {
                 Err(unreachable_owner())
             }
             None => Err(Failure::unknown("The database's owner did not answer in time")),
@@ -244,23 +248,25 @@ impl Journey<'_> {
         let tasks = &self.frontend.tasks;
         // Those that are held back may be waiting for the transaction that this request would end.
         let may_wait = || matches!(&self.work, Work::Sql(sql) if !continues_a_stream(&sql.body));
-        let Some(class) = peer.throttle.class_of(&self.account, tasks.now()).filter(|_| may_wait())
+        let Some(lane) =
+            peer.throttle.narrowed_lane(&self.account, tasks.now()).filter(|_| may_wait())
         else {
             return Ok(None);
         };
         let (patient_in, longest) = (self.patient_at - tasks.now(), self.time_to_wait());
-        let place = peer.throttle.place(tasks, class, &self.account, patient_in, longest);
+        let place = peer.throttle.place(tasks, lane, &self.account, patient_in, longest);
         place.await.map(Some).ok_or_else(too_busy)
     }
 
-    async fn attempt(&mut self, peer: &Peer, place: Option<Place>) -> Outcome {
-        let (class, mut feedback) = (place.as_ref().map(|it| it.class), Feedback::default());
-        let mut keep_place = pin!(Place::keep(place));
-        self.attempt_under_way = true;
-        let outcome = unless(&mut keep_place, self.call(peer, &mut feedback)).await;
-        self.attempt_under_way = false;
-        peer.throttle.note(&self.frontend.tasks, &self.account, feedback, class);
-        let outcome = outcome.expect("keeping a place never ends");
+    async fn attempt(&mut self, peer: &Peer, mut place: Option<Place>) -> Outcome {
+        let (lane, mut feedback) = (place.as_ref().map(|it| it.lane), Feedback::default());
+        self.attempt_under_way = Some((peer.throttle.clone(), lane, self.frontend.tasks.now()));
+        let outcome = Place::keep_for(&mut place, pin!(self.call(peer, &mut feedback))).await;
+        self.attempt_under_way = None;
+        // Any other call has not been in the owner's queue, and says nothing of that.
+        if matches!(outcome, Outcome::Reply(_)) || !feedback.waited.max(feedback.used).is_zero() {
+            peer.throttle.note(&self.frontend.tasks, &self.account, feedback, lane);
+        }
         if let Outcome::TermOver = outcome {
             self.frontend.cluster.roster.suspect(peer);
         }

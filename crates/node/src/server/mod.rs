@@ -125,9 +125,9 @@ impl Node {
         Ok(Self(server))
     }
 
-    /// Judges a client's SQL by its account alone. The attempt is held through [`Self::request`].
-    pub fn begin_attempt(&self, account: &Account) -> Attempt {
-        self.0.frontend.begin_attempt(account)
+    /// For a client's SQL. The attempt is held through [`Self::request`].
+    pub fn begin_attempt(&self) -> Attempt {
+        self.0.frontend.begin_attempt()
     }
 
     /// Runs a request wherever its database is, and returns the body of the response.

@@ -24,6 +24,7 @@ pub(super) struct Backlog<W> {
     /// Holds each account that has a line, once.
     accounts: FairQueue<()>,
     lines: FxHashMap<Account, VecDeque<W>>,
+    was_abandoned: bool,
 }
 
 impl<W> Default for Backlog<W> {
@@ -35,7 +36,7 @@ impl<W> Default for Backlog<W> {
 impl<W> Backlog<W> {
     pub fn with_credit(credit: Duration) -> Self {
         let accounts = FairQueue::with_credit(credit.as_micros() as u64);
-        Self { accounts, lines: FxHashMap::default() }
+        Self { accounts, lines: FxHashMap::default(), was_abandoned: false }
     }
 }
 
@@ -52,13 +53,30 @@ impl<W: Waiter> Backlog<W> {
         self.accounts.has_tenant_waiting(tenant)
     }
 
+    /// Whether one more waiter would take the account past its equal part of `room`: by tenant, and
+    /// then by database. That part is nothing once there are more accounts than there is room.
+    pub fn has_its_part(&mut self, account: &Account, room: usize) -> bool {
+        let line = self.lines.get_mut(account).map(|line| {
+            self.was_abandoned |= drop_gone(line);
+            line.len()
+        });
+        let databases = self.accounts.databases_waiting(&account.tenant);
+        let tenants = self.accounts.tenants_waiting() + usize::from(databases == 0);
+        line.unwrap_or(0) >= room / tenants / (databases + usize::from(line.is_none()))
+    }
+
+    /// Whether a waiter has been found gone since this was last asked.
+    pub fn take_abandoned(&mut self) -> bool {
+        std::mem::take(&mut self.was_abandoned)
+    }
+
     pub fn push(&mut self, account: &Account, end: End, waiter: W) {
         if !self.has(account) {
             self.accounts.push(account, 0, ());
         }
         let line = self.lines.entry(account.clone()).or_default();
         // The oldest leave first, so this keeps a line about as long as those who still wait.
-        while line.pop_front_if(|waiter| waiter.is_gone()).is_some() {}
+        self.was_abandoned |= drop_gone(line);
         match end {
             End::Front => line.push_front(waiter),
             End::Back => line.push_back(waiter),
@@ -78,7 +96,7 @@ impl<W: Waiter> Backlog<W> {
         loop {
             let first = self.accounts.first_account()?;
             let line = self.lines.get_mut(&first).expect("a queued account has a line");
-            while line.pop_front_if(|waiter| waiter.is_gone()).is_some() {}
+            self.was_abandoned |= drop_gone(line);
             if let Some(among_accounts) = line.front().map(&end) {
                 return self.pop_from(among_accounts, end);
             }
@@ -91,7 +109,7 @@ impl<W: Waiter> Backlog<W> {
         loop {
             let (account, ()) = self.accounts.pop_from(among_accounts)?;
             let line = self.lines.get_mut(&account).expect("a queued account has a line");
-            while line.pop_front_if(|waiter| waiter.is_gone()).is_some() {}
+            self.was_abandoned |= drop_gone(line);
             while line.pop_back_if(|waiter| waiter.is_gone()).is_some() {}
             let waiter = match line.front().map(&end) {
                 Some(End::Back) => line.pop_back(),
@@ -111,6 +129,11 @@ impl<W: Waiter> Backlog<W> {
     pub fn charge(&mut self, account: &Account, time: Duration) {
         self.accounts.charge(account, time.as_micros() as u64);
     }
+}
+
+/// From the front of a line. Returns whether there were any.
+fn drop_gone(line: &mut VecDeque<impl Waiter>) -> bool {
+    std::iter::from_fn(|| line.pop_front_if(|waiter| waiter.is_gone())).count() > 0
 }
 
 #[cfg(test)]

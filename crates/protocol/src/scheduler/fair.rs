@@ -67,6 +67,10 @@ impl<T> FairQueue<T> {
         self.tenants.waiting.len()
     }
 
+    pub fn databases_waiting(&self, tenant: &Tenant) -> usize {
+        self.tenants.flows.get(tenant).map_or(0, |flow| flow.content.waiting.len())
+    }
+
     pub fn has_tenant_waiting(&self, tenant: &Tenant) -> bool {
         self.tenants.flows.get(tenant).is_some_and(|flow| flow.place.is_some())
     }

@@ -229,9 +229,8 @@ fn a_crowd_of_tenants_whose_requests_outlast_a_burst_keeps_its_owner_at_useful_w
     play(4, fixed(), async |stage| crowd(&stage, 500).await);
 }
 
-/// They leave before the owner can say that their calls have waited, so no window holds them back.
+/// Most leave before the owner can say that their calls have waited.
 #[test]
-#[should_panic(expected = "the crowd ")]
 fn a_crowd_whose_clients_give_up_within_a_second_keeps_its_owner_at_useful_work() {
     play(4, fixed(), async |stage| {
         crowd_for(&stage, 100, seconds(15), Duration::from_millis(600), |_| async {}).await;

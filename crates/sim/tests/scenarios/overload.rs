@@ -165,9 +165,8 @@ fn goodput_holds_at_one_and_a_half_times_capacity() {
     });
 }
 
-/// The retries alone keep the nodes busy for good. See `journal/one-way-in.md`.
+/// If the retries reached the owners, they alone would keep them busy for good.
 #[test]
-#[should_panic(expected = "the fleet has not recovered")]
 fn a_fleet_recovers_from_three_times_capacity_with_attempts_of_a_second() {
     play_seeds(1, 3, fixed(), async |stage| {
         let agents = Agents::new(&stage, seconds(1)).await;

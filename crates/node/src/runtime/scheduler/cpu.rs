@@ -39,6 +39,10 @@ impl Cpu {
         Arc::new(Self { tasks, meter, queue: Mutex::new(CpuQueue::new(threads)) })
     }
 
+    pub fn is_free(&self) -> bool {
+        self.queue.lock().is_free()
+    }
+
     /// Waits for a request's first turn, at that `end` of its account's line.
     pub async fn turn(self: &Arc<Self>, account: &Account, end: End) -> Turn {
         match self.queue_unless_free(account, end) {
@@ -74,7 +78,7 @@ impl Cpu {
         account: &Account,
         end: End,
     ) -> Option<oneshot::Receiver<Turn>> {
-        if self.queue.lock().is_free() {
+        if self.is_free() {
             return None;
         }
         let (expected, (handoff, queued)) = (self.meter.usual_slice(account), Handoff::new());

@@ -1,13 +1,13 @@
 //! Runs the [`Windows`] that a node keeps for each owner, itself included.
 
-use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select;
 use parking_lot::{Mutex, MutexGuard};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::cpu::{Class, Feedback, Windows};
+use roost_protocol::scheduler::cpu::{Feedback, Lane, Windows};
 use roost_protocol::scheduler::tuning::cpu::LONGEST_WAIT;
 
 use super::handoff::Handoff;
@@ -19,14 +19,18 @@ pub(crate) struct Throttle(Mutex<Windows<Handoff<Place>>>);
 
 /// For one call in a window. Dropping it frees it.
 pub(crate) struct Place {
-    pub class: Class,
+    pub lane: Lane,
     throttle: Arc<Throttle>,
     tasks: Tasks,
 }
 
 impl Throttle {
-    pub fn class_of(&self, account: &Account, now: Instant) -> Option<Class> {
-        self.0.lock().class_of(account, now)
+    pub fn narrowed_lane(&self, account: &Account, now: Instant) -> Option<Lane> {
+        self.0.lock().narrowed_lane(account, now)
+    }
+
+    pub fn holds_its_part(&self, account: &Account, room: usize, now: Instant) -> bool {
+        self.0.lock().holds_its_part(account, room, now)
     }
 
     pub fn is_owner_busy(&self, now: Instant) -> bool {
@@ -37,7 +41,7 @@ impl Throttle {
     pub async fn place(
         self: &Arc<Self>,
         tasks: &Tasks,
-        class: Class,
+        lane: Lane,
         account: &Account,
         patient_in: Duration,
         longest: Duration,
@@ -46,8 +50,8 @@ impl Throttle {
             let (handoff, queued) = Handoff::new();
             let mut windows = self.0.lock();
             match is_patient {
-                true => windows.push_patient(class, account, handoff),
-                false => windows.push(class, account, handoff, tasks.now()),
+                true => windows.push_patient(lane, account, handoff, tasks.now()),
+                false => windows.push(lane, account, handoff, tasks.now()),
             }
             self.give_places(tasks, windows);
             queued
@@ -68,11 +72,21 @@ impl Throttle {
         tasks: &Tasks,
         account: &Account,
         feedback: Feedback,
-        place: Option<Class>,
+        place: Option<Lane>,
     ) {
         let mut windows = self.0.lock();
         windows.handle_feedback(account, feedback, place, tasks.now());
         self.give_places(tasks, windows);
+    }
+
+    pub fn note_abandoned(
+        &self,
+        account: &Account,
+        place: Option<Lane>,
+        began: Instant,
+        now: Instant,
+    ) {
+        self.0.lock().handle_abandoned(account, place, began, now);
     }
 
     fn give_places(
@@ -83,27 +97,31 @@ impl Throttle {
         let now = tasks.now();
         let due: Vec<_> = std::iter::from_fn(|| windows.next_place(now)).collect();
         drop(windows);
-        for (handoff, class) in due {
-            handoff.give(Place { class, throttle: self.clone(), tasks: tasks.clone() });
+        for (handoff, lane) in due {
+            let (throttle, tasks) = (self.clone(), tasks.clone());
+            handoff.give(Place { lane, throttle, tasks });
         }
     }
 }
 
 impl Place {
-    /// Keeps the place for as long as its call could be waiting at the owner. A call that takes
+    /// Keeps the place for as long as `call` could be waiting at the owner. A call that takes
     /// longer is running, or waits for something else, and must not shut out other accounts.
-    pub async fn keep(place: Option<Self>) -> Infallible {
-        if let Some(place) = place {
-            place.tasks.sleep(LONGEST_WAIT).await;
+    pub async fn keep_for<C: Future>(place: &mut Option<Self>, mut call: Pin<&mut C>) -> C::Output {
+        if let Some(Self { tasks, .. }) = place
+            && let Some(output) = tasks.within(LONGEST_WAIT, &mut call).await
+        {
+            return output;
         }
-        std::future::pending().await
+        *place = None;
+        call.await
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         let mut windows = self.throttle.0.lock();
-        windows.handle_place_freed(self.class);
+        windows.handle_place_freed(self.lane);
         self.throttle.give_places(&self.tasks, windows);
     }
 }

@@ -15,4 +15,4 @@ pub use self::offload::{OffloadQueue, SliceId};
 pub use self::queue::CpuQueue;
 pub use self::reruns::{Attempt, Had, Reruns};
 pub use self::sustained::Sustained;
-pub use self::window::{Class, Feedback, Windows};
+pub use self::window::{Feedback, Lane, Windows};

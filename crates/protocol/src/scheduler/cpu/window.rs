@@ -1,24 +1,21 @@
-//! How much a node sends to one owner that is behind: delay-based congestion control, by account.
+//! What a node sends to one owner, and what it holds back: delay-based congestion control.
 //!
 //! Taking a call costs an owner a good part of serving it. If every retry reached an owner that is
 //! behind, they alone would keep it so. A backlog should stand where its requests entered the fleet,
 //! which spreads that cost over all nodes, and where it is known at once that a client has gone.
 //!
-//! Every answer carries [`Feedback`], which says how long the call waited for the owner's CPU. The
-//! owner's queue is fair, so only an account that wants more than its share waits long. Such an
-//! account is *throttled*: its calls pass through a window, which grows or shrinks so that they wait
-//! about [`TARGET_WAIT`] at the owner, as in TCP Vegas. All other calls go around the window.
+//! Every answer carries [`Feedback`], which says how long the call waited in the owner's fair queue.
+//! A wait of over [`TARGET_WAIT`] is *long*. Each call travels in one of three [`Lane`]s, by whether its
+//! account or its tenant has just had a long wait, so that those who overload an owner hold up only each other.
 //!
-//! That does nothing against a *crowd*: so many accounts that each wants little, and this node seldom
-//! sees one twice. Then even their first calls wait long. While most do, they pass a second window. It has
-//! places of its own, which a throttled account cannot hold, and it opens as long as a third of its calls
-//! do not wait. So a calm tenant, which goes first here as it does at the owner, gets the room that it needs.
+//! All lanes follow one rule. A lane is *open*, and holds nothing back, until most of its calls wait long.
+//! It is then a window, which grows or shrinks so that they wait about the target, as in TCP Vegas.
+//! It opens again once it has not been needed for a while. Silence changes nothing while clients wait:
+//! a call may be slow for its wake, and a stall of the bucket must not let a backlog loose.
 //!
-//! A crowd may be the databases of a few tenants. The owner's queue spares the other tenants, so they go
-//! around this window too, unless most of their own calls wait long as well.
-//!
-//! An old backlog is served newest first, and a crowd's newcomers may never stop coming. So a call that
-//! has outlasted the attempts of hasty clients is *patient*: it also joins a second queue, which gets a few of the places.
+//! A held call may lose its client at any moment, so a backlog that is old, or that clients are leaving, is
+//! served newest first. Newcomers may never stop coming. So a call that has outlasted the attempts of hasty
+//! clients is *patient*: it also joins a second queue, which gets a few of the places.
 
 use std::time::Duration;
 
@@ -30,72 +27,61 @@ use crate::Instant;
 use crate::scheduler::Account;
 use crate::scheduler::backlog::{Backlog, End, Waiter};
 use crate::scheduler::tuning::cpu::{
-    CROWD_MEMORY, CROWDED_AFTER, LONGEST_WAIT, PATIENT_PLACE_EVERY, SLICE, SMALLEST_SLICE,
-    SMALLEST_WINDOW, TARGET_WAIT,
+    LONGEST_WAIT, NARROWED_AFTER, PATIENT_PLACE_EVERY, SLICE, SMALLEST_SLICE, SMALLEST_WINDOW,
+    TARGET_WAIT,
 };
 
 /// What a call met at the owner.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Feedback {
-    /// For all its turns, or until it was sent back. In a crowd of newcomers the first turn comes at once,
-    /// and only the later ones show that more is begun than ends.
+    /// For all its turns, and at least [`LONGEST_WAIT`] if it was sent back. In a crowd of newcomers the
+    /// first turn comes at once, and only the later ones show that more is begun than ends.
     pub waited: Duration,
     /// Its time on the request threads.
     pub used: Duration,
 }
 
-/// Which of an owner's two windows a call passes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Class {
-    Throttled,
-    Crowd,
+/// Who has had a long wait in the last [`LONGEST_WAIT`], or still has calls held back for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd)]
+pub enum Lane {
+    /// Nobody of this tenant. Only a crowd of so many tenants that each is seldom seen twice narrows it.
+    Calm,
+    /// Another of the tenant's databases.
+    BusyTenant,
+    BusyAccount,
 }
 
 pub struct Windows<W> {
-    /// When each throttled account last had a call wait too long.
-    throttled: FxHashMap<Account, Instant>,
-    /// The same for their tenants.
-    delayed_tenants: FxHashMap<Tenant, Instant>,
-    /// The latest of those times.
-    last_long_wait: Option<Instant>,
-    /// When an answer last said how long its call had waited.
-    last_report: Instant,
+    /// When each last had a long wait.
+    busy_accounts: FxHashMap<Account, Instant>,
+    busy_tenants: FxHashMap<Tenant, Instant>,
     last_swept: Instant,
-    of_throttled: Window<W>,
-    /// Among the accounts that are not throttled.
-    crowding: Crowding,
-    /// Among the tenants that have not been delayed.
-    crowding_of_tenants: Crowding,
-    of_crowd: Window<W>,
-}
-
-/// How calls fare that nothing has marked as wanting more than their share.
-#[derive(Default)]
-struct Crowding {
-    /// A moving average, in which no one call counts for much.
-    usual_wait: Duration,
-    spell: Option<Spell>,
-}
-
-/// A time in which their usual wait is long.
-struct Spell {
-    began: Instant,
-    seen: Instant,
-    is_crowded: bool,
+    last_answer: Instant,
+    last_long_wait: Option<Instant>,
+    lanes: [Window<W>; 3],
 }
 
 struct Window<W> {
+    width: Width,
+    in_flight: usize,
     backlog: Backlog<Held<W>>,
     /// Each of these calls is in the backlog too.
-    patient: Backlog<W>,
+    patient: Backlog<Held<W>>,
     places_given: u64,
-    size: f64,
-    in_flight: usize,
+    last_abandoned: Option<Instant>,
+}
+
+enum Width {
+    /// Each long wait adds a strike, and each short one takes one away.
+    Open { strikes: u32 },
+    /// It was last `needed` when a call had to be held, or waited long.
+    Narrowed { places: f64, needed: Instant },
 }
 
 struct Held<W> {
     waiter: W,
     since: Instant,
+    is_patient: bool,
 }
 
 impl<W: Waiter> Waiter for Held<W> {
@@ -106,182 +92,199 @@ impl<W: Waiter> Waiter for Held<W> {
 
 impl<W> Default for Windows<W> {
     fn default() -> Self {
-        Self {
-            throttled: FxHashMap::default(),
-            delayed_tenants: FxHashMap::default(),
-            last_long_wait: None,
-            last_report: Instant::default(),
-            last_swept: Instant::default(),
-            of_throttled: Window::default(),
-            crowding: Crowding::default(),
-            crowding_of_tenants: Crowding::default(),
-            of_crowd: Window::default(),
-        }
+        let (busy_accounts, busy_tenants, last_swept, last_answer, last_long_wait) =
+            Default::default();
+        let lanes = std::array::from_fn(|_| {
+            let (in_flight, backlog, patient, places_given, last_abandoned) = Default::default();
+            let width = Width::Open { strikes: 0 };
+            Window { width, in_flight, backlog, patient, places_given, last_abandoned }
+        });
+        Self { busy_accounts, busy_tenants, last_swept, last_answer, last_long_wait, lanes }
     }
 }
 
-impl<W> Default for Window<W> {
-    fn default() -> Self {
-        let (backlog, patient) = Default::default();
-        Self { backlog, patient, places_given: 0, size: SMALLEST_WINDOW, in_flight: 0 }
-    }
+fn is_recent(time: Instant, now: Instant) -> bool {
+    now - time < LONGEST_WAIT
 }
 
 impl<W: Waiter> Windows<W> {
-    fn is_throttled(&mut self, account: &Account, now: Instant) -> bool {
-        let is_recent = |since: &Instant| now - *since < LONGEST_WAIT;
-        if !is_recent(&self.last_swept) {
+    fn lane_of(&mut self, account: &Account, now: Instant) -> Lane {
+        if !is_recent(self.last_swept, now) {
             self.last_swept = now;
-            self.throttled.retain(|_, since| is_recent(since));
-            self.delayed_tenants.retain(|_, since| is_recent(since));
-            if self.throttled.is_empty() && self.of_throttled.backlog.is_empty() {
-                self.delayed_tenants = FxHashMap::default();
-                (self.throttled, self.of_throttled.size) = (FxHashMap::default(), SMALLEST_WINDOW);
-            }
+            self.busy_accounts.retain(|_, since| is_recent(*since, now));
+            self.busy_tenants.retain(|_, since| is_recent(*since, now));
+            self.busy_accounts.shrink_to_fit();
+            self.busy_tenants.shrink_to_fit();
         }
-        self.throttled.get(account).is_some_and(is_recent) || self.of_throttled.backlog.has(account)
+        let is_busy = |since: Option<&Instant>| since.is_some_and(|&it| is_recent(it, now));
+        let [_, of_tenants, of_accounts] = &self.lanes;
+        if is_busy(self.busy_accounts.get(account)) || of_accounts.backlog.has(account) {
+            Lane::BusyAccount
+        } else if is_busy(self.busy_tenants.get(&account.tenant))
+            || [of_tenants, of_accounts].iter().any(|it| it.backlog.has_tenant(&account.tenant))
+        {
+            Lane::BusyTenant
+        } else {
+            Lane::Calm
+        }
     }
 
-    fn is_delayed(&self, tenant: &Tenant, now: Instant) -> bool {
-        self.delayed_tenants.get(tenant).is_some_and(|&since| now - since < LONGEST_WAIT)
+    /// An account with a call held in the calm lane wants more than it gets, so its next must leave that lane to others.
+    fn lane_for_arrival(&mut self, account: &Account, now: Instant) -> Lane {
+        match self.lane_of(account, now) {
+            Lane::Calm if self.lanes[Lane::Calm as usize].backlog.has(account) => Lane::BusyAccount,
+            lane => lane,
+        }
     }
 
-    /// If there is one, a call must be [pushed](Self::push), and wait for a place.
-    pub fn class_of(&mut self, account: &Account, now: Instant) -> Option<Class> {
-        // Silence, as in a stall of the bucket, is no sign that a crowd which still waits here has gone.
-        if now - self.last_report > LONGEST_WAIT && !self.of_crowd.backlog.is_empty() {
-            self.crowding.prolong(now);
-            self.crowding_of_tenants.prolong(now);
-        }
-        if self.is_throttled(account, now) {
-            return Some(Class::Throttled);
-        }
-        let is_in_crowd = self.crowding.is_crowded(now)
-            && (self.crowding_of_tenants.is_crowded(now)
-                || self.is_delayed(&account.tenant, now)
-                || self.of_crowd.backlog.has_tenant(&account.tenant));
-        is_in_crowd.then_some(Class::Crowd)
+    /// The account's lane, unless that is open. A call must then be [pushed](Self::push), and wait for a place.
+    pub fn narrowed_lane(&mut self, account: &Account, now: Instant) -> Option<Lane> {
+        let lane = self.lane_for_arrival(account, now);
+        self.lanes[lane as usize].is_narrowed(now).then_some(lane)
+    }
+
+    /// Whether the account has its equal part of `room` held calls already: by tenant, and then by database.
+    pub fn holds_its_part(&mut self, account: &Account, room: usize, now: Instant) -> bool {
+        let lane = self.lane_for_arrival(account, now);
+        self.lanes[lane as usize].backlog.has_its_part(account, room)
     }
 
     /// Whether the owner has just answered a call, and said that it had to wait.
     pub fn is_owner_busy(&self, now: Instant) -> bool {
-        self.last_long_wait.is_some_and(|at| now - at < LONGEST_WAIT)
+        self.last_long_wait.is_some_and(|at| is_recent(at, now))
     }
 
-    pub fn push(&mut self, class: Class, account: &Account, waiter: W, now: Instant) {
-        self.window(class).backlog.push(account, End::Back, Held { waiter, since: now });
+    pub fn push(&mut self, lane: Lane, account: &Account, waiter: W, now: Instant) {
+        let held = Held { waiter, since: now, is_patient: false };
+        self.lanes[lane as usize].backlog.push(account, End::Back, held);
     }
 
     /// For a call that has been pushed, and still waits. It takes whichever place it is given first.
-    pub fn push_patient(&mut self, class: Class, account: &Account, waiter: W) {
-        self.window(class).patient.push(account, End::Back, waiter);
+    pub fn push_patient(&mut self, lane: Lane, account: &Account, waiter: W, now: Instant) {
+        let held = Held { waiter, since: now, is_patient: true };
+        self.lanes[lane as usize].patient.push(account, End::Back, held);
     }
 
     /// Who has a place now. Call it after any change, until it is `None`.
-    pub fn next_place(&mut self, now: Instant) -> Option<(W, Class)> {
-        if self.of_throttled.has_room()
-            && let Some(waiter) = self.of_throttled.take_place(now)
-        {
-            return Some((waiter, Class::Throttled));
-        }
-        if self.of_crowd.has_room() || !self.crowding.is_crowded(now) {
-            return Some((self.of_crowd.take_place(now)?, Class::Crowd));
-        }
-        None
+    pub fn next_place(&mut self, now: Instant) -> Option<(W, Lane)> {
+        let mut lanes = [Lane::Calm, Lane::BusyTenant, Lane::BusyAccount].into_iter();
+        lanes.find_map(|lane| {
+            loop {
+                let (account, held) = self.lanes[lane as usize].next_in_line(now)?;
+                // Its account may have had a long wait since, and must then leave this lane to others.
+                // A patient call stays, or it would lose its turn.
+                match self.lane_of(&account, now) {
+                    later if later > lane && !held.is_patient => {
+                        self.lanes[later as usize].backlog.push(&account, End::Front, held);
+                    }
+                    _ => {
+                        self.lanes[lane as usize].give_place(&account);
+                        return Some((held.waiter, lane));
+                    }
+                }
+            }
+        })
     }
 
-    pub fn handle_place_freed(&mut self, class: Class) {
-        self.window(class).in_flight -= 1;
+    pub fn handle_place_freed(&mut self, lane: Lane) {
+        self.lanes[lane as usize].in_flight -= 1;
     }
 
-    /// For the answer to any call, whether or not it had a `place`.
+    /// The client of a call that was made at `began` has left. If clients leave sooner than a call is sent
+    /// back, no answer need ever say how long they wait. So this counts as a long wait, if the call had a
+    /// `place` or the owner has answered nothing since. Otherwise it may just have waited for a wake.
+    pub fn handle_abandoned(
+        &mut self,
+        account: &Account,
+        place: Option<Lane>,
+        began: Instant,
+        now: Instant,
+    ) {
+        let is_unheard = self.last_answer < began && now - began > TARGET_WAIT;
+        if is_recent(began, now) && (place.is_some() || is_unheard) {
+            self.handle_wait(
+                account,
+                Feedback { waited: LONGEST_WAIT, used: Duration::ZERO },
+                place,
+                now,
+            );
+        }
+    }
+
+    /// For a call that the owner has run or sent back, whether or not it had a `place`.
     pub fn handle_feedback(
         &mut self,
         account: &Account,
-        feedback @ Feedback { waited, used }: Feedback,
-        place: Option<Class>,
+        feedback: Feedback,
+        place: Option<Lane>,
         now: Instant,
     ) {
-        // Otherwise it has not been in the owner's queue, and says nothing of that.
-        if place != Some(Class::Throttled) && !waited.max(used).is_zero() {
-            self.last_report = now;
-            self.crowding.handle_wait(waited, now);
-            if !self.is_delayed(&account.tenant, now) {
-                self.crowding_of_tenants.handle_wait(waited, now);
-            }
-        }
-        if waited > TARGET_WAIT {
-            self.throttled.insert(account.clone(), now);
-            self.delayed_tenants.insert(account.tenant.clone(), now);
+        self.last_answer = now;
+        if feedback.waited > TARGET_WAIT {
             self.last_long_wait = Some(now);
         }
-        if let Some(class) = place {
-            self.window(class).handle_feedback(account, feedback);
-        } else if waited > TARGET_WAIT && waited < LONGEST_WAIT {
-            // The owner did run it, so each window starts from what the owner has been taking. A
-            // short stall throttles thousands of accounts, which must not then queue for a few places.
-            self.of_throttled.size += 1.0;
-            self.of_crowd.size += 1.0;
-        }
-        if self.crowding.spell.is_none() {
-            self.of_crowd.size = SMALLEST_WINDOW;
-        }
+        self.handle_wait(account, feedback, place, now);
     }
 
-    fn window(&mut self, class: Class) -> &mut Window<W> {
-        match class {
-            Class::Throttled => &mut self.of_throttled,
-            Class::Crowd => &mut self.of_crowd,
-        }
-    }
-}
-
-impl Crowding {
-    fn is_crowded(&mut self, now: Instant) -> bool {
-        self.spell.take_if(|spell| now - spell.seen > CROWD_MEMORY);
-        self.spell.as_ref().is_some_and(|spell| spell.is_crowded)
-    }
-
-    fn prolong(&mut self, now: Instant) {
-        if let Some(spell) = self.spell.as_mut().filter(|spell| spell.is_crowded) {
-            spell.seen = now;
-        }
-    }
-
-    fn handle_wait(&mut self, waited: Duration, now: Instant) {
-        self.usual_wait = (self.usual_wait * 7 + waited.min(TARGET_WAIT * 3 / 2)) / 8;
-        // Once there is a window, it keeps the wait near the target.
-        let long = if self.is_crowded(now) { TARGET_WAIT / 2 } else { TARGET_WAIT };
-        if self.usual_wait > long {
-            let spell =
-                self.spell.get_or_insert(Spell { began: now, seen: now, is_crowded: false });
-            (spell.seen, spell.is_crowded) = (now, now - spell.began >= CROWDED_AFTER);
-        } else {
-            self.spell.take_if(|spell| !spell.is_crowded);
+    fn handle_wait(
+        &mut self,
+        account: &Account,
+        feedback: Feedback,
+        place: Option<Lane>,
+        now: Instant,
+    ) {
+        // So only the first of an account's long waits counts against the calls of others.
+        let lane = place.unwrap_or_else(|| self.lane_for_arrival(account, now));
+        self.lanes[lane as usize].handle_feedback(account, feedback, place.is_some(), now);
+        if feedback.waited > TARGET_WAIT {
+            self.busy_accounts.insert(account.clone(), now);
+            self.busy_tenants.insert(account.tenant.clone(), now);
         }
     }
 }
 
 impl<W: Waiter> Window<W> {
-    fn has_room(&self) -> bool {
-        (self.in_flight as f64) < self.size
+    fn is_narrowed(&mut self, now: Instant) -> bool {
+        if let Width::Narrowed { needed, .. } = self.width
+            && !is_recent(needed, now)
+            && self.backlog.is_empty()
+        {
+            self.width = Width::Open { strikes: 0 };
+        }
+        matches!(self.width, Width::Narrowed { .. })
     }
 
-    fn take_place(&mut self, now: Instant) -> Option<W> {
+    /// `None` if there is no room.
+    fn next_in_line(&mut self, now: Instant) -> Option<(Account, Held<W>)> {
+        if self.backlog.is_empty() && self.patient.is_empty() {
+            return None;
+        }
+        if let Width::Narrowed { places, needed } = &mut self.width
+            && self.in_flight as f64 >= *places
+        {
+            *needed = now;
+            return None;
+        }
+        if self.backlog.take_abandoned() {
+            self.last_abandoned = Some(now);
+        }
         // Adaptive LIFO. In a crowd each account has one request, so it is among accounts too.
-        let end = |oldest: &Held<W>| match now - oldest.since > LONGEST_WAIT {
+        let are_hasty = self.last_abandoned.is_some_and(|at| is_recent(at, now));
+        let end = |oldest: &Held<W>| match are_hasty || !is_recent(oldest.since, now) {
             true => End::Back,
             false => End::Front,
         };
         let is_for_the_patient = self.places_given.is_multiple_of(PATIENT_PLACE_EVERY);
         let mut patient = || self.patient.pop(|_| End::Back);
-        let (account, waiter) = (is_for_the_patient.then(&mut patient).flatten())
-            .or_else(|| self.backlog.pop_among_equals(end).map(|(it, held)| (it, held.waiter)))
-            .or_else(patient)?;
-        self.charge(&account, SMALLEST_SLICE);
+        (is_for_the_patient.then(&mut patient).flatten())
+            .or_else(|| self.backlog.pop_among_equals(end))
+            .or_else(patient)
+    }
+
+    fn give_place(&mut self, account: &Account) {
+        self.charge(account, SMALLEST_SLICE);
         self.in_flight += 1;
         self.places_given += 1;
-        Some(waiter)
     }
 
     fn charge(&mut self, account: &Account, time: Duration) {
@@ -289,24 +292,51 @@ impl<W: Waiter> Window<W> {
         self.patient.charge(account, time);
     }
 
-    fn handle_feedback(&mut self, account: &Account, Feedback { waited, used }: Feedback) {
+    fn handle_feedback(
+        &mut self,
+        account: &Account,
+        Feedback { waited, used }: Feedback,
+        had_place: bool,
+        now: Instant,
+    ) {
+        let (is_long, was_sent_back) = (waited > TARGET_WAIT, waited >= LONGEST_WAIT);
+        match &mut self.width {
+            Width::Open { strikes } if !is_long => *strikes = strikes.saturating_sub(1),
+            Width::Open { strikes } if *strikes + 1 < NARROWED_AFTER => *strikes += 1,
+            Width::Open { .. } => {
+                self.width = Width::Narrowed { places: SMALLEST_WINDOW, needed: now };
+            }
+            Width::Narrowed { places, needed } => {
+                // In one round trip the window at most doubles, or halves.
+                let step = (1.0 - waited.div_duration_f64(TARGET_WAIT)).max(-0.5);
+                if !had_place {
+                    // It left while the lane was open. The window starts from what the owner has been taking.
+                    *places += if was_sent_back { 0.0 } else { 1.0 + step };
+                } else if is_long || *places < 2.0 * self.in_flight as f64 {
+                    *places = (*places + step).max(SMALLEST_WINDOW);
+                }
+                if is_long {
+                    *needed = now;
+                }
+            }
+        }
         // No call lasts so long, and a garbled figure must not overflow the account's charge.
         let used = used.min(Duration::from_secs(60));
         // A call that was sent back has had a place all the same.
-        self.charge(account, if waited < LONGEST_WAIT { used } else { used.max(SLICE) });
-        // In one round trip the window at most doubles, or halves.
-        let step = (1.0 - waited.div_duration_f64(TARGET_WAIT)).max(-0.5);
-        if step < 0.0 || !self.backlog.is_empty() {
-            self.size = (self.size + step).max(SMALLEST_WINDOW);
-        }
+        self.charge(account, if was_sent_back { used.max(SLICE) } else { used });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Class::{Crowd, Throttled};
+    use std::cell::Cell;
+    use std::rc::Rc;
+
+    use super::Lane::{BusyAccount, BusyTenant, Calm};
     use super::*;
     use crate::scheduler::backlog::tests::account;
+
+    const LONG: Duration = Duration::from_millis(200);
 
     fn at(ms: u64) -> Instant {
         Instant::from_origin(Duration::from_millis(ms))
@@ -316,41 +346,53 @@ mod tests {
         Feedback { waited, used: SMALLEST_SLICE }
     }
 
-    fn places(window: &mut Windows<char>, now: Instant) -> String {
-        std::iter::from_fn(|| Some(window.next_place(now)?.0)).collect()
+    fn places<W: Waiter>(windows: &mut Windows<W>, now: Instant) -> Vec<W> {
+        std::iter::from_fn(|| Some(windows.next_place(now)?.0)).collect()
+    }
+
+    /// Every lane has its fewest places.
+    fn narrowed<W: Waiter>() -> Windows<W> {
+        let mut windows = Windows::default();
+        for lane in &mut windows.lanes {
+            lane.width = Width::Narrowed { places: SMALLEST_WINDOW, needed: at(0) };
+        }
+        windows
     }
 
     /// How many calls are sent in each round trip, if they wait this long at the owner.
     fn round_trips<const N: usize>(waits: [Duration; N]) -> [usize; N] {
-        let (mut window, busy) = (Windows::default(), account("t", "busy"));
-        (0..1_000).for_each(|_| window.push(Throttled, &busy, 'b', at(0)));
+        let (mut windows, busy) = (narrowed(), account("t", "busy"));
+        (0..1_000).for_each(|_| windows.push(BusyAccount, &busy, 'b', at(0)));
         waits.map(|wait| {
-            let sent = places(&mut window, at(0)).len();
-            for _ in 0..sent {
-                window.handle_feedback(&busy, waited(wait), Some(Throttled), at(0));
-                window.handle_place_freed(Throttled);
-            }
+            let sent = places(&mut windows, at(0)).len();
+            (0..sent).for_each(|_| {
+                windows.handle_feedback(&busy, waited(wait), Some(BusyAccount), at(0));
+            });
+            (0..sent).for_each(|_| windows.handle_place_freed(BusyAccount));
             sent
         })
     }
 
     #[test]
-    fn only_an_account_whose_calls_wait_long_is_throttled_and_only_for_a_while() {
-        let (mut window, busy, calm) =
+    fn only_an_account_whose_calls_wait_long_is_held_back_and_only_for_a_while() {
+        let (mut windows, busy, calm) =
             (Windows::<char>::default(), account("t", 0), account("t", 1));
-        window.handle_feedback(&busy, waited(TARGET_WAIT * 2), None, at(0));
-        window.handle_feedback(&calm, waited(TARGET_WAIT / 2), None, at(0));
-        assert!(window.is_throttled(&busy, at(500)) && !window.is_throttled(&calm, at(500)));
-        assert!(!window.is_throttled(&busy, at(0) + LONGEST_WAIT));
+        for _ in 0..100 {
+            windows.handle_feedback(&busy, waited(LONG), None, at(0));
+        }
+        windows.handle_feedback(&calm, waited(TARGET_WAIT / 2), None, at(0));
+        assert_eq!(windows.narrowed_lane(&busy, at(500)), Some(BusyAccount));
+        assert_eq!(windows.narrowed_lane(&calm, at(500)), None);
+        assert_eq!(windows.narrowed_lane(&busy, at(0) + LONGEST_WAIT), None);
     }
 
     #[test]
     fn garbled_feedback_overflows_nothing() {
-        let (mut window, busy) = (Windows::default(), account("t", "busy"));
-        for class in [Throttled, Crowd, Throttled, Crowd] {
-            window.push(class, &busy, 'b', at(0));
+        let (mut windows, busy) = (narrowed(), account("t", "busy"));
+        for lane in [Calm, BusyAccount, Calm, BusyAccount] {
+            windows.push(lane, &busy, 'b', at(0));
             let feedback = Feedback { waited: Duration::MAX, used: Duration::MAX };
-            window.handle_feedback(&busy, feedback, Some(class), at(0));
+            windows.handle_feedback(&busy, feedback, Some(lane), at(0));
         }
     }
 
@@ -364,90 +406,99 @@ mod tests {
     }
 
     #[test]
-    fn accounts_that_one_stall_has_throttled_can_all_send_again_at_once() {
-        let mut window = Windows::default();
+    fn calls_that_one_stall_has_delayed_can_all_be_followed_within_a_round_trip() {
+        let mut windows = Windows::default();
         for n in 0..1_000 {
-            window.handle_feedback(&account("t", n), waited(TARGET_WAIT * 3), None, at(0));
-            window.push(Throttled, &account("t", n), 'a', at(0));
+            windows.handle_feedback(&account("t", n), waited(LONG), None, at(0));
         }
-        assert_eq!(places(&mut window, at(0)).len(), 1_000);
+        let lane = windows.narrowed_lane(&account("t", "new"), at(0)).unwrap();
+        (0..1_000).for_each(|n| windows.push(lane, &account("t", 1_000 + n), 'a', at(0)));
+        assert_eq!(places(&mut windows, at(0)).len(), 496);
     }
 
     #[test]
     fn a_short_backlog_is_served_in_order_and_an_old_one_newest_first() {
-        for (now, expected) in [(900, "abcd"), (1_100, "fedc")] {
-            let mut window = Windows::default();
-            "abcdef"
-                .chars()
-                .for_each(|waiter| window.push(Throttled, &account("t", 0), waiter, at(0)));
-            assert_eq!(places(&mut window, at(now)), expected);
+        let tenants: [fn(char) -> String; 2] = [|_| "t".into(), String::from];
+        for tenant in tenants {
+            for (now, expected) in [(900, "abcd"), (1_100, "fedc")] {
+                let mut windows = narrowed();
+                for waiter in "abcdef".chars() {
+                    windows.push(Calm, &account(&tenant(waiter), 0), waiter, at(0));
+                }
+                assert_eq!(String::from_iter(places(&mut windows, at(now))), expected);
+            }
         }
     }
 
-    /// Answers a call of another tenant every 10 ms. Returns when a newcomer first had to pass a window.
-    fn crowded_at(window: &mut Windows<char>, wait_ms: impl Fn(u64) -> u64) -> Option<u64> {
+    #[test]
+    fn a_backlog_that_clients_are_leaving_is_served_newest_first_however_young() {
+        struct Client(usize, Rc<Cell<usize>>);
+        impl Waiter for Client {
+            fn is_gone(&self) -> bool {
+                self.0 < self.1.get()
+            }
+        }
+        let (mut windows, gone) = (narrowed(), Rc::new(Cell::new(0)));
+        for n in 0..10 {
+            gone.set(n / 9);
+            windows.push(Calm, &account("t", 0), Client(n, gone.clone()), at(0));
+        }
+        let served = places(&mut windows, at(100));
+        assert_eq!(Vec::from_iter(served.iter().map(|it| it.0)), [9, 8, 7, 6]);
+    }
+
+    /// Answers a call of another tenant every 10 ms. Returns when a newcomer was first held back.
+    fn crowded_at(windows: &mut Windows<char>, wait_ms: impl Fn(u64) -> u64) -> Option<u64> {
         (0..5_000).step_by(10).find(|&ms| {
             let wait = Duration::from_millis(wait_ms(ms));
-            window.handle_feedback(&account(&format!("t{ms}"), 0), waited(wait), None, at(ms));
-            window.class_of(&account("new", 0), at(ms)) == Some(Crowd)
+            windows.handle_feedback(&account(&format!("t{ms}"), 0), waited(wait), None, at(ms));
+            windows.narrowed_lane(&account("new", 0), at(ms)) == Some(Calm)
         })
     }
 
     #[test]
-    fn it_is_a_crowd_only_if_most_calls_keep_waiting_long() {
+    fn a_newcomer_is_held_back_only_if_most_other_tenants_wait_long() {
         let crowded_at = |wait_ms: fn(u64) -> u64| crowded_at(&mut Windows::default(), wait_ms);
-        assert_eq!(crowded_at(|_| 200), Some(580));
-        assert_eq!(crowded_at(|ms| if ms % 1_000 < 400 { 900 } else { 0 }), None);
+        assert_eq!(crowded_at(|_| 200), Some(150));
         assert_eq!(crowded_at(|ms| if ms % 20 == 0 { 1_000 } else { 0 }), None);
     }
 
     #[test]
     fn a_crowd_of_a_few_tenants_databases_holds_back_no_other_tenant() {
-        let mut window = Windows::<char>::default();
+        let mut windows = Windows::<char>::default();
         for ms in (0..5_000).step_by(10) {
             let greedy = account(&format!("greedy{}", ms % 7), ms);
-            window.handle_feedback(&greedy, waited(TARGET_WAIT * 2), None, at(ms));
-            assert_eq!(window.class_of(&account("calm", 0), at(ms)), None);
+            windows.handle_feedback(&greedy, waited(LONG), None, at(ms));
+            assert_eq!(windows.narrowed_lane(&account("calm", 0), at(ms)), None);
         }
-        assert_eq!(window.class_of(&account("greedy0", "new"), at(5_000)), Some(Crowd));
+        assert_eq!(windows.narrowed_lane(&account("greedy0", "new"), at(5_000)), Some(BusyTenant));
     }
 
     #[test]
-    fn a_crowd_is_let_through_once_its_owner_has_stopped_saying_that_calls_wait() {
-        let mut window = Windows::default();
-        let now = at(crowded_at(&mut window, |_| 1_000).unwrap());
-        (0..100).for_each(|n| window.push(Crowd, &account("crowd", n), 'c', now));
-        assert_eq!(places(&mut window, now), "cccc");
-        // As in a stall of the bucket.
-        let later = now + CROWD_MEMORY + TARGET_WAIT;
-        assert_eq!(places(&mut window, later).len(), 96);
-        assert_eq!(window.class_of(&account("new", 0), later), None);
-    }
-
-    #[test]
-    fn a_crowd_that_keeps_coming_is_held_back_until_its_owner_says_that_calls_do_not_wait() {
-        let mut window = Windows::default();
-        let began = crowded_at(&mut window, |_| 1_000).unwrap();
-        (0..100).for_each(|n| window.push(Crowd, &account("crowd", n), 'c', at(began)));
-        for ms in (began..20_000).step_by(100) {
-            assert_eq!(window.class_of(&account("new", 0), at(ms)), Some(Crowd));
+    fn a_crowd_stays_held_back_through_silence_and_is_let_through_by_short_waits() {
+        let (mut windows, new) = (Windows::default(), account("new", 0));
+        let began = at(crowded_at(&mut windows, |_| 1_000).unwrap());
+        (0..100).for_each(|n| windows.push(Calm, &account("crowd", n), 'c', began));
+        let mut sent = places(&mut windows, began).len();
+        assert_eq!((sent, places(&mut windows, at(20_000)).len()), (4, 0));
+        assert_eq!(windows.narrowed_lane(&new, at(25_000)), Some(Calm));
+        while sent > 0 {
+            windows.handle_feedback(&new, waited(Duration::ZERO), Some(Calm), at(25_000));
+            windows.handle_place_freed(Calm);
+            sent = sent - 1 + places(&mut windows, at(25_000)).len();
         }
-        for ms in (20_000..27_000).step_by(100) {
-            window.handle_feedback(&account("calm", 0), waited(Duration::ZERO), None, at(ms));
-            window.class_of(&account("new", 0), at(ms));
-        }
-        assert_eq!(window.class_of(&account("new", 0), at(27_000)), None);
+        assert_eq!(windows.narrowed_lane(&new, at(25_000) + LONGEST_WAIT), None);
     }
 
     #[test]
     fn a_calm_tenant_gets_the_places_that_it_needs_beside_a_crowd_that_is_sent_back() {
-        let (mut window, calm) = (Windows::default(), account("calm", 0));
-        let now = at(crowded_at(&mut window, |_| 1_000).unwrap());
-        (0..5_000).for_each(|n| window.push(Crowd, &account("greedy", n), 'g', at(0)));
-        (0..200).for_each(|_| window.push(Crowd, &calm, 'c', at(0)));
-        let (mut served, now) = (0, now + LONGEST_WAIT);
+        let (mut windows, calm) = (narrowed(), account("calm", 0));
+        (0..5_000).for_each(|n| windows.push(Calm, &account("greedy", n), 'g', at(0)));
+        (0..200).for_each(|_| windows.push(Calm, &calm, 'c', at(0)));
+        let (mut served, now) = (0, at(2_000));
         for _round_trip in 0..10 {
-            for waiter in places(&mut window, now).chars() {
+            let sent = Vec::from_iter(std::iter::from_fn(|| windows.next_place(now)));
+            for &(waiter, lane) in &sent {
                 let (account, feedback) = match waiter {
                     'c' => (calm.clone(), Feedback { waited: Duration::ZERO, used: SLICE / 4 }),
                     _ => (
@@ -456,34 +507,66 @@ mod tests {
                     ),
                 };
                 served += usize::from(waiter == 'c');
-                window.handle_feedback(&account, feedback, Some(Crowd), now);
-                window.handle_place_freed(Crowd);
+                windows.handle_feedback(&account, feedback, Some(lane), now);
             }
+            sent.iter().for_each(|&(_, lane)| windows.handle_place_freed(lane));
         }
         assert_eq!(served, 200);
     }
 
     #[test]
+    fn the_held_calls_of_an_account_that_turns_out_to_be_busy_leave_the_calm_lane() {
+        let (mut windows, busy) = (narrowed(), account("busy", 0));
+        (0..100).for_each(|_| windows.push(Calm, &busy, 'b', at(0)));
+        assert_eq!(windows.narrowed_lane(&busy, at(0)), Some(BusyAccount));
+        windows.handle_feedback(&busy, waited(LONGEST_WAIT), None, at(0));
+        assert_eq!(places(&mut windows, at(0)).len(), 4);
+        windows.push(Calm, &account("calm", 0), 'c', at(0));
+        assert_eq!(windows.next_place(at(0)), Some(('c', Calm)));
+    }
+
+    #[test]
+    fn clients_that_leave_early_narrow_a_lane_only_if_the_owner_answers_nobody() {
+        let is_narrowed = |waited_ms: u64, is_answering: bool| {
+            let (mut windows, now) = (Windows::<char>::default(), at(1 + waited_ms));
+            if is_answering {
+                windows.handle_feedback(&account("calm", 0), waited(Duration::ZERO), None, at(2));
+            }
+            (0..100).for_each(|n| {
+                windows.handle_abandoned(&account(&format!("t{n}"), 0), None, at(1), now)
+            });
+            assert!(!windows.is_owner_busy(now), "it may be dead");
+            windows.narrowed_lane(&account("new", 0), now).is_some()
+        };
+        assert!(is_narrowed(600, false));
+        assert!(!is_narrowed(600, true) && !is_narrowed(3_000, false) && !is_narrowed(10, false));
+    }
+
+    #[test]
     fn the_patient_get_few_places_and_share_them_fairly() {
-        let (mut window, mut served) = (Windows::default(), String::new());
-        (0..1_000).for_each(|n| window.push(Throttled, &account("hasty", n), 'h', at(0)));
-        (0..1_000).for_each(|n| window.push_patient(Throttled, &account("greedy", n), 'g'));
-        window.push_patient(Throttled, &account("calm", 0), 'c');
+        let (mut windows, mut served) = (narrowed(), String::new());
+        (0..1_000).for_each(|n| windows.push(Calm, &account("hasty", n), 'h', at(0)));
+        (0..1_000).for_each(|n| windows.push_patient(Calm, &account("greedy", n), 'g', at(0)));
+        windows.push_patient(Calm, &account("calm", 0), 'c', at(0));
         while served.len() < 24 {
-            served.push(window.next_place(at(0)).unwrap().0);
-            window.handle_place_freed(Throttled);
+            served.push(windows.next_place(at(0)).unwrap().0);
+            windows.handle_place_freed(Calm);
         }
         assert_eq!(served, "ghhhhhhhchhhhhhhghhhhhhh");
     }
 
     #[test]
-    fn an_old_backlog_of_many_tenants_is_served_newest_first() {
-        for (now, expected) in [(900, "abcd"), (1_100, "fedc")] {
-            let mut window = Windows::default();
-            for waiter in "xabcdef".chars() {
-                window.push(Throttled, &account(&waiter.to_string(), 0), waiter, at(0));
-            }
-            assert_eq!(places(&mut window, at(now)), expected);
-        }
+    fn room_is_shared_by_tenant_and_then_by_database_and_a_crowd_cannot_exceed_it() {
+        let mut windows = narrowed();
+        let mut hold = |account: Account| {
+            windows.busy_accounts.insert(account.clone(), at(0));
+            let has_room = !windows.holds_its_part(&account, 100, at(0));
+            has_room.then(|| windows.push(BusyAccount, &account, 'h', at(0))).is_some()
+        };
+        let mut held =
+            |account: fn(usize) -> Account| (0..1_000).filter(|&n| hold(account(n))).count();
+        assert_eq!(held(|_| account("first", 0)), 100);
+        assert_eq!(held(|n| account("second", n)), 50);
+        assert_eq!(held(|n| account(&format!("t{n}"), 0)), 98);
     }
 }

@@ -53,18 +53,17 @@ pub const TARGET_WAIT: Duration = Duration::from_millis(100);
 /// Clients give an attempt a few seconds. So a call that has not begun by now is sent back, and a
 /// backlog that is older is served newest first, or each request would get its turn as its client left.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// An owner that is overloaded sends a call back this soon. Its sender must hear of the overload
+/// while its client is still there, and some give an attempt less than a second.
+pub const LONGEST_WAIT_IN_OVERLOAD: Duration = Duration::from_millis(300);
 /// A client that still waits after this long is patient: it is not one that gives an attempt a few seconds.
 pub const PATIENT_AFTER: Duration = Duration::from_secs(6);
 /// Their calls get one in so many of a window's places. No more are wasted if they all leave as their turns come.
 pub const PATIENT_PLACE_EVERY: u64 = 8;
 /// Enough to learn soon that the owner has caught up, and little even from hundreds of nodes.
 pub const SMALLEST_WINDOW: f64 = 4.0;
-/// An owner is crowded once most calls of accounts that are not throttled have waited too long for
-/// this long. A short stall is worked off sooner.
-pub const CROWDED_AFTER: Duration = Duration::from_millis(500);
-/// It stays so for this long after they last did. An owner that is working off calls whose clients give up
-/// answers none for the length of an attempt. Letting the whole backlog through then would begin it all again.
-pub const CROWD_MEMORY: Duration = Duration::from_secs(6);
+/// A lane is narrowed once so many more of its calls have waited long than have not.
+pub const NARROWED_AFTER: u32 = 16;
 /// A refusal is not sent before its request is about this old. A client that retries at once
 /// would otherwise multiply the load that got it refused. It must still come before that
 /// client's timeout.
@@ -72,13 +71,11 @@ pub const REFUSAL_DELAY: Duration = Duration::from_millis(1500);
 
 /// Clients that give up on this many requests a second waste a twentieth of a thread.
 pub const FLOOD_PER_THREAD_S: usize = 2_000;
-/// A flood, and who was throttled in it, is remembered for some rounds of its clients' attempts.
+/// A flood is remembered for some rounds of its clients' attempts.
 pub const FLOOD_MEMORY: Duration = Duration::from_secs(10);
-/// The requests of throttled accounts that may be under way in a flood. They keep a thread busy
-/// with the smallest commits, and waste little of it if their clients all give up.
-pub const PLACES_PER_THREAD: usize = 4096;
-/// For each account, however many there are.
-pub const FEWEST_PLACES: usize = 2;
+/// The room that a node has in a flood, which it divides among the owners. So many requests keep a
+/// thread busy with the smallest commits, and waste little of it if their clients all give up.
+pub const HELD_PER_THREAD: usize = 1024;
 /// How long HTTP/2's refusal of a surplus request is held back. Most clients give up before this is over,
 /// and so come back as seldom as they can be made to.
 pub const SURPLUS_HELD: Duration = Duration::from_secs(4);
