@@ -53,6 +53,7 @@ struct Shared {
     narrow_links: Faults<(Machine, f64)>,
     /// When such a link will have carried what is queued, for each machine and direction.
     busy_until: Mutex<BTreeMap<(Machine, bool), Duration>>,
+    messages: Mutex<u64>,
     short_messages: Mutex<u64>,
     /// The chance that a message is slow, and the same that its connection breaks.
     trouble: Mutex<f64>,
@@ -71,6 +72,7 @@ impl Network {
             black_holes,
             narrow_links: Faults::default(),
             busy_until: Mutex::default(),
+            messages: Mutex::default(),
             short_messages: Mutex::default(),
             trouble,
             dropped,
@@ -102,6 +104,11 @@ impl Network {
     /// Its messages queue, in the order in which they were sent.
     pub fn narrow(&self, bytes_per_s: f64, machine: Machine) -> InForce {
         self.0.narrow_links.add(&self.0.sim, (machine, bytes_per_s))
+    }
+
+    /// How many have been sent. Answers do not count.
+    pub fn messages(&self) -> u64 {
+        *self.0.messages.lock()
     }
 
     /// How many have been sent that are too short to be a client's request. Nearly all are pings,
@@ -142,6 +149,7 @@ impl Network {
         message: Bytes,
         hang_up: HangUp,
     ) -> Result<Bytes, CallError> {
+        *self.0.messages.lock() += 1;
         *self.0.short_messages.lock() += u64::from(message.len() < 64);
         self.until_carried([from, to], message.len()).await;
         self.travel(from, to, &[&self.0.cuts, &self.0.blocked_dials]).await?;

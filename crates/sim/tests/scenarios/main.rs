@@ -38,6 +38,7 @@ mod rebalancing;
 mod repeats;
 mod ring;
 mod salvage;
+mod scale;
 mod scans;
 mod stage;
 mod stalls;

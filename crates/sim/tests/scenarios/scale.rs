@@ -1,0 +1,114 @@
+//! What joins, watching and deaths cost as the fleet grows. Each node's part must not grow with it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join;
+use roost_layout as layout;
+use roost_node::Config;
+use roost_sim::clients::Manner;
+use roost_sim::world::{BucketRequest, Machine};
+
+use crate::stage::{Stage, config, play_seeds, seconds};
+
+/// Each event is given this long, so that what it leaves running is counted too.
+const WINDOW: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    AllStart,
+    Nothing,
+    OneJoins,
+    OneIsKilled,
+    AThirdIsKilled,
+    AThirdJoins,
+    AThirdLosesPower,
+    AllRestart,
+}
+
+struct Bill {
+    /// Until every node is ready and knows the others, and every database has been written.
+    took: Duration,
+    requests: Vec<BucketRequest>,
+    messages: u64,
+}
+
+impl Bill {
+    fn by_kind(&self) -> BTreeMap<String, usize> {
+        let mut counts = BTreeMap::new();
+        for BucketRequest { verb, key, .. } in &self.requests {
+            let kind = layout::kind_of(key).unwrap_or("other");
+            *counts.entry(format!("{verb:?} {kind}")).or_default() += 1;
+        }
+        counts
+    }
+}
+
+impl Event {
+    async fn bill(self, stage: &Stage, nodes: usize) -> Bill {
+        let (messages_before, mut took) = (stage.network.messages(), Duration::ZERO);
+        let event = async { took = stage.timed(self.happen(stage, nodes)).await.1 };
+        let requests = stage.bucket.requests_during(join(event, stage.sim.sleep(WINDOW))).await;
+        Bill { took, requests, messages: stage.network.messages() - messages_before }
+    }
+
+    async fn happen(self, stage: &Stage, nodes: usize) {
+        let a_third = || (0..nodes).skip(1).step_by(3).map(Machine);
+        let start = |machine| drop(stage.start(machine));
+        let (mut dark, mut frozen) = (Vec::new(), Vec::new());
+        match self {
+            Self::AllStart => (0..nodes).map(Machine).for_each(start),
+            Self::Nothing => {}
+            Self::OneJoins => start(Machine(nodes)),
+            Self::OneIsKilled => stage.crash(Machine(nodes)),
+            Self::AThirdIsKilled => a_third().for_each(|machine| stage.crash(machine)),
+            Self::AThirdJoins => a_third().for_each(start),
+            Self::AThirdLosesPower => dark.extend(a_third()),
+            Self::AllRestart => {
+                let running = stage.running();
+                running.iter().for_each(|&machine| stage.crash(machine));
+                running.into_iter().for_each(start);
+            }
+        }
+        frozen.extend(dark.iter().map(|&machine| stage.host(machine).unwrap().freeze(None)));
+        let settle =
+            async || assert!(stage.sim.eventually(seconds(40), || stage.has_settled()).await);
+        if let Self::AllStart | Self::AllRestart = self {
+            settle().await;
+        }
+        stage.write_all(nodes * 2, Manner { via: Some(Machine(0)), ..Manner::DOGGED }).await;
+        dark.into_iter().for_each(|machine| stage.crash(machine));
+        settle().await;
+    }
+}
+
+/// The bucket's budget grows with the fleet, as it would have to.
+fn config_for(nodes: usize) -> Config {
+    let (bucket_writes_per_s, bucket_reads_per_s) = (45.0 * nodes as f64, 70.0 * nodes as f64);
+    Config { bucket_writes_per_s, bucket_reads_per_s, sleep_after: seconds(600), ..config() }
+}
+
+#[test]
+#[ignore = "a measurement, for journal/large-fleets.md"]
+fn measure_what_each_event_costs() {
+    use Event::*;
+    let nodes: usize = std::env::var("NODES").map_or(20, |nodes| nodes.parse().unwrap());
+    play_seeds(1, 0, config_for(nodes), move |stage| async move {
+        for event in [
+            AllStart,
+            Nothing,
+            OneJoins,
+            OneIsKilled,
+            AThirdIsKilled,
+            AThirdJoins,
+            AThirdLosesPower,
+            AllRestart,
+        ] {
+            let bill = event.bill(&stage, nodes).await;
+            let Bill { took, messages, .. } = bill;
+            let requests = bill.requests.len();
+            eprintln!("{nodes} {event:?}: {took:.1?}, {messages} messages, {requests} requests");
+            eprintln!("    {:?}", bill.by_kind());
+        }
+    });
+}
