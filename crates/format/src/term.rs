@@ -62,6 +62,12 @@ pub struct TermRecord {
     /// object in its cell. A sealer can take such a slot without being able to read it.
     #[serde(deserialize_with = "crate::envelope::appended")]
     pub needless: Vec<(Slot, String)>,
+    /// The holder's `--zone`. It only orders watchers, so a build that drops it does no harm.
+    #[serde(
+        deserialize_with = "crate::envelope::appended",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub zone: Option<String>,
 }
 
 impl TermState {
@@ -88,6 +94,7 @@ impl TermRecord {
             wakes: 0,
             seal_note: None,
             needless: Vec::new(),
+            zone: None,
         }
     }
 

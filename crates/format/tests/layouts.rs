@@ -195,6 +195,14 @@ fn a_terms_record_that_ends_before_its_needless_versions_has_none() {
 }
 
 #[test]
+fn a_zone_follows_all_that_earlier_builds_read_of_a_terms_record() {
+    let zoned = TermRecord { zone: Some("b".into()), ..term() };
+    let (with, without) = (zoned.encode(), term().encode());
+    assert_eq!(with[..with.len() - 4], [&without[..without.len() - 4], b"\x01\x01b"].concat());
+    assert_eq!(TermRecord::decode(&with), Ok(zoned));
+}
+
+#[test]
 fn only_a_record_that_borrows_is_of_a_version_that_earlier_builds_leave_alone() {
     for (record, version) in [(database(), 2), (borrowing_database(), 3)] {
         let bytes = record.encode();

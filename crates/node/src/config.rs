@@ -12,6 +12,8 @@ pub struct Config {
     pub name: String,
     /// Where peers reach this node.
     pub address: String,
+    /// Nodes of one zone may all fail at once.
+    pub zone: Option<String>,
     pub lease: Duration,
     pub ring: Ring,
     pub packs: PackLimits,
@@ -52,6 +54,7 @@ impl Config {
         Self {
             name: name.into(),
             address: address.into(),
+            zone: None,
             lease: Duration::from_secs(10),
             ring: roost_protocol::log::RING,
             packs: PackLimits::default(),

@@ -15,6 +15,9 @@ use crate::progress::Reading;
 
 /// Each node is watched by this many.
 pub const WATCHERS: usize = 3;
+/// How far along the ring a watcher of another zone is sought. Were there no limit, a node that is alone in
+/// its zone would watch the whole fleet. With three equal zones, one node in 6,500 has none so near.
+const ZONE_REACH: usize = 8;
 /// The second in rank steps in this long after the first.
 pub const RANK_STEP: Duration = Duration::from_secs(2);
 
@@ -249,14 +252,24 @@ impl Tiebreak {
     }
 }
 
-/// Where `me` stands in the line of those responsible for `subject`, counting from zero.
+/// The line of those responsible for a term in `zone`, given the able terms that follow it on the ring.
 ///
-/// Terms form a ring in order of their random ids, and the line is those that follow the subject.
-/// Unlike a ranking by hash, that gives every node someone to watch, so even a last survivor
-/// finds all the dead.
-pub fn rank(me: TermId, subject: TermId, able: impl Iterator<Item = TermId>) -> usize {
-    let is_ahead = |other| distance(other, subject) < distance(me, subject);
-    able.filter(|&other| other != subject && is_ahead(other)).count()
+/// Terms form a ring in order of their random ids. Unlike a ranking by hash, that gives every node someone to
+/// watch, so even a last survivor finds all the dead. The nearest term of another zone goes to the head of the
+/// line, so that a zone's loss leaves each of its nodes its first watcher. The others keep their order.
+///
+/// A build that knows no zones names none, and goes by the ring alone. Wherever such a node is within reach
+/// everyone does, so all agree on who is first.
+pub fn line<'a, T: 'a, I: Iterator<Item = &'a T> + Clone>(
+    zone: Option<&str>,
+    followers: I,
+    zone_of: fn(&T) -> Option<&str>,
+) -> impl Iterator<Item = &'a T> + use<'a, T, I> {
+    let mut zones = followers.clone().take(ZONE_REACH).map(zone_of);
+    let are_known = zone.is_some() && zones.clone().all(|it| it.is_some());
+    let head = zones.position(|it| it != zone).filter(|_| are_known).unwrap_or(0);
+    let (passed_over, rest) = (followers.clone().take(head), followers.clone().skip(head + 1));
+    followers.skip(head).take(1).chain(passed_over).chain(rest)
 }
 
 /// How far `term` follows `subject` on the ring.
@@ -350,14 +363,27 @@ mod tests {
         assert_eq!(turns, [[Some(10), Some(14)], [Some(17), Some(21)], [None, None]]);
     }
 
+    /// Each follower is a letter for its zone, or `-` for none, and then a digit that tells it apart.
+    fn line_of(zone: Option<&str>, followers: &str) -> String {
+        fn zone_of<'a>(follower: &'a &str) -> Option<&'a str> {
+            Some(&follower[..1]).filter(|&zone| zone != "-")
+        }
+        let followers = Vec::from_iter(followers.split_whitespace());
+        Vec::from_iter(line(zone, followers.iter(), zone_of).copied()).join(" ")
+    }
+
     #[test]
-    fn every_subject_has_one_node_at_each_rank() {
-        let terms = [5, u64::MAX, 90, 17].map(TermId);
-        for subject in terms {
-            let others = terms.into_iter().filter(|&term| term != subject);
-            let mut ranks: Vec<_> = others.map(|me| rank(me, subject, terms.into_iter())).collect();
-            ranks.sort_unstable();
-            assert_eq!(ranks, [0, 1, 2]);
+    fn the_nearest_node_of_another_zone_is_first_in_line_and_the_others_keep_their_order() {
+        assert_eq!(line_of(Some("a"), "a1 a2 b3 c4 a5"), "b3 a1 a2 c4 a5");
+        assert_eq!(line_of(Some("a"), "b1 a2"), "b1 a2");
+        assert_eq!(line_of(Some("a"), ""), "");
+    }
+
+    #[test]
+    fn the_ring_alone_decides_beside_a_node_without_a_zone_or_far_from_any_other_zone() {
+        let far = "a1 a2 a3 a4 a5 a6 a7 a8 b9";
+        for (zone, followers) in [(None, "a1 b2"), (Some("a"), "a1 b2 -3"), (Some("a"), far)] {
+            assert_eq!(line_of(zone, followers), followers);
         }
     }
 }

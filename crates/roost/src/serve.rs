@@ -35,6 +35,7 @@ use crate::{crash, purge};
 
 const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CLIENT_CONNECTIONS: u64 = 100_000;
+const MAX_ZONE_BYTES: usize = 64;
 const SETTINGS_TIMEOUT: Duration = Duration::from_secs(3);
 /// With the drain before it, this stays under the 30 s that orchestrators commonly allow before they kill.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,6 +60,9 @@ pub struct Args {
     /// [default: the advertised address]
     #[arg(long, env = "ROOST_NAME", value_parser = NonEmptyStringValueParser::new())]
     name: Option<String>,
+    /// Where this node is, such as its availability zone. A node of another zone watches it first
+    #[arg(long, env = "ROOST_ZONE", value_name = "NAME", value_parser = zone)]
+    zone: Option<String>,
     /// How long a silent node keeps its databases
     #[arg(long, env = "ROOST_LEASE", value_name = "TIME", default_value = "10s", value_parser = lease)]
     lease: Duration,
@@ -267,6 +271,7 @@ impl Args {
         let address = self.advertise.clone().unwrap_or_else(|| peer_address.to_string());
         let name = self.name.clone().unwrap_or_else(|| address.clone());
         let mut config = Config {
+            zone: self.zone.clone(),
             lease: self.lease,
             bucket_writes_per_s: self.bucket_writes_per_s,
             bucket_reads_per_s: self.bucket_reads_per_s,
@@ -291,6 +296,11 @@ impl Args {
         config.limits.allows_vectors = self.sqlite_vec;
         Ok(config)
     }
+}
+
+fn zone(text: &str) -> Result<String> {
+    ensure!((1..=MAX_ZONE_BYTES).contains(&text.len()), "it must have 1 to {MAX_ZONE_BYTES} bytes");
+    Ok(text.to_owned())
 }
 
 fn host_and_port(text: &str) -> Result<String> {

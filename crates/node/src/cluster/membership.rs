@@ -212,7 +212,8 @@ impl Reserved {
                 address: cluster.config.address.clone(),
                 started_ms: cluster.tasks.wall_clock().as_millis() as u64,
             };
-            let record = TermRecord::open(member, cluster.config.ring);
+            let zone = cluster.config.zone.clone();
+            let record = TermRecord { zone, ..TermRecord::open(member, cluster.config.ring) };
             let key = keys::term(record.member.term);
             let written =
                 cluster.store.write(Purpose::Lease, &key, record.encode(), Condition::Absent);

@@ -1,6 +1,7 @@
 //! This node's picture of the fleet. Every entry is a term record as it once was, and records
 //! only move forward, so the picture can be out of date but never wrong about a seal.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,6 +30,7 @@ const FOLLOWED: usize = 4;
 /// An open term.
 pub(crate) struct Peer {
     pub member: Member,
+    pub zone: Option<String>,
     /// Cancelled when the term is known to be over.
     pub over: CancellationToken,
     /// Something has gone wrong with it, and the watch should look.
@@ -57,10 +59,11 @@ pub(crate) struct Route {
 }
 
 impl Peer {
-    fn new(member: Member) -> Self {
+    fn new(record: &TermRecord) -> Self {
         let over = CancellationToken::new();
         Self {
-            member,
+            member: record.member.clone(),
+            zone: record.zone.clone(),
             route: Mutex::new(Route { relay: None, abandoned: over.child_token() }),
             over,
             suspected: AtomicBool::new(false),
@@ -105,17 +108,28 @@ impl Peer {
 pub(crate) struct View {
     /// One for each name, in order of name.
     pub peers: Vec<Arc<Peer>>,
+    /// All of them, in order of term.
+    pub ring: Vec<Arc<Peer>>,
     record: Arc<PlacementRecord>,
     placement: Placement,
 }
 
 impl View {
     fn of(open: &BTreeMap<TermId, Arc<Peer>>, record: Arc<PlacementRecord>) -> Self {
-        let mut peers: Vec<_> = open.values().cloned().collect();
-        peers.sort_by_key(|peer| (peer.member.name.clone(), u64::MAX - peer.member.started_ms));
-        peers.dedup_by(|a, b| a.member.name == b.member.name);
+        let ring: Vec<_> = open.values().cloned().collect();
+        let mut peers: Vec<_> = ring.iter().collect();
+        peers.sort_by_key(|&peer| (&peer.member.name, Reverse(peer.member.started_ms)));
+        peers.dedup_by_key(|&mut peer| &peer.member.name);
         let names: Vec<&str> = peers.iter().map(|peer| &*peer.member.name).collect();
-        Self { placement: Placement::with_assignments(&names, &record.assignments), peers, record }
+        let placement = Placement::with_assignments(&names, &record.assignments);
+        Self { peers: peers.into_iter().cloned().collect(), ring, record, placement }
+    }
+
+    /// Once round the ring, from after `term` to before it.
+    pub fn following(&self, term: TermId) -> impl Iterator<Item = &Arc<Peer>> + Clone {
+        let (before, after) =
+            self.ring.split_at(self.ring.partition_point(|peer| peer.member.term < term));
+        after.iter().chain(before).filter(move |peer| peer.member.term != term)
     }
 
     pub fn home(&self, name: &DatabaseName) -> Option<&Arc<Peer>> {
@@ -281,7 +295,7 @@ impl Roster {
             return;
         }
         if record.state == TermState::Open {
-            let new = || Arc::new(Peer::new(record.member.clone()));
+            let new = || Arc::new(Peer::new(&record));
             known.open.entry(term).or_insert_with(new);
         } else if let Some(peer) = known.open.remove(&term) {
             peer.over.cancel();

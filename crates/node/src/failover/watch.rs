@@ -19,7 +19,7 @@ use super::seal::{Leads, seal};
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
 use crate::cluster::probe::{HEAD_START, padded_ping, padded_probe, padding_for, probe};
-use crate::cluster::roster::Peer;
+use crate::cluster::roster::{Peer, View};
 use crate::runtime::scheduler::CpuLoad;
 use crate::runtime::tasks::{Tasks, unless};
 use crate::wal::{Look, Wal, look};
@@ -60,15 +60,14 @@ pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
     let mut next_round = watcher.tasks.now();
     loop {
         let is_round = watcher.tasks.now() >= next_round;
-        let peers = roster.open_terms();
+        let view = roster.view();
         if is_round {
             next_round = watcher.tasks.now() + ROUND;
         }
-        failover.store.share_among(peers.len(), roster.sealing_terms().len());
-        for peer in peers.iter().filter(|peer| peer.member.term != watcher.id) {
-            let is_due = || {
-                rank(&watcher, &peers, peer.member.term) < WATCHERS || peer.route().relay.is_some()
-            };
+        failover.store.share_among(view.ring.len(), roster.sealing_terms().len());
+        for peer in view.following(watcher.id) {
+            let is_due =
+                || is_among_first(&watcher, WATCHERS, peer) || peer.route().relay.is_some();
             if (peer.suspected.load(Ordering::Relaxed) || is_round && is_due())
                 && busy.insert(peer.member.term)
             {
@@ -110,26 +109,37 @@ pub(crate) async fn follow_suspects(failover: Arc<Failover>) {
     }
 }
 
-fn rank(watcher: &Watcher, peers: &[Arc<Peer>], subject: TermId) -> usize {
-    let able = peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
-    suspicion::rank(watcher.id, subject, able)
+/// Those who would seal `subject`, in order.
+fn line<'a>(view: &'a View, subject: &Peer) -> impl Iterator<Item = &'a Arc<Peer>> + use<'a> {
+    let able = view.following(subject.member.term).filter(|peer| peer.is_reachable());
+    suspicion::line(subject.zone.as_deref(), able, |peer| peer.zone.as_deref())
 }
 
-fn is_our_turn(watcher: &Watcher, subject: TermId, since: Instant) -> bool {
-    let rank = rank(watcher, &watcher.failover.cluster.roster.open_terms(), subject);
+/// How many stand before this node in a line. If it is not in the line, all do.
+fn rank<'a>(watcher: &Watcher, line: impl Iterator<Item = &'a Arc<Peer>>) -> usize {
+    line.take_while(|peer| peer.member.term != watcher.id).count()
+}
+
+fn is_among_first(watcher: &Watcher, count: usize, subject: &Peer) -> bool {
+    let view = watcher.failover.cluster.roster.view();
+    rank(watcher, line(&view, subject).take(count)) < count
+}
+
+fn is_our_turn(watcher: &Watcher, subject: &Peer, since: Instant) -> bool {
+    let rank = rank(watcher, line(&watcher.failover.cluster.roster.view(), subject));
     watcher.tasks.now() >= since + suspicion::wait_at(rank)
 }
 
-/// The line of those who would finish a seal is the same, but the node that began it stands last.
-/// That is usually the first in rank, and the others would wait for it to rescue itself.
+/// Those who would finish a seal stand in the ring's order, but the node that began it stands last.
+/// That is usually the first of them, and the others would wait for it to rescue itself.
 fn is_our_turn_to_rescue(watcher: &Watcher, subject: TermId, heard: Instant) -> bool {
-    let Failover { cluster, config, store, .. } = &*watcher.failover;
-    let Some(record) = cluster.roster.record(subject) else { return false };
+    let Failover { cluster, store, .. } = &*watcher.failover;
+    let (Some(record), view) = (cluster.roster.record(subject), cluster.roster.view()) else {
+        return false;
+    };
     let began_it = |name: &str| record.seal_note.as_ref().is_some_and(|note| note.by == name);
-    let mut rescuers = cluster.roster.open_terms();
-    rescuers.retain(|peer| peer.is_reachable() && !began_it(&peer.member.name));
-    let rank =
-        if began_it(&config.name) { rescuers.len() } else { rank(watcher, &rescuers, subject) };
+    let can_rescue = |peer: &&Arc<Peer>| peer.is_reachable() && !began_it(&peer.member.name);
+    let rank = rank(watcher, view.following(subject).filter(can_rescue));
     let slowness =
         (store.link().round_trip * SEAL_ROUND_TRIPS).div_duration_f64(SEAL_TIME).max(1.0);
     watcher.tasks.now() >= heard + (SEAL_TIME + suspicion::wait_at(rank)).mul_f64(slowness)
@@ -149,9 +159,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     // A peer that answers is left to its watchers. In a stall, everyone would look into everyone.
     let is_cleared = |found| match found {
         Probe::Healthy => true,
-        Probe::Unleased(_) => {
-            rank(watcher, &failover.cluster.roster.open_terms(), subject) >= WATCHERS
-        }
+        Probe::Unleased(_) => !is_among_first(watcher, WATCHERS, peer),
         Probe::Unreachable | Probe::Refused | Probe::Gone | Probe::GivenUp => false,
     };
     let (first, glimpse) = probe_and_glimpse(watcher, peer).await;
@@ -182,7 +190,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     };
     let keep_counting = async {
         loop {
-            if is_our_turn(watcher, subject, began) && suspicion.lock().is_unreachable() {
+            if is_our_turn(watcher, peer, began) && suspicion.lock().is_unreachable() {
                 let count = is_outnumbered(watcher, peer, &tiebreak);
                 let (outnumbered, ()) = join(count, ask_who_hears(watcher, peer, &suspicion)).await;
                 suspicion.lock().handle_count(outnumbered);
@@ -210,7 +218,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let judge = async {
         let mut leads = Leads::default();
         loop {
-            if is_our_turn(watcher, subject, line_opens) {
+            if is_our_turn(watcher, peer, line_opens) {
                 // The heartbeats of an idle log alone would make a coarse clock, which luck could decide.
                 if suspicion.lock().has_answered() {
                     watcher.wal.log.want_segment();
@@ -296,14 +304,13 @@ async fn tell_watchers(watcher: &Watcher, subject: &Peer) {
     if bytes == 0 {
         return;
     }
-    let mut line = cluster.roster.open_terms();
-    let ahead = rank(watcher, &line, term).min(WATCHERS);
-    line.retain(|peer| peer.is_reachable() && peer.member.term != term);
-    line.sort_by_key(|peer| suspicion::distance(peer.member.term, term));
-    let message = Message::Overdue { term, bytes };
-    let told = line.iter().take(ahead);
-    join_all(told.map(|to| ask::<()>(cluster, &to.member, to.route().relay.as_deref(), &message)))
-        .await;
+    let (view, message) = (cluster.roster.view(), Message::Overdue { term, bytes });
+    let ahead = rank(watcher, line(&view, subject).take(WATCHERS));
+    let told = Vec::from_iter(line(&view, subject).take(ahead).cloned());
+    join_all(
+        told.iter().map(|to| ask::<()>(cluster, &to.member, to.route().relay.as_deref(), &message)),
+    )
+    .await;
 }
 
 /// Silence is counted from the first sight of a log's newest segment. So the first in line looks as
@@ -318,7 +325,7 @@ async fn probe_and_glimpse(watcher: &Watcher, peer: &Peer) -> (Probe, Option<(Lo
             failover.service.scheduler.load() < CpuLoad::Lagging && !failover.store.is_throttled();
         if is_calm
             && peer.route().relay.is_none()
-            && rank(watcher, &failover.cluster.roster.open_terms(), subject) == 0
+            && is_among_first(watcher, 1, peer)
             && let Some(record) = failover.cluster.roster.record(subject)
         {
             glimpse =
@@ -403,7 +410,7 @@ async fn see_seal_through(watcher: &Watcher, subject: TermId) {
 
 fn read_gap(watcher: &Watcher) -> Duration {
     let roster = &watcher.failover.cluster.roster;
-    let unreachable = roster.open_terms().iter().filter(|peer| !peer.is_reachable()).count();
+    let unreachable = roster.view().ring.iter().filter(|peer| !peer.is_reachable()).count();
     let in_doubt = unreachable + roster.sealing_terms().len();
     READ_EVERY * in_doubt.div_ceil(READS_PER_ROUND).max(1) as u32
 }

@@ -46,3 +46,4 @@ mod successors;
 mod sweeps;
 mod tenants;
 mod transfers;
+mod zones;

@@ -45,6 +45,8 @@ pub struct FleetNode {
     pub term: String,
     pub address: String,
     pub started_ms: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -195,7 +197,7 @@ fn fleet_of<N>(server: &Server, nodes: Vec<N>) -> Fleet<N> {
 
 fn listed(peer: &Peer) -> FleetNode {
     let Member { term, name, address, started_ms } = peer.member.clone();
-    FleetNode { name, term: term.to_string(), address, started_ms }
+    FleetNode { name, term: term.to_string(), address, started_ms, zone: peer.zone.clone() }
 }
 
 fn surveyed(peer: &Peer, report: Option<&Report>) -> SurveyedNode {
