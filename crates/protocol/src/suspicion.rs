@@ -120,11 +120,6 @@ impl Suspicion {
         self.unreachable = (probe == Probe::Unreachable).then_some(spell);
     }
 
-    /// Whether it answered the latest probe.
-    pub fn has_answered(&self) -> bool {
-        self.probe.is_answer()
-    }
-
     pub fn is_unreachable(&self) -> bool {
         self.unreachable.is_some()
     }

@@ -220,9 +220,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         loop {
             if is_our_turn(watcher, peer, line_opens) {
                 // The heartbeats of an idle log alone would make a coarse clock, which luck could decide.
-                if suspicion.lock().has_answered() {
-                    watcher.wal.log.want_segment();
-                }
+                watcher.wal.log.want_segment();
                 let verdict = suspicion.lock().verdict(progress(), failover.config.lease);
                 match verdict {
                     Some(Reason::Refusing) if !refuses_alone(watcher, peer, &tiebreak).await => {
@@ -383,26 +381,25 @@ async fn is_outnumbered(watcher: &Watcher, subject: &Peer, tiebreak: &Mutex<Tieb
 }
 
 /// Waits for someone else's seal to be finished, and finishes it if that takes too long.
+///
+/// Each of its steps is announced, so the record is read only when there has been no news for a while.
 async fn see_seal_through(watcher: &Watcher, subject: TermId) {
     let (failover, began) = (&watcher.failover, watcher.tasks.now());
-    let is_sealing =
-        || failover.cluster.roster.record(subject).is_some_and(|r| r.state.is_being_sealed());
-    let mut last_read = began;
-    while is_sealing() {
-        let heard =
-            failover.cluster.roster.sealer_last_at_work(subject).map_or(began, |at| at.max(began));
+    let roster = &failover.cluster.roster;
+    let step = || roster.record(subject).map(|it| it.state).filter(|it| it.is_being_sealed());
+    let (mut last_step, mut last_news) = (step(), began);
+    while last_step.is_some() {
+        let heard = roster.sealer_last_at_work(subject).map_or(began, |at| at.max(began));
         if is_our_turn_to_rescue(watcher, subject, heard) {
             seal(failover, subject, Reason::Unfinished, Leads::default()).await;
             watcher.tasks.sleep_about(READ_EVERY).await;
         }
         watcher.tasks.sleep_about(READ_EVERY / 5).await;
-        let gap = if failover.cluster.roster.is_pressing(subject) {
-            READ_EVERY
-        } else {
-            read_gap(watcher)
-        };
-        if is_sealing() && watcher.tasks.now() - last_read >= gap {
-            last_read = watcher.tasks.now();
+        let gap = if roster.is_awaited(subject) { READ_EVERY } else { read_gap(watcher) };
+        if step() != last_step {
+            (last_step, last_news) = (step(), watcher.tasks.now());
+        } else if watcher.tasks.now() - last_news >= gap {
+            last_news = watcher.tasks.now();
             failover.cluster.read_term(subject).await;
         }
     }

@@ -10,7 +10,7 @@ use super::{Node, observe};
 use crate::cluster::envelope::{Envelope, Reply};
 use crate::cluster::messages::{Ending, Message, Pong};
 use crate::cluster::witness;
-use crate::cluster::{dialling, envelope, membership, placement, probe};
+use crate::cluster::{dialling, envelope, placement, probe};
 use crate::database::{self, Origin, handover};
 use crate::failover::health;
 use crate::runtime::tasks::unless;
@@ -31,17 +31,13 @@ impl Node {
                     server.service.serve(to, call, Origin::Peer(hang_up), &mut feedback).await;
                 Reply::of(&Ending { clock: server.tasks.now(), feedback, outcome })
             }
-            Message::News(news) => {
-                // The rare cases are boxed, or every request's task would have room for them.
-                let heard = Box::pin(membership::handle_news(&server.cluster, *news));
-                server.tasks.within(server.config.patience, heard).await;
-                Reply::of(&())
-            }
+            Message::News(news) => Reply::of(&server.cluster.roster.learn(*news)),
             Message::LastPack(pack) => {
                 server.service.backend.recovery_logs.expect(pack);
                 Reply::of(&())
             }
             Message::Strays { name, parts } => {
+                // The rare cases are boxed, or every request's task would have room for them.
                 let removed =
                     Box::pin(database::orphans::remove_as_owner(&server.service, &name, parts));
                 Reply::of(

@@ -218,7 +218,7 @@ impl Shipper {
         let state = self.state.lock();
         let (landed, free) = self.cells.recall(watermark);
         let sighting = Sighting { newest: landed.last().copied(), at: self.tasks.now() };
-        let in_flight = state.log.landed_to()..state.log.next_slot();
+        let in_flight = watermark..state.log.next_slot();
         let mut remembered = Remembered { in_flight, ..Remembered::default() };
         if state.log.is_all_durable() {
             let unpublished = state.unpublished.iter().filter(|_| !broken!(ADrainForgetsAPack));
@@ -319,6 +319,6 @@ pub(crate) struct Remembered {
     pub landed: Vec<Slot>,
     /// All that those slots hold and that neither a published pack nor a checkpoint does.
     pub records: Vec<LogRecord>,
-    /// The slots that segments were still on their way to. Most will have landed when the seal comes to them.
+    /// The slots that segments were sent to. Of those not known to have landed, most will have when the seal comes.
     pub in_flight: Range<Slot>,
 }
