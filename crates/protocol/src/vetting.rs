@@ -62,6 +62,11 @@ impl Vetting {
         has_room
     }
 
+    /// How many are under way.
+    pub fn look_ups(&self) -> usize {
+        self.unproven.values().filter(|found| found.is_none()).count()
+    }
+
     pub fn handle_present(&mut self, term: TermId) {
         if self.members.len() >= MAX_MEMBERS {
             self.members.clear();

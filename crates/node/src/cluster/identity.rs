@@ -14,6 +14,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{TermId, keys};
@@ -23,15 +24,22 @@ use tokio::sync::Notify;
 use super::Cluster;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::until;
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
 /// A node is told of its term's seal, so it answers to its last few terms and not only the newest.
 const OWN_TERMS_KEPT: usize = 4;
+/// With more look-ups under way than this, many nodes are joining, and one listing finds them all.
+const LOOK_UPS_APART: usize = 3;
+const LISTING_GAP: Duration = Duration::from_millis(250);
+/// A fault of listings alone must not keep members apart.
+const LISTING_LIMIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Identities {
     known: Mutex<Known>,
     changed: Notify,
+    /// When the last listing for look-ups was sent. It is held while one is under way.
+    listed_at: tokio::sync::Mutex<Instant>,
 }
 
 #[derive(Default)]
@@ -88,8 +96,36 @@ pub(super) async fn settled_standing(cluster: &Arc<Cluster>, term: TermId) -> St
     cluster.tasks.within(cluster.config.patience, settled).await.unwrap_or(Standing::Pending)
 }
 
+/// A term that is listed among the members is in our bucket, so it needs no look-up afterwards.
+pub(super) async fn list_members(cluster: &Cluster) -> Vec<TermId> {
+    let keys = cluster.store.list(Purpose::Lease, keys::MEMBERS, None).await;
+    let listed = Vec::from_iter(keys.iter().filter_map(|key| keys::term_of_member(key)));
+    let mut known = cluster.identities.known.lock();
+    listed.iter().for_each(|&term| known.others.handle_present(term));
+    drop(known);
+    cluster.identities.changed.notify_waiters();
+    listed
+}
+
+/// Returns once a listing has ended that was sent after the call. Callers share it.
+async fn until_listed_afresh(cluster: &Cluster) {
+    let asked = cluster.tasks.now();
+    let mut listed_at = cluster.identities.listed_at.lock().await;
+    if *listed_at < asked {
+        cluster.tasks.sleep(*listed_at + LISTING_GAP - cluster.tasks.now()).await;
+        *listed_at = cluster.tasks.now();
+        list_members(cluster).await;
+    }
+}
+
 /// The record is not put in the roster, since its holder may not have joined yet.
 async fn look_up(cluster: Arc<Cluster>, term: TermId) {
+    if cluster.identities.known.lock().others.look_ups() > LOOK_UPS_APART {
+        cluster.tasks.within(LISTING_LIMIT, until_listed_afresh(&cluster)).await;
+        if cluster.identities.known.lock().others.is_member(term) {
+            return;
+        }
+    }
     if cluster.store.get(Purpose::Lease, &keys::term(term), None).await.is_some() {
         cluster.identities.known.lock().others.handle_present(term);
     } else {

@@ -1,42 +1,40 @@
-//! Finding out who is in the fleet, and whether this node is fit to be.
+//! Finding out who is in the fleet, and telling them of changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, join_all};
+use futures::future::join;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use roost_format::{
     Damage, FleetRecord, LATEST_VERSION, Member, PolicyRecord, Stored, TermId, TermRecord,
     TermState, keys,
 };
-use roost_protocol::health::PEERS_FOR_A_DECISION;
-use roost_protocol::padding;
 
 use super::Cluster;
 use super::envelope::ask;
-use super::messages::Message;
-use super::probe::{padded_ping, ping};
-use super::roster::Peer;
+use super::identity::list_members;
+use super::messages::{Message, OpenTerm};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::{Store, Written};
-use crate::world::{CallError, Condition, Runtime, Version};
+use crate::world::{Condition, Runtime, Version};
 
 /// Changes are announced. The listing is for when an announcement was missed.
 const LIST_EVERY: Duration = Duration::from_secs(5);
-/// A living node renews its record more often than this.
-const RENEWED_WITHIN: Duration = Duration::from_secs(6);
+/// No more records than this are read without first asking peers, which costs up to two more round trips.
+const READ_UNAIDED: usize = 32;
+/// Each takes a connection to the bucket.
+const READS_AT_ONCE: usize = 64;
+/// Some of those that are drawn may be dead, or of an earlier build.
+const INFORMANTS: usize = 4;
+/// An informant first looks the joiner up in the bucket.
+const INFORMANT_LIMIT: Duration = Duration::from_secs(1);
 const ANNOUNCEMENTS: usize = 12;
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
-const ANSWER_LIMIT: Duration = Duration::from_secs(2);
-/// A process begins to listen when the bucket has passed its probe, which seldom takes longer.
-const LISTENING_EXPECTED: Duration = Duration::from_secs(3);
-const LISTENING_TRIED_EVERY: Duration = Duration::from_millis(25);
 
 /// One open term's record in each round, so that no missed change to one stays missed for long.
 async fn read_in_turn(cluster: &Cluster, last_read: &mut TermId) {
@@ -49,14 +47,52 @@ async fn read_in_turn(cluster: &Cluster, last_read: &mut TermId) {
 }
 
 /// Returns the terms that are listed: those that are alive, and those that are not yet swept.
-pub(crate) async fn refresh(cluster: &Cluster) -> Vec<TermId> {
-    let listed = cluster.store.list(Purpose::Lease, keys::MEMBERS, None).await;
-    let listed: Vec<TermId> = listed.iter().filter_map(|key| keys::term_of_member(key)).collect();
-    let new = listed.iter().copied().filter(|&term| cluster.roster.record(term).is_none());
+pub(crate) async fn refresh(cluster: &Arc<Cluster>) -> Vec<TermId> {
+    let listed = list_members(cluster).await;
+    let is_unknown = |term: &TermId| cluster.roster.record(*term).is_none();
+    let unknown = || Vec::from_iter(listed.iter().copied().filter(is_unknown));
+    while unknown().len() > READ_UNAIDED && learn_from_peers(cluster, unknown()).await {}
     let open = cluster.roster.open_terms();
-    let gone = open.iter().map(|peer| peer.member.term).filter(|term| !listed.contains(term));
-    join_all(new.chain(gone).map(|term| cluster.read_term(term))).await;
+    let mut terms = Vec::from_iter(open.iter().map(|peer| peer.member.term));
+    terms.retain(|term| !listed.contains(term));
+    terms.extend(unknown());
+    let reads = Vec::from_iter(terms.into_iter().map(|term| cluster.read_term(term)));
+    stream::iter(reads).buffer_unordered(READS_AT_ONCE).count().await;
     listed
+}
+
+/// Reads a few of the `unknown` terms, and asks their holders about the others. Returns whether they knew any.
+///
+/// If every joiner read every record, a fleet that starts would cost the square of its size.
+async fn learn_from_peers(cluster: &Arc<Cluster>, mut unknown: Vec<TermId>) -> bool {
+    unknown.sort_by_cached_key(|_| cluster.tasks.random());
+    let (informants, others) = unknown.split_at(INFORMANTS);
+    let question = Message::OpenTerms(others.to_vec());
+    let inquire = async |&term: &TermId| {
+        let peer = cluster.peer(term).await?;
+        let answer = async {
+            cluster.identities.until_adopted().await;
+            ask::<Vec<OpenTerm>>(cluster, &peer.member, None, &question).await.ok()
+        };
+        let open = cluster.tasks.within(INFORMANT_LIMIT, answer).await??;
+        Some(open).filter(|open| !open.is_empty())
+    };
+    let answers: FuturesUnordered<_> = informants.iter().map(&inquire).collect();
+    let Some(open) = answers.filter_map(std::future::ready).next().await else { return false };
+    let mut asked_for = open.into_iter().filter(|it| others.contains(&it.member.term)).peekable();
+    let knew_any = asked_for.peek().is_some();
+    for OpenTerm { member, ring, zone } in asked_for {
+        cluster.roster.learn(TermRecord { zone, ..TermRecord::open(member, ring) });
+    }
+    knew_any
+}
+
+/// Those of `terms` that this node knows to be open.
+pub(crate) fn open_among(cluster: &Cluster, terms: &[TermId]) -> Vec<OpenTerm> {
+    let records = terms.iter().filter_map(|&term| cluster.roster.record(term));
+    let open = records.filter(|record| record.state == TermState::Open);
+    open.map(|it| OpenTerm { member: it.member.clone(), ring: it.ring, zone: it.zone.clone() })
+        .collect()
 }
 
 /// Tells everyone of a change to a term's record.
@@ -96,88 +132,8 @@ pub(crate) fn tell_all(cluster: &Arc<Cluster>, message: Message, also: Option<Me
     });
 }
 
-/// Why a node has no term.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Joiner {
-    JustStarted,
-    /// Its last was sealed as isolated, perhaps because only large messages did not reach it.
-    WasCutOff,
-    /// For any other reason. It is not tried with large messages, which may fail for all its peers too.
-    LostItsTerm,
-}
-
-/// Returns once most of the living nodes can reach this one. A node that is cut off would otherwise
-/// join, take databases, and be sealed, over and over.
-///
-/// A process that has just started gives the benefit of the doubt to addresses that refuse it. They
-/// are far likelier to be the dead of a fleet that is restarting, or the nodes of a fleet whose
-/// bucket was copied, than a firewall.
-pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, joiner: Joiner) {
-    let just_started = joiner == Joiner::JustStarted;
-    let mut last_changes = BTreeMap::new();
-    let mut may_be_early = just_started;
-    loop {
-        let mut peers = cluster.roster.open_terms();
-        peers.retain(|peer| peer.member.address != cluster.config.address);
-        let now = cluster.tasks.now();
-        let is_alive = |term| {
-            let Some(record) = cluster.roster.record(term) else { return false };
-            let last = last_changes.entry(term).or_insert((record.revision, now));
-            if last.0 != record.revision {
-                *last = (record.revision, now);
-            }
-            record.state == TermState::Open && now - last.1 < RENEWED_WITHIN
-        };
-        let alive = peers.iter().map(|peer| peer.member.term).map(is_alive);
-        // With this node, they make more than half.
-        let needed = alive.filter(|&alive| alive).count().div_ceil(2);
-
-        let is_vacant = |answer| matches!(answer, Err(CallError::Refused | CallError::Replaced));
-        let confirms = async |peer: &Member| {
-            ping(cluster, us, Some(peer)).await.is_ok()
-                || just_started && is_vacant(ping(cluster, peer, None).await)
-        };
-        let answers: FuturesUnordered<_> =
-            peers.iter().map(|peer| confirms(&peer.member)).collect();
-        let confirmed = answers.filter(|&yes| std::future::ready(yes)).take(needed).count();
-        if cluster.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed)
-            && (joiner != Joiner::WasCutOff
-                || needed == 0
-                || do_large_messages_pass(cluster, us, &peers).await)
-        {
-            // While this node was cut off it found everyone unreachable, and it has not probed since.
-            peers.iter().for_each(|peer| peer.unreachable.store(false, Ordering::Relaxed));
-            return;
-        }
-        if std::mem::take(&mut may_be_early) {
-            cluster.tasks.within(LISTENING_EXPECTED, until_listening(cluster, us)).await;
-            continue;
-        }
-        tracing::warn!("most of the fleet cannot reach this node, so it takes no databases");
-        cluster.tasks.sleep_about(ANSWER_LIMIT / 2).await;
-        join_all(peers.iter().map(|peer| cluster.read_term(peer.member.term))).await;
-        refresh(cluster).await;
-    }
-}
-
-async fn do_large_messages_pass(cluster: &Arc<Cluster>, us: &Member, peers: &[Arc<Peer>]) -> bool {
-    let mut relays = Vec::from_iter(peers.iter().map(|peer| &peer.member));
-    relays.sort_by_cached_key(|_| cluster.tasks.random());
-    let through = |relay| padded_ping(cluster, us, Some(relay), padding::MOST_BYTES);
-    let pongs: FuturesUnordered<_> =
-        relays.into_iter().take(PEERS_FOR_A_DECISION).map(through).collect();
-    let any_passes = pongs.any(|pong| std::future::ready(pong.is_ok()));
-    cluster.tasks.within(ANSWER_LIMIT, any_passes).await == Some(true)
-}
-
-async fn until_listening(cluster: &Arc<Cluster>, us: &Member) {
-    while ping(cluster, us, None).await.is_err() {
-        cluster.tasks.sleep(LISTENING_TRIED_EVERY).await;
-    }
-}
-
 /// Waits for the next round of listing, and makes it. Returns the terms that are listed.
-pub(crate) async fn next_listing(cluster: &Cluster, last_read: &mut TermId) -> Vec<TermId> {
+pub(crate) async fn next_listing(cluster: &Arc<Cluster>, last_read: &mut TermId) -> Vec<TermId> {
     cluster.tasks.sleep_about(LIST_EVERY).await;
     join(refresh(cluster), read_in_turn(cluster, last_read)).await.0
 }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use roost_engine::Caller;
 use roost_format::v1::FormerKey;
 use roost_format::{
-    Crash, DatabaseName, DatabaseRecord, PackRef, PartId, PlacementRecord, RequestKey, Rules, Slot,
-    Stored, Tenant, TermId, TermRecord,
+    Crash, DatabaseName, DatabaseRecord, Member, PackRef, PartId, PlacementRecord, RequestKey,
+    Ring, Rules, Slot, Stored, Tenant, TermId, TermRecord,
 };
 use roost_hrana::Endpoint;
 use roost_protocol::rebalance::Loads;
@@ -84,6 +84,16 @@ pub(crate) enum Message {
     /// Answered with how long ago you last heard from this term, if you have and know it to be open.
     /// A node asks about its own term to confirm a read.
     Silent(TermId),
+    /// Answered with an [`OpenTerm`] for each of these that you know to be open.
+    OpenTerms(Vec<TermId>),
+}
+
+/// What an open term's record held when it was first written.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct OpenTerm {
+    pub member: Member,
+    pub ring: Ring,
+    pub zone: Option<String>,
 }
 
 /// A record that has just been written, and its version in the bucket.

@@ -5,6 +5,7 @@ mod carrier;
 pub(crate) mod dialling;
 pub(crate) mod envelope;
 pub(crate) mod identity;
+pub(crate) mod joining;
 pub(crate) mod membership;
 pub(crate) mod messages;
 mod permits;

@@ -24,7 +24,7 @@ use super::Failover;
 use super::seal::Leads;
 use super::seal::seal;
 use crate::cluster::envelope::ask;
-use crate::cluster::membership::{Joiner, wait_until_reachable};
+use crate::cluster::joining::{Joiner, wait_until_reachable};
 use crate::cluster::messages::{Comparison, Message};
 use crate::cluster::roster::Peer;
 use crate::runtime::tasks::{unless, until};

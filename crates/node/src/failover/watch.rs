@@ -31,6 +31,9 @@ const ROUND: Duration = Duration::from_millis(250);
 const PING_EVERY: Duration = Duration::from_millis(400);
 /// Enough for a queue that is as long as a request may wait.
 const PINGS_AWAITED: usize = 50;
+/// A count probes every node, so a watcher first waits this long for each. In a large fleet, silence has
+/// convicted a dead peer before that, and a peer that was only slow has answered.
+const WAIT_PER_NODE_COUNTED: Duration = Duration::from_millis(6);
 const TELL_EVERY: Duration = Duration::from_secs(2);
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// A term in doubt has its record read this often, in case an announcement was missed.
@@ -190,12 +193,14 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     };
     let keep_counting = async {
         loop {
+            let wait = wait_before_a_count(watcher);
+            watcher.tasks.sleep(wait).await;
             if is_our_turn(watcher, peer, began) && suspicion.lock().is_unreachable() {
                 let count = is_outnumbered(watcher, peer, &tiebreak);
                 let (outnumbered, ()) = join(count, ask_who_hears(watcher, peer, &suspicion)).await;
                 suspicion.lock().handle_count(outnumbered);
             }
-            watcher.tasks.sleep(PING_EVERY).await;
+            watcher.tasks.sleep(PING_EVERY.saturating_sub(wait)).await;
         }
     };
     let keep_telling = async {
@@ -224,7 +229,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
                 let verdict = suspicion.lock().verdict(progress(), failover.config.lease);
                 match verdict {
                     Some(Reason::Refusing) if !refuses_alone(watcher, peer, &tiebreak).await => {
-                        watcher.tasks.sleep(PING_EVERY / 2).await;
+                        watcher.tasks.sleep(wait_before_a_count(watcher).max(PING_EVERY / 2)).await;
                     }
                     // With any other verdict the log has moved on since the last look.
                     Some(reason @ (Reason::Silent | Reason::Unleased)) => {
@@ -352,6 +357,12 @@ async fn listen_to_log(watcher: &Watcher, subject: TermId, suspicion: &Mutex<Sus
 async fn refuses_alone(watcher: &Watcher, peer: &Peer, tiebreak: &Mutex<Tiebreak>) -> bool {
     is_outnumbered(watcher, peer, tiebreak).await
         && matches!(probe(&watcher.failover.cluster, peer).await, Probe::Refused | Probe::Gone)
+}
+
+fn wait_before_a_count(watcher: &Watcher) -> Duration {
+    let nodes = watcher.failover.cluster.roster.view().ring.len() as u32;
+    // Three counts must leave time for a failover.
+    RANK_STEP.min(WAIT_PER_NODE_COUNTED * nodes)
 }
 
 /// Probes everyone, and says whether this node is on the larger side and `subject` on the other.

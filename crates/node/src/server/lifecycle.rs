@@ -9,8 +9,9 @@ use futures::future::join;
 use roost_format::Reason;
 
 use super::Server;
+use crate::cluster::joining::Joiner;
 use crate::cluster::membership;
-use crate::cluster::membership::{Joiner, Reserved};
+use crate::cluster::membership::Reserved;
 use crate::database::{Service, Term};
 use crate::failover;
 use crate::failover::{Failover, health};

@@ -10,7 +10,7 @@ use super::{Node, observe};
 use crate::cluster::envelope::{Envelope, Reply};
 use crate::cluster::messages::{Ending, Message, Pong};
 use crate::cluster::witness;
-use crate::cluster::{dialling, envelope, placement, probe};
+use crate::cluster::{dialling, envelope, membership, placement, probe};
 use crate::database::{self, Origin, handover};
 use crate::failover::health;
 use crate::runtime::tasks::unless;
@@ -116,6 +116,15 @@ impl Node {
             }
             Message::Silent(term) => {
                 Reply::of(&server.cluster.roster.silence_of(term, server.tasks.now()))
+            }
+            // A node without a term is told of no seal.
+            Message::OpenTerms(terms) => {
+                let terms = if server.service.term().is_some_and(|it| !it.tasks.has_ended()) {
+                    &terms[..]
+                } else {
+                    &[]
+                };
+                Reply::of(&membership::open_among(&server.cluster, terms))
             }
             Message::Relay { address, envelope } => {
                 let answer =

@@ -303,9 +303,8 @@ fn an_owner_that_is_cut_off_is_replaced_though_the_bucket_loses_replies() {
     });
 }
 
-/// A known issue: the newcomers first take the silent for a fleet that cannot reach them.
+/// The newcomers first take the silent for a fleet that cannot reach them.
 #[test]
-#[should_panic(expected = "the databases are back late")]
 fn a_fleet_that_falls_silent_is_soon_replaced_at_new_addresses_over_a_slow_route() {
     play(3, config(), async |stage| {
         stage.write_all(6, Manner::DOGGED).await;

@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::future::join;
 use roost_layout as layout;
 use roost_node::Config;
+use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
-use roost_sim::world::{BucketRequest, Machine};
+use roost_sim::world::{BucketRequest, Cut, Machine, Verb};
 
 use crate::stage::{Stage, config, play_seeds, seconds};
 
@@ -86,6 +87,39 @@ impl Event {
 fn config_for(nodes: usize) -> Config {
     let (bucket_writes_per_s, bucket_reads_per_s) = (45.0 * nodes as f64, 70.0 * nodes as f64);
     Config { bucket_writes_per_s, bucket_reads_per_s, sleep_after: seconds(600), ..config() }
+}
+
+/// That would be 60 reads for each node when all start, and 20 when a third die.
+#[test]
+fn no_node_reads_the_record_of_every_term_that_joins_or_dies() {
+    const NODES: usize = 60;
+    play_seeds(1, 0, config_for(NODES), async |stage| {
+        for (event, most_for_each_node) in [(Event::AllStart, 40), (Event::AThirdLosesPower, 5)] {
+            let requests = event.bill(&stage, NODES).await.requests;
+            let of_terms = |it: &&BucketRequest| layout::selects(layout::TERMS, &it.key);
+            let reads = requests.iter().filter(of_terms).filter(|it| it.verb == Verb::Get).count();
+            assert!(reads <= NODES * most_for_each_node, "{event:?}: {reads}");
+        }
+        assert_eq!(stage.times(Moment::SealBegun), NODES as u64 / 3);
+    });
+}
+
+/// The smaller side is sealed, and its juries must then keep most of it out.
+#[test]
+fn a_split_of_a_fleet_that_is_larger_than_a_jury_settles_on_the_larger_side() {
+    const NODES: usize = 24;
+    play_seeds(2, NODES, config_for(NODES), async |stage| {
+        stage.write_all(NODES, Manner::DOGGED).await;
+        let machines = stage.running();
+        let (larger, smaller) = machines.split_at(NODES * 3 / 4);
+        let split = stage.network.split(larger, smaller, Cut::Silent);
+        let manner = Manner { via: Some(larger[0]), ..Manner::DOGGED };
+        assert!(stage.keep_writing(NODES, seconds(25), manner).await < seconds(20));
+        assert_eq!(stage.times(Moment::SealBegun), smaller.len() as u64);
+        drop(split);
+        stage.until(|| stage.has_settled()).await;
+        stage.read_back(NODES).await;
+    });
 }
 
 #[test]

@@ -45,6 +45,9 @@ use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Instant, Network, Object};
 
 const READ_EVERY: Duration = Duration::from_secs(5);
+/// After reading because a term has ended, a node waits this long for each node of the fleet before it does so
+/// again. However many die, the fleet then makes no more than 200 such reads a second.
+const GAP_PER_NODE: Duration = Duration::from_millis(5);
 const FIRST_READ_EVERY: Duration = Duration::from_secs(1);
 /// A peer that has not answered by then reads the news from the bucket.
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
@@ -164,6 +167,10 @@ impl Policy {
             let meanwhile = join(self.ask_peers_for_rules(), self.keep_reading());
             unless(meanwhile, join(read, look_back)).await;
             self.confirm(asked);
+            if ended.is_some() {
+                let gap = READ_EVERY.min(GAP_PER_NODE * open.len() as u32);
+                tasks.sleep(asked + gap - tasks.now()).await;
+            }
         }
     }
 

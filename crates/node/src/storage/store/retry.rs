@@ -133,7 +133,9 @@ impl Store {
                     error = failed.and_then(Result::err);
                     cost.timeouts += u32::from(matches!(error, Some(BucketError::TimedOut)));
                     self.tasks.sleep_about(pause).await;
-                    pause = (pause * 2).min(longest_pause);
+                    // Even those back off once they have been refused for seconds, or they keep the bucket full.
+                    let backed_off = ((self.tasks.now() - since) / 16).min(LONGEST_PAUSE);
+                    pause = (pause * 2).min(longest_pause.max(backed_off));
                 }
                 None => {
                     probes_lost += probe.len() as u32;
