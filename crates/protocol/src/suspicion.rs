@@ -161,7 +161,9 @@ impl Suspicion {
 
     /// Returns the first sight of the newest segment.
     pub fn handle_look(&mut self, found: Sighting, asked: Reading, answered: Reading) -> Sighting {
-        self.seen.observe(found.newest, asked, answered);
+        // Silence runs from the read that found the segment, and not from the look's slowest read.
+        let progress = answered.progress.saturating_sub(answered.at - found.at).max(asked.progress);
+        self.seen.observe(found.newest, asked, Reading { at: found.at, progress, ..answered });
         let earlier = self.sighting.filter(|earlier| found.newest <= earlier.newest);
         *self.sighting.insert(earlier.unwrap_or(found))
     }

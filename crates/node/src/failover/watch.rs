@@ -174,8 +174,8 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let tiebreak = Tiebreak::new(watcher.id, subject, began);
     let is_padded = padding_for(&failover.cluster, peer) > 0;
     let tiebreak = Mutex::new(if is_padded { tiebreak.found_late() } else { tiebreak });
-    if let Some((found, seen)) = glimpse {
-        suspicion.lock().handle_look(found.sighting, seen, seen);
+    if let Some((found, [asked, answered])) = glimpse {
+        suspicion.lock().handle_look(found.sighting, asked, answered);
     }
     // Whoever answers at its address now, or was asked to take over, is the first in line.
     let line_opens = if first.is_over() { began + RANK_STEP } else { began };
@@ -317,8 +317,11 @@ async fn tell_watchers(watcher: &Watcher, subject: &Peer) {
 }
 
 /// Silence is counted from the first sight of a log's newest segment. So the first in line looks as
-/// soon as an answer is late, and does not wait for the probe to give up. Also returns when the look ended.
-async fn probe_and_glimpse(watcher: &Watcher, peer: &Peer) -> (Probe, Option<(Look, Reading)>) {
+/// soon as an answer is late, and does not wait for the probe to give up. Also returns when the look began and ended.
+async fn probe_and_glimpse(
+    watcher: &Watcher,
+    peer: &Peer,
+) -> (Probe, Option<(Look, [Reading; 2])>) {
     let (failover, subject) = (&watcher.failover, peer.member.term);
     let mut glimpse = None;
     let look_if_late = async {
@@ -331,8 +334,9 @@ async fn probe_and_glimpse(watcher: &Watcher, peer: &Peer) -> (Probe, Option<(Lo
             && is_among_first(watcher, 1, peer)
             && let Some(record) = failover.cluster.roster.record(subject)
         {
-            glimpse =
-                Some((look(&failover.cluster, &record, None).await, watcher.wal.log.progress()));
+            let asked = watcher.wal.log.progress();
+            let found = look(&failover.cluster, &record, None).await;
+            glimpse = Some((found, [asked, watcher.wal.log.progress()]));
         }
         std::future::pending::<()>().await;
     };
