@@ -42,6 +42,9 @@ When you add a file, add its line here.
 - [cannot-dial](cannot-dial.md): How a node knows that it, and not its peers, is the one that cannot connect.
 - [confirmed-reads](confirmed-reads.md): Beside its lease, a read needs a peer that knows of no seal.
 - [quick-seals](quick-seals.md): Fewer round trips to fence a dead node's log.
+- [takeover-steps](takeover-steps.md): A takeover, round trip by round trip, and the steps that were taken out.
+- [large-fleets](large-fleets.md): Joins, watching and deaths whose cost grows with the fleet, and not with its square.
+- [zones](zones.md): A node's first watcher is in another zone, and why its successors are not yet.
 - [claims-replay-the-log](claims-replay-the-log.md): A claim replays the old log at once, and inherits nothing.
 - [failover](failover.md): From the seal to the first reply, and restarts of the whole fleet.
 
