@@ -94,6 +94,8 @@ pub struct Suspicion {
     /// Since when, and how many counts in a row have found it outnumbered.
     unreachable: Option<(Instant, u32)>,
     sighting: Option<Sighting>,
+    /// How many looks have found a newer segment than the look before.
+    moves_seen: u32,
     /// By what the bucket holds. It judges a peer that does not answer.
     seen: Silence,
     /// By the peer's own answers. A peer whose writes land without its knowing can acknowledge nothing.
@@ -105,8 +107,8 @@ pub struct Suspicion {
 impl Suspicion {
     pub fn new(probe: Probe, now: Reading) -> Self {
         let (seen, reported) = Default::default();
-        let mut new =
-            Self { probe, unreachable: None, sighting: None, seen, reported, isolation: ISOLATION };
+        let (unreachable, sighting, moves_seen, isolation) = (None, None, 0, ISOLATION);
+        let mut new = Self { probe, unreachable, sighting, moves_seen, seen, reported, isolation };
         new.handle_probe(probe, now, now);
         new
     }
@@ -118,6 +120,11 @@ impl Suspicion {
         }
         let spell = self.unreachable.unwrap_or((answered.at, 0));
         self.unreachable = (probe == Probe::Unreachable).then_some(spell);
+    }
+
+    /// Whether its silence may decide. One move of its log may be a last write that was still in flight.
+    pub fn may_be_silent(&self) -> bool {
+        self.probe.is_answer() || self.moves_seen < 2
     }
 
     pub fn is_unreachable(&self) -> bool {
@@ -165,6 +172,7 @@ impl Suspicion {
         let progress = answered.progress.saturating_sub(answered.at - found.at).max(asked.progress);
         self.seen.observe(found.newest, asked, Reading { at: found.at, progress, ..answered });
         let earlier = self.sighting.filter(|earlier| found.newest <= earlier.newest);
+        self.moves_seen += u32::from(self.sighting.is_some() && earlier.is_none());
         *self.sighting.insert(earlier.unwrap_or(found))
     }
 

@@ -225,7 +225,9 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         loop {
             if is_our_turn(watcher, peer, line_opens) {
                 // The heartbeats of an idle log alone would make a coarse clock, which luck could decide.
-                watcher.wal.log.want_segment();
+                if suspicion.lock().may_be_silent() {
+                    watcher.wal.log.want_segment();
+                }
                 let verdict = suspicion.lock().verdict(progress(), failover.config.lease);
                 match verdict {
                     Some(Reason::Refusing) if !refuses_alone(watcher, peer, &tiebreak).await => {
