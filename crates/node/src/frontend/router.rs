@@ -29,7 +29,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const SLOW: Duration = Duration::from_secs(1);
 const SLOW_GUESS: Duration = Duration::from_millis(300);
 /// No attempt is begun with less time than this left, so that most requests that run out of time
-/// can be said not to have been executed.
+/// can be said not to have been executed. That cannot be said of one that is in doubt, so it tries to the end.
 const LAST_ATTEMPT: Duration = Duration::from_millis(1500);
 /// Calls are void this long before their client is told that the outcome is unknown.
 const VOID_EARLY: Duration = Duration::from_millis(250);
@@ -214,7 +214,8 @@ impl Journey<'_> {
                     }
                 }
             }
-            if self.frontend.tasks.now() + LAST_ATTEMPT > self.void_at + VOID_EARLY {
+            let reserve = if self.in_doubt.is_empty() { LAST_ATTEMPT } else { VOID_EARLY };
+            if self.frontend.tasks.now() + reserve > self.void_at + VOID_EARLY {
                 return Err(refusal.unwrap_or_else(unreachable_owner));
             }
             unless(roster_changed, self.frontend.tasks.sleep_about(pause)).await;
