@@ -37,7 +37,7 @@ pub(crate) struct Peer {
     pub padding: Mutex<Padding>,
     pub clock: Mutex<PeerClock>,
     pub throttle: Arc<Throttle>,
-    /// How far its log had come when it last answered a probe.
+    /// How far its log had come at the last probe or look. The next look begins there.
     pub landed_to: Mutex<Option<Slot>>,
     /// When a message or an answer of its last arrived.
     pub heard_at: Mutex<Option<Instant>>,

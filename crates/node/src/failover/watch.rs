@@ -241,7 +241,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
                     None => {}
                 }
                 if suspicion.lock().is_look_due(progress(), failover.config.lease) {
-                    leads = listen_to_log(watcher, subject, &suspicion).await;
+                    leads = listen_to_log(watcher, peer, &suspicion).await;
                     if verdict != suspicion.lock().verdict(progress(), failover.config.lease) {
                         continue;
                     }
@@ -347,14 +347,17 @@ async fn probe_and_glimpse(
 }
 
 /// Returns what would let a seal begin at once, should the log have stayed silent.
-async fn listen_to_log(watcher: &Watcher, subject: TermId, suspicion: &Mutex<Suspicion>) -> Leads {
-    let failover = &watcher.failover;
+async fn listen_to_log(watcher: &Watcher, peer: &Peer, suspicion: &Mutex<Suspicion>) -> Leads {
+    let (failover, subject) = (&watcher.failover, peer.member.term);
     let Some(record) = failover.cluster.roster.record(subject) else { return Leads::default() };
     let known = suspicion.lock().sighting().and_then(|sighting| sighting.newest);
     let asked = watcher.wal.log.progress();
     let (found, record) =
         join(look(&failover.cluster, &record, known), failover.cluster.read_term(subject)).await;
     let sighting = suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.progress());
+    if let Some(newest) = sighting.newest {
+        *peer.landed_to.lock() = Some(newest.next());
+    }
     Leads { record, look: Some(Look { sighting, ..found }), ..Leads::default() }
 }
 
