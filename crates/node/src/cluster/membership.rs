@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use roost_format::{
@@ -27,8 +27,8 @@ use crate::world::{Condition, Runtime, Version};
 const LIST_EVERY: Duration = Duration::from_secs(5);
 /// No more records than this are read without first asking peers, which costs up to two more round trips.
 const READ_UNAIDED: usize = 32;
-/// Each takes a connection to the bucket.
-const READS_AT_ONCE: usize = 64;
+/// Each takes a connection to the bucket, and a whole fleet may be starting.
+const READS_AT_ONCE: usize = 16;
 /// Some of those that are drawn may be dead, or of an earlier build.
 const INFORMANTS: usize = 4;
 /// An informant first looks the joiner up in the bucket.
@@ -53,11 +53,16 @@ pub(crate) async fn refresh(cluster: &Arc<Cluster>) -> Vec<TermId> {
     let unknown = || Vec::from_iter(listed.iter().copied().filter(is_unknown));
     while unknown().len() > READ_UNAIDED && learn_from_peers(cluster, unknown()).await {}
     let open = cluster.roster.open_terms();
-    let mut terms = Vec::from_iter(open.iter().map(|peer| peer.member.term));
-    terms.retain(|term| !listed.contains(term));
-    terms.extend(unknown());
-    let reads = Vec::from_iter(terms.into_iter().map(|term| cluster.read_term(term)));
-    stream::iter(reads).buffer_unordered(READS_AT_ONCE).count().await;
+    let gone = open.iter().map(|peer| peer.member.term).filter(|term| !listed.contains(term));
+    // A term may be announced while it waits for its turn.
+    let read_if_unknown = async |term| {
+        if is_unknown(&term) {
+            cluster.read_term(term).await;
+        }
+    };
+    let reads = Vec::from_iter(unknown().into_iter().map(&read_if_unknown));
+    let new = stream::iter(reads).buffer_unordered(READS_AT_ONCE).count();
+    join(new, join_all(gone.map(|term| cluster.read_term(term)))).await;
     listed
 }
 
