@@ -1,0 +1,54 @@
+# Joins, watching and deaths in a large fleet
+
+## The problem
+
+`many-nodes` did not form: 300 nodes were not ready in 90 s. Every node computes homes for itself, so each must hear of each join and death, and one message to every node is the floor. Much more than that grew with the square of the fleet, or fed on itself.
+
+## What was changed
+
+| it was | it is |
+|---|---|
+| A joiner read every term's record. | With over 32 unknown it reads four, and asks their holders about the rest. An earlier build does not answer that, and then it reads them, sixteen at a time. |
+| It asked every node to ping it, and on failure read every record again, each second. | It asks a jury of fifteen, and reads only theirs again, up to 4 s apart. |
+| Every node read a joiner's record, to see that it shares the bucket. | A listing of `members/` shows that for all of them. A node with over three look-ups under way lists instead. |
+| Every node read each step of each seal, while up to four were under way. | It [believes the sealer](takeover-steps.md#the-sealers-word). |
+| Each suspect had its watcher probe the whole fleet at once, and again every 0.4 s. | It first waits 6 ms for each node. Among 300, silence has convicted a dead peer by then, and a slow one has answered. |
+| Each death had every node read `policy` and list `rules/`. | After one such read a node waits 5 ms for each node. |
+| Each round of pings counted every node's rank for every other. | The line is walked from its subject, and only as far as the third. |
+| A refused read of a record or a log was repeated within 120 ms for ever. | After 2 s the pause grows, to 1 s. |
+
+A jury is a sample. If a third of a large fleet is split off, about 9% of that side's joiners have a jury that lets them in, and each costs one more failover. A jury drawn anew for each attempt would let every one in, sooner or later.
+The watchers' count is no sample, since a wrong one seals a node that is serving.
+
+## Counts
+
+`NODES=300 cargo test -p roost-sim --test scenarios -- --ignored --nocapture measure_what_each_event_costs`, one seed, with two databases for each node. Requests to the bucket in the ten seconds from each event, before and after:
+
+| nodes | 20 | 80 | 300 |
+|---|---|---|---|
+| nothing happens | 581, 589 | 2,347, 2,320 | 8,779, 8,633 |
+| all start | 1,422, 1,410 | 10,441, 6,469 | **105,186, 24,510** |
+| one joins | 652, 651 | 2,458, 2,347 | 9,178, 8,781 |
+| one is killed | 776, 744 | 2,730, 2,566 | 9,651, 8,981 |
+| a third are killed | 1,943, 1,727 | 10,493, 6,370 | 39,939, 23,822 |
+| that third joins again | 906, 951 | 6,851, 4,823 | 70,915, 27,708 |
+| a third lose power | 1,808, 1,832 | 10,648, 7,008 | 44,273, 25,185 |
+| the other two thirds restart at once | 3,714, 4,381 | 32,174, 27,299 | not finished, 180,096 |
+
+When all start, a node makes 71, 81 and 82 requests at the three sizes, where it made 71, 131 and 351. When a third of 300 lose power, messages between nodes fell from 209,000 to 98,000, of which about 24,000 are the usual pings.
+The changes were measured together, and before the last few of [takeover-steps](takeover-steps.md) and the limit of sixteen reads.
+
+**The cost.** A hundred nodes that join at once take 1.9 s where they took 0.7, on a simulated bucket with no limit: asking an informant is two more round trips, and a listing may wait 250 ms. One join is as quick as before.
+Among 300 nodes, one that is cut off from its peers alone is sealed about 4 s later, on paper.
+
+## Real nodes
+
+**`many-nodes` still does not form,** on twelve cores. 294 of the 300 had joined within 8 s. From the third second on the test bucket stopped answering many nodes, its queue of connections overflowed, and after 25 s peers began to seal those that landed nothing.
+The bucket had 20,000 descriptors, 66 for each node, and 90,000 TLS handshakes between nodes fell in the same seconds. We did not separate the two. A joiner could then have 64 reads in flight, which is why it now has sixteen; that was not run at 300.
+
+## What is left
+
+- **A restart of the whole fleet is still quadratic.** No peer is there to ask, so each joiner reads every dead term. So does any joiner read each sealed term until its sweep, six minutes later. [format-4.md](format-4.md#zones-and-large-fleets) has a roster for both.
+- **Every pair of nodes opens two connections,** at the first announcement. Passing announcements along a tree would put that off until a request needs one.
+- **A stall makes a node open more connections,** for copies, segments and trials. Nothing bounds their sum, and on a store that is short of connections that feeds on itself.
+- Every successor reads the index of each pack of each dead node that it inherits from.
