@@ -38,7 +38,7 @@ It now takes 1,024 full streams to fill the window, which a tenant's waiting imp
 
 So it mends only the first, which a proxy stops as soon as it hears of the reset, and it adds work to every request. It was undone. In the second the memory is really held. Only a reset of that stream would spare the others,
 and the library does not say which stream a body is of. In the last the library itself ends the connection, after 100.
-`the_empty_frames_of_one_request_end_no_connection_that_others_share`, in `full_memory.rs`, shows that and is expected to fail. The library's limit is a constant, so only taking such frames out of the bytes that it reads would mend it. That was not built.
+`the_empty_frames_of_one_request_end_no_connection_that_others_share`, in `full_memory.rs`, showed that. The library's limit is a constant, so [the sieve](../one-way-in.md#the-sieve) now takes such frames out of the bytes that it reads, and the test passes.
 
 **Attacked again,** with a calm client on one HTTP/2 connection to a node of 512 MiB. It sent 60,000 requests in frames of 16 bytes, 50 at a time, and three imports of 100 MB, two of them in frames of 1 KiB and beside those requests.
 All got 200. The charge went from 189 to 263 KiB, and was all given back when the connection closed. Streams that are reset during a transfer were not tried.

@@ -15,21 +15,14 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
+use super::frames::{
+    ACK, CONTINUATION, DATA, END_HEADERS, END_STREAM, Frames, HEADERS, Header, PREFACE,
+    PUSH_PROMISE, SETTINGS,
+};
 use super::tls;
 use crate::base::connections::{Connection, Held};
 use crate::base::limits::{HEAD_BYTES, MAX_STREAMS};
 
-pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-const FRAME_HEADER_BYTES: usize = 9;
-const DATA: u8 = 0;
-const HEADERS: u8 = 1;
-pub const RST_STREAM: u8 = 3;
-const SETTINGS: u8 = 4;
-const PUSH_PROMISE: u8 = 5;
-const CONTINUATION: u8 = 9;
-const ACK: u8 = 1;
-const END_STREAM: u8 = 1;
-const END_HEADERS: u8 = 4;
 /// A head that begins with this sets the size of the table of headers to nothing.
 const EMPTY_THE_TABLE: u8 = 0x20;
 
@@ -145,6 +138,11 @@ impl Meter {
         self.0.lock().resets.count(Instant::now());
     }
 
+    /// Whether a head may yet change what later ones mean.
+    pub fn has_table(&self) -> bool {
+        self.0.lock().table != Table::Gone
+    }
+
     /// Runs the user of the [`Metered`] stream.
     pub async fn drive<T>(&self, user: impl Future<Output = T>) -> T {
         let mut user = pin!(user);
@@ -170,7 +168,7 @@ impl State {
             return;
         }
         self.round.read_bytes += rest.len();
-        self.incoming.scan(rest, |Frame { kind, flags, first_byte }| {
+        self.incoming.scan(rest, |Header { kind, flags, .. }, first_byte| {
             self.round.frames += 1;
             let is_mid_body = kind == DATA && flags & END_STREAM == 0 && first_byte.is_some();
             self.queued_frames += usize::from(is_mid_body);
@@ -246,68 +244,6 @@ impl State {
     }
 }
 
-pub struct Frame {
-    pub kind: u8,
-    flags: u8,
-    /// Of its payload.
-    first_byte: Option<u8>,
-}
-
-/// Finds where frames end, in bytes that come in any pieces.
-#[derive(Clone, Copy, Default)]
-pub struct Frames {
-    /// Of the present frame: its header, and one more byte.
-    start: [u8; FRAME_HEADER_BYTES + 1],
-    seen_bytes: usize,
-}
-
-impl Frames {
-    /// Passes over as much of `bytes` as belongs to the present frame, and returns that if it has ended.
-    fn advance(&mut self, bytes: &mut &[u8]) -> Option<Frame> {
-        if let Some(start) = self.start.get_mut(self.seen_bytes..) {
-            let len = start.len().min(bytes.len());
-            start[..len].copy_from_slice(&bytes[..len]);
-        }
-        // Until the header is whole its length may be wrong, but is then more than has come.
-        let [high, middle, low, kind, flags, .., first_byte] = self.start;
-        let payload_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
-        let left = FRAME_HEADER_BYTES + payload_bytes - self.seen_bytes;
-        let taken = left.min(bytes.len());
-        *bytes = &bytes[taken..];
-        self.seen_bytes = if taken == left { 0 } else { self.seen_bytes + taken };
-        let first_byte = (payload_bytes > 0).then_some(first_byte);
-        (taken == left).then_some(Frame { kind, flags, first_byte })
-    }
-
-    fn scan(&mut self, mut bytes: &[u8], mut ended: impl FnMut(Frame)) {
-        while !bytes.is_empty() {
-            self.advance(&mut bytes).into_iter().for_each(&mut ended);
-        }
-    }
-
-    /// Scans the first `len` bytes of `slices`.
-    pub fn scan_written(
-        &mut self,
-        slices: &[IoSlice<'_>],
-        mut len: usize,
-        mut ended: impl FnMut(Frame),
-    ) {
-        for slice in slices {
-            let sent = &slice[..len.min(slice.len())];
-            len -= sent.len();
-            self.scan(sent, &mut ended);
-        }
-    }
-
-    /// Where frames would begin in `bytes`, if those came next.
-    pub fn starts_in(mut self, bytes: &[u8]) -> impl Iterator<Item = usize> {
-        let mut rest = bytes;
-        let first = (self.seen_bytes == 0).then_some(0);
-        let next = move || self.advance(&mut rest).map(|_| bytes.len() - rest.len());
-        first.into_iter().chain(std::iter::from_fn(next))
-    }
-}
-
 /// A connection that tells its [`Meter`] what passes.
 pub struct Metered<S>(pub S, pub Meter);
 
@@ -367,6 +303,7 @@ mod tests {
     use roost_protocol::scheduler::memory::{Ledger, Use};
 
     use super::*;
+    use crate::accept::frames::RST_STREAM;
     use crate::base::connections::tests::connections;
 
     fn frame(kind: u8, flags: u8, len: u16) -> Vec<u8> {

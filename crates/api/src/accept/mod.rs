@@ -6,9 +6,11 @@
 //! process is closed, because nothing tells how old its bytes are.
 
 mod cork;
+mod frames;
 mod http2;
 mod read_buffer;
 mod refusals;
 pub mod server;
+mod sieve;
 pub mod tls;
 mod turns;

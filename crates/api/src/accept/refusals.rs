@@ -3,9 +3,11 @@
 //! Keeping a request for some seconds costs several times what reading it did, since all that belongs to
 //! it has left the processor's caches when it is dropped. So the library refuses a
 //! [surplus](roost_protocol::scheduler::shedding) request at once and drops it, and only the 13 bytes that say so wait here.
+//! This also runs the connection's [`Sieve`], which refuses requests that the library never sees.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -15,59 +17,84 @@ use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::http2::{Frame, Frames, Meter, RST_STREAM};
+use super::frames::{ControlFrame, Frames, HEADERS, Header, RST_STREAM, refusal};
+use super::http2::Meter;
+use super::sieve::{Flood, Sieve};
 use crate::base::connections::{Connection, Held};
 use crate::base::limits::MAX_STREAMS;
 
-/// RST_STREAM with REFUSED_STREAM, by which a client knows that its request was never begun.
-type Refusal = [u8; 13];
+/// What is read at once while a flood is sifted. Otherwise it is what the library has room for.
+const READ_BYTES: usize = 64 << 10;
 /// Those that come due within this time are sent together.
 const STEP: Duration = Duration::from_millis(50);
 
-fn refusal_at_start(bytes: &[u8]) -> Option<Refusal> {
-    bytes.first_chunk().copied().filter(|it| matches!(it, [0, 0, 4, 3, 0, _, _, _, _, 0, 0, 0, 7]))
+/// The stream, if `bytes` begin with its refusal.
+fn refused_at_start(bytes: &[u8]) -> Option<u32> {
+    Header::parse(bytes).map(|it| it.stream).filter(|&stream| bytes.starts_with(&refusal(stream)))
 }
 
 /// An HTTP/2 connection. Its user must flush it whenever it is woken, and only between two frames.
 pub struct SlowToRefuse<S> {
     stream: S,
     frames: Frames,
-    /// Each with when it is due.
-    waiting: VecDeque<(Instant, Refusal)>,
-    /// Of the first. Nothing else may be written until the rest is.
-    sent_bytes: usize,
+    /// The streams that the library has refused, each with when its client is to be told.
+    waiting: VecDeque<(Instant, u32)>,
+    /// A frame of our own, and how much of it is sent. Nothing else may be written until the rest is.
+    sending: Option<(ControlFrame, usize)>,
+    sieve: Sieve,
+    /// What has been read, and is too little for the sieve.
+    unsifted: Vec<u8>,
+    /// What has passed it, and was too much for the library.
+    sifted: VecDeque<u8>,
     timer: Option<Pin<Box<Sleep>>>,
     held: Held,
     meter: Meter,
 }
 
-impl<S: AsyncWrite + Unpin> SlowToRefuse<S> {
-    pub fn new(stream: S, connection: &Arc<Connection>, meter: Meter) -> Self {
-        let (frames, waiting, sent_bytes, timer) = Default::default();
-        Self { stream, frames, waiting, sent_bytes, timer, held: connection.hold(0), meter }
+impl<S> SlowToRefuse<S> {
+    pub fn new(stream: S, connection: &Arc<Connection>, meter: Meter, flood: Arc<Flood>) -> Self {
+        let (frames, waiting, sending, unsifted, sifted, timer) = Default::default();
+        let (sieve, held) = (Sieve::new(flood), connection.hold(0));
+        Self { stream, frames, waiting, sending, sieve, unsifted, sifted, timer, held, meter }
     }
 
     fn charge(&mut self) {
-        self.held.resize(self.waiting.capacity() * size_of::<(Instant, Refusal)>());
+        if self.waiting.is_empty() {
+            self.waiting = VecDeque::new();
+        }
+        if self.sifted.is_empty() {
+            self.sifted = VecDeque::new();
+        }
+        let waiting_bytes = self.waiting.capacity() * size_of::<(Instant, u32)>();
+        self.held.resize(waiting_bytes + self.sifted.capacity() + self.sieve.held_bytes());
     }
+}
 
-    /// Sends the rest of one that has been begun, and those that `are_due`.
-    fn poll_send(
-        &mut self,
-        context: &mut Context<'_>,
-        are_due: impl Fn(Instant) -> bool,
-    ) -> Poll<io::Result<()>> {
-        while let Some((due, refusal)) = self.waiting.front()
-            && (self.sent_bytes > 0 || are_due(*due))
-        {
-            let rest = &refusal[self.sent_bytes..];
-            match ready!(Pin::new(&mut self.stream).poll_write(context, rest))? {
+impl<S: AsyncWrite + Unpin> SlowToRefuse<S> {
+    fn poll_send_rest(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while let Some((frame, sent_bytes)) = &mut self.sending {
+            match ready!(Pin::new(&mut self.stream).poll_write(context, &frame[*sent_bytes..]))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                sent if sent < rest.len() => self.sent_bytes += sent,
-                _ => (self.sent_bytes, _) = (0, self.waiting.pop_front()),
+                sent if *sent_bytes + sent < frame.len() => *sent_bytes += sent,
+                _ => self.sending = None,
             }
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn poll_send(
+        &mut self,
+        context: &mut Context<'_>,
+        is_due: impl Fn(Instant) -> bool,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.poll_send_rest(context))?;
+            let refused = self.waiting.pop_front_if(|(due, _)| is_due(*due));
+            let next =
+                refused.map(|(_, it)| refusal(it)).or_else(|| self.sieve.next_frame(&is_due));
+            let Some(frame) = next else { return Poll::Ready(Ok(())) };
+            self.sending = Some((frame, 0));
+        }
     }
 }
 
@@ -86,27 +113,29 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for SlowToRefuse<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.poll_send(context, |_| false))?;
+        ready!(self.poll_send_rest(context))?;
         let first = slices.first().map_or(&[][..], |slice| slice);
         let has_room = self.waiting.len() < MAX_STREAMS as usize;
         let next = (self.frames.starts_in(first).take_while(|_| has_room))
-            .find_map(|at| Some((at, refusal_at_start(&first[at..])?)));
+            .find_map(|at| Some((at, refused_at_start(&first[at..])?)));
         let slices = match next {
-            Some((0, refusal)) => {
-                self.waiting.push_back((Instant::now() + SURPLUS_HELD, refusal));
+            Some((0, stream)) => {
+                let now = Instant::now();
+                self.waiting.push_back((now + SURPLUS_HELD, stream));
+                self.sieve.handle_wasted(stream, now);
                 self.charge();
                 self.meter.count_reset();
-                return Poll::Ready(Ok(refusal.len()));
+                return Poll::Ready(Ok(size_of::<ControlFrame>()));
             }
             Some((at, _)) => &[IoSlice::new(&first[..at])],
             None => slices,
         };
         let sent = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        let Self { frames, meter, .. } = &mut *self;
-        frames.scan_written(slices, sent, |Frame { kind, .. }| {
-            if kind == RST_STREAM {
-                meter.count_reset();
-            }
+        let Self { frames, meter, sieve, .. } = &mut *self;
+        frames.scan_written(slices, sent, |Header { kind, stream, .. }| match kind {
+            RST_STREAM => meter.count_reset(),
+            HEADERS => sieve.handle_answered(stream),
+            _ => {}
         });
         Poll::Ready(Ok(sent))
     }
@@ -116,12 +145,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for SlowToRefuse<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while !self.waiting.is_empty() {
-            let now = Instant::now();
-            ready!(self.poll_send(context, |due| due <= now))?;
-            let Some(&(due, _)) = self.waiting.front() else {
-                (self.waiting, self.timer) = Default::default();
-                self.charge();
+        loop {
+            ready!(self.poll_send(context, |due| due <= Instant::now()))?;
+            let dues = [self.waiting.front().map(|&(due, _)| due), self.sieve.next_due()];
+            let Some(due) = dues.into_iter().flatten().min() else {
+                self.timer = None;
                 break;
             };
             let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(due + STEP)));
@@ -130,6 +158,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for SlowToRefuse<S> {
             }
             self.timer = None;
         }
+        self.charge();
         Pin::new(&mut self.stream).poll_flush(context)
     }
 
@@ -145,7 +174,30 @@ impl<S: AsyncRead + Unpin> AsyncRead for SlowToRefuse<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let (this, before) = (&mut *self, buffer.filled().len());
+        let len = this.sifted.len().min(buffer.remaining());
+        buffer.put_slice(&this.sifted.make_contiguous()[..len]);
+        this.sifted.drain(..len);
+        while buffer.filled().len() == before && buffer.remaining() > 0 {
+            let (kept, has_table) = (this.unsifted.len(), this.meter.has_table());
+            let wanted =
+                if this.sieve.is_sifting() { READ_BYTES } else { kept + buffer.remaining() };
+            let mut space = [const { MaybeUninit::uninit() }; READ_BYTES];
+            let mut read = ReadBuf::uninit(&mut space[..wanted.min(READ_BYTES)]);
+            read.put_slice(&this.unsifted);
+            ready!(Pin::new(&mut this.stream).poll_read(context, &mut read))?;
+            if read.filled().len() == kept {
+                break;
+            }
+            let left = this.sieve.sift(read.filled(), has_table, |part| {
+                let (taken, rest) = part.split_at(part.len().min(buffer.remaining()));
+                buffer.put_slice(taken);
+                this.sifted.extend(rest);
+            });
+            this.unsifted = left.to_vec();
+            this.charge();
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -170,7 +222,12 @@ mod tests {
             let (ledger, up, down) = (Ledger::new(1 << 30), duplex(1 << 20), duplex(width));
             let (near, far) = (join(up.0, down.0), join(down.1, up.1));
             let open = connections(&ledger, 10)();
-            let near = TokioIo::new(SlowToRefuse::new(near, &open, Meter::new(&open, false)));
+            let near = TokioIo::new(SlowToRefuse::new(
+                near,
+                &open,
+                Meter::new(&open, false),
+                Flood::new(1),
+            ));
             let service = service_fn(move |request: Request<_>| async move {
                 match request.uri().path() {
                     "/calm" => Ok(Response::new(lookalike.repeat(repeats))),

@@ -22,9 +22,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::cork::Corked;
-use super::http2::{Meter, Metered, PREFACE};
+use super::frames::PREFACE;
+use super::http2::{Meter, Metered};
 use super::read_buffer::{Counted, ReadBuffer};
 use super::refusals::SlowToRefuse;
+use super::sieve::Flood;
 use super::tls::{Stream, Tls};
 use super::turns::{Executor, Turns};
 use crate::authorize::authorizer::Authorizer;
@@ -125,7 +127,7 @@ async fn accept(
     let account = Account::own(&"read-buffers".parse().expect("a valid name"));
     let memory = authorizer.node.memory().holder(&account);
     let connections = Connections::new(listener.max_connections(), memory);
-    let turns = Turns::new(threads());
+    let (turns, flood) = (Turns::new(threads()), Flood::new(threads()));
     let generation_after = |pauses| Generation { pauses, closing: closing.child_token() };
     let mut generation = generation_after(authorizer.node.pauses());
     let (mut last_pauses, mut taken_since) = (generation.pauses, 0);
@@ -160,6 +162,7 @@ async fn accept(
             connection: connections.add(from.ip(), generation.pauses),
             authorizer: authorizer.clone(),
             turns: turns.clone(),
+            flood: flood.clone(),
             // A token of its own, because every poll of a token takes that token's lock.
             closing: generation.closing.child_token(),
         };
@@ -181,6 +184,7 @@ struct Client {
     connection: Arc<Connection>,
     authorizer: Arc<Authorizer>,
     turns: Arc<Turns>,
+    flood: Arc<Flood>,
     closing: CancellationToken,
 }
 
@@ -255,8 +259,8 @@ impl Client {
         let stream = tokio::io::join(Cursor::new(start).chain(socket.clone()), socket.clone());
         if is_http2 {
             let builder = http2_builder(Executor(self.turns.clone(), connection.clone()));
-            let stream = TokioIo::new(SlowToRefuse::new(stream, connection, meter.clone()));
-            let http = pin!(builder.serve_connection(stream, service));
+            let stream = SlowToRefuse::new(stream, connection, meter.clone(), self.flood.clone());
+            let http = pin!(builder.serve_connection(TokioIo::new(stream), service));
             drive(&socket, http, stop, |http| http.graceful_shutdown()).await;
         } else {
             let mut builder = http1::Builder::new();

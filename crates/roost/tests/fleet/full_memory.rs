@@ -208,7 +208,6 @@ async fn only_so_many_refused_heads_wait_on_a_connection_that_others_share() {
 
 /// journal/bugs/waiting_bodies_fill_the_window.md
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the whole connection is ended")]
 async fn the_empty_frames_of_one_request_end_no_connection_that_others_share() {
     let [data, headers, settings, ping, go_away] = [0, 1, 4, 6, 7];
     let frame = |kind: u8, flags: u8, stream: u8, payload: &[u8]| {
