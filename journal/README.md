@@ -69,7 +69,7 @@ When you add a file, add its line here.
 - [scheduler](scheduler.md): One principle in place of many limiters: what that removed, what it cost, and the regression that it hid.
 - [cpu-queue](cpu-queue.md): Every slice of SQL takes its turn in one fair queue, and a backlog waits where it entered the fleet.
 - [overload](overload.md): An overloaded node makes work wait before it refuses it.
-- [one-way-in](one-way-in.md): Every point at which a commit can wait, overload in the simulator, and a design for one queue at the owner.
+- [one-way-in](one-way-in.md): Every point at which a commit can wait, three lanes in place of two windows and a shedder, and a sieve for hopeless retries.
 - [placement-by-load](placement-by-load.md): Busy nodes assign homes in one record, and hand databases over warm.
 - [memory](memory.md): One ledger of memory by tenant, what it replaced, and the margin that it needs.
 - [bucket-queues](bucket-queues.md): One fair queue each for the bucket's writes, reads and bytes.

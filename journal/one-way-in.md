@@ -1,6 +1,7 @@
 # One way in
 
-**Status:** the groundwork is built: `api` is in stages, and shedding runs in the simulator. [The design](#the-design) is on paper only.
+**Status:** [three lanes](#three-lanes) have replaced the two windows and the shedder's places, and [a sieve](#the-sieve) skips hopeless retries. [One queue at the owner](#the-design) is on paper only.
+The list, the seven mechanisms and the simulator's figures describe the path before that.
 
 ## The problem
 
@@ -118,9 +119,70 @@ At three times for 20 s, with attempts of 1 s, goodput falls to nothing. What fo
 
 Both scenarios use the row in bold. It is nearest to a real node, where holding an attempt costs 20 to 50 µs and a commit 220 to 350.
 It also leaves a better design a chance: at the peak there are 30 attempts for each commit of capacity, so at 1/12 merely reading them would take 2.5 threads.
-The second scenario is an expected failure. Readings of 400 µs were of no use: the measured capacity then came out a fifth below the goodput.
+The second scenario failed until the lanes came. Readings of 400 µs were of no use: the measured capacity then came out a fifth below the goodput.
+
+## Three lanes
+
+Reading the old code for why it failed gave three causes, and none needed a new message. So we built the smaller thing first (`protocol/scheduler/cpu/window.rs`).
+
+1. A crowd was recognised only after half a second of long waits, by two moving averages. Clients with short attempts had left by then.
+2. Held calls went oldest first until the oldest was 1 s old. With attempts of 1 s none ever is, so each had its place just as its client left.
+3. Shedding needed a throttled account, and a crowd has none.
+
+Now a call travels in one of three lanes, and each lane is open or a window by one rule. [The manual](../docs/scheduler.md#cpu) has it. What a lane holds is the measure for shedding, so the shedder has no table.
+Old owners need no change, since a door reads only `Feedback::waited`. Each step below was judged by the simulator's scenarios, and is added to those above it.
+
+| step | what it gained | what still failed |
+|---|---|---|
+| the lanes; newest first once clients leave; an overloaded owner sends back after 300 ms (not tried apart) | The fleet recovers from three times its capacity. | A neighbour of 60 busy tenants waited 402 ms, of 200 allowed. A crowd with attempts of 0.6 s got its owner sealed. |
+| a held call changes lane when its account turns out busy; a call that is given up narrows its window | The neighbour waited 205 ms. | Both. |
+| a call that is given up also counts in an open lane, if the owner has answered nobody since | The crowd is worked off. Its waits were probably in the owner's runtime, where nothing measures them. | The neighbour. A trace showed the calm lane narrowed for six seconds, while 60 tenants were marked one by one at each of four doors. |
+| an account's second held call leaves the calm lane; 16 strikes in place of 8, which alone had passed too | The neighbour passes on every seed. | A patient call lost its turn when it changed lane. It now stays. |
+
+Weighed and not built: counting every call that is given up. Calls that wait for a claim are given up too, and a narrow window would then hold back a failover's claims.
+Adding the runtime's lag to every reported wait would let one tenant's flood of heads narrow the calm lane.
+
+## The sieve
+
+On real nodes the lanes alone did not end an overload of small commits. At three times capacity for 20 s a node gets up to 40 attempts for each commit that it could make, and refusing one costs about a twentieth of a commit.
+A profile of the collapse showed a second cause. When the lab's HTTP/2 library is behind, it opens streams before it sends anything else, so the node gets heads with neither bodies nor resets.
+It kept over 100,000 of them, ran short of memory, and then each woke four times a second to ask whether it was hoarding. Timers and those polls led the profile.
+
+So `api/accept/sieve.rs` drops frames before the library reads them. A node allows no table of headers, so a head can be dropped without changing a later one, and the same sender's path and token are the same bytes each time.
+
+- *The first version* stopped sifting once the streams that passed were few enough to afford, and saw no waste in heads alone. It kept 2,000 to 2,800 commits a second beside 40,000 to 95,000 failed attempts, where there had been none.
+  Then the generator fell behind, and the fleet never came back. With half of the nodes' core taken away it did not help at all.
+- *Now* a wasted stream counts for those that were skipped in its place, and a second of heads with no bodies is waste too.
+- *Weighed:* decoding the path and token to ask the lanes, which needs a second HPACK decoder; skipping at random, which costs a calm tenant on the same connection its requests; limiting concurrent streams, which moves the queue into the client,
+  where it is served oldest first.
+- *Its cost* is a copy of what HTTP/2 reads, and a weaker promise. In a lasting flood, a step of a transaction is refused like its sender's other requests unless its body directly follows its head.
+
+## On real nodes
+
+One run each, on four quiet cores, with the `quick` profile. Old is `e40cab26`. The new builds also have others' changes of the same day, and were made before the last step of the lanes unless the row says *final*.
+
+| `overload-all`, at its own capacity of 472 | commits a second | in the worst 10 s, of capacity | unanswered | recovery (mark 55 s) |
+|---|---|---|---|---|
+| old | 551 | 0.78 | 160,395 | 64 s |
+| lanes and the first sieve | 666 | 1.09 | 122,109 | 68 s |
+
+The small commits are the main job's mix on 400 databases of 1 to 10 MB. Two nodes of one thread share one core, and make about 4,000 a second. The load is 2,000 a second before and after.
+The generator has two threads, which are both full at about 130,000 attempts a second.
+
+| | commits a second in the spike | recovery |
+|---|---|---|
+| 6,000 a second for 10 s, attempts of 3 s: old | 3,554 | 11 s |
+| the first step of the lanes | 3,348 | 14 s |
+| 12,000 a second for 20 s, attempts of 1 s: old | 218 | none in 82 s |
+| the first step of the lanes | 528 | none in 82 s |
+| lanes and the first sieve | 1,338 | none in 72 s |
+
+Counted as [above](#the-baseline), for `api`, `frontend/{mod,router,door}.rs`, both `scheduler` folders and `serve.rs`, the path had 10,471 lines and 225 constants. The lanes make that 10,399 and 223, and the sieve 10,843 and 233.
+Of the seven mechanisms B, C and D are now one, G is in three files, and the sieve is new. There are two more fair queues for each owner. So the path has not become smaller.
 
 ## The design
+
+This was written before the lanes, and is not built. What it would still add is a retry that keeps its place, and a call that is not parsed until its turn.
 
 The owner decides what runs next, in one bounded fair queue. A request that it cannot take stays unparsed at the node that took it, the *door*.
 

@@ -17,7 +17,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed for the lost data; open in that such a table refuses writes) |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused) |
-| [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet got little done, and did not recover (the collapse is fixed, and the marks on goodput and on the time to recover are still missed) |
+| [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet got little done, and did not recover (the collapse is fixed, and the mark on the time to recover is still missed) |
 | [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) |
 | [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) |
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) |

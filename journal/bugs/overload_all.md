@@ -1,6 +1,6 @@
 # overload_all: at three times its capacity a fleet got little done, and did not recover
 
-**Status:** the collapse is fixed, and the marks on goodput and on the time to recover are still missed. **Kind:** broken promise ("An overload ends when its work is done"). **Found by** the review of `b536d18`.
+**Status:** the collapse is fixed, and the mark on the time to recover is still missed. **Kind:** broken promise ("An overload ends when its work is done"). **Found by** the review of `b536d18`.
 
 **How it showed.** In `tests/faults/overload-all.toml` goodput was a fifth of capacity, and the fleet had not recovered 90 s after the load fell. No write was lost, and no node was sealed.
 
@@ -23,7 +23,9 @@ One run each, on four cores of a machine whose other cores were busy. The small 
 | full, only their refusals kept | 726 | 0.57 | 0.34 | 8 ms | 725 MiB | 86 s |
 | **the same, at the capacity that was measured for it** | 683 | 0.73 | 0.43 | 5 ms | 730 MiB | 86 s |
 
-**What is left.**
+[Three lanes and a sieve](../one-way-in.md#on-real-nodes) have since replaced those places. In one run they met both marks on goodput, and recovered in 68 s.
+
+**What was left.**
 
 - The mark of 55 s for recovery. When the spike ends a minute of its excess is waiting, and the fleet works that off at its full rate. A node cannot tell a retry from a first attempt, so new requests wait as long as old ones,
   and by a fluid model that takes 85 s at full goodput. The 53 s in the test's comment holds only if the oldest are never served.

@@ -50,8 +50,7 @@ So the outcome followed the cores, and not the build. Two more small runs shared
 **What is left.**
 
 - An attempt must still be read and held, which costs a starved node about 50 µs and the generator 25. In the last row 200,000 requests were waiting, and their attempts took most of the cores. This is the limit of [overload_all](overload_all.md).
-- *Clients that give an attempt 1.2 s or less* leave before the owner can say that their calls have waited, which is probably why no window holds them. In the simulator the owner then lags until it gives up its databases.
-  Serving the crowd newest first as soon as any client had left was built, changed nothing, and was taken out. `a_crowd_whose_clients_give_up_within_a_second_keeps_its_owner_at_useful_work` is expected to fail.
+- *Clients that give an attempt about a second* are now held back by [three lanes](../one-way-in.md#three-lanes), which replaced the windows described here. That entry also has what real nodes do with them.
 - The generator is starved too, since each of its threads gets the same share as a node's. In that row the nodes sent 14,000 answers a second, and it took 4,000 in time. That is not the whole cause: with priority over the nodes it sent more,
   they fell behind in reading, and nothing was answered.
 
