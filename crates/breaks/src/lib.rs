@@ -69,6 +69,8 @@ breaks! {
     AMergeCountsAtOnce,
     /// A drain leaves out the commits of a pack that its record does not name yet.
     ADrainForgetsAPack,
+    /// A read is answered from a record that names a sealed owner, with no claim.
+    AGlanceTrustsASeal,
     /// A read passes over a commit whose sender has been told to look.
     ALookPassesOverItsCommit,
     /// A large commit's pointer enters the log before its overflow objects have landed.

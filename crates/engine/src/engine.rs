@@ -147,6 +147,7 @@ impl Engine {
             expects_keys_off: false,
             durable: None,
             is_only_copy: false,
+            is_unclaimed: false,
             body_charge_bytes: 0,
             refusal: None,
         })
@@ -181,6 +182,7 @@ pub struct Request {
     pub(crate) expects_keys_off: bool,
     pub(crate) durable: Option<TxId>,
     pub(crate) is_only_copy: bool,
+    pub(crate) is_unclaimed: bool,
     pub(crate) body_charge_bytes: usize,
     /// If it was only [skimmed](Engine::skim).
     pub(crate) refusal: Option<OverShare>,
@@ -208,6 +210,10 @@ impl Request {
     /// Whether it continues a transaction that was open when its baton was issued.
     pub fn in_transaction(&self) -> bool {
         matches!(self.baton.hold, Hold::Connection { in_transaction: true, .. })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
     }
 
     /// Whether it could begin a transaction and leave it open.
@@ -277,6 +283,12 @@ impl Request {
     /// [`Write`](crate::Write) only if it changed a page.
     pub fn take_for_the_only_copy(&mut self) {
         self.is_only_copy = true;
+    }
+
+    /// Says that its database has no owner. It then fails as if that were closed, as soon as it would
+    /// write, or asks for the owner or the epoch.
+    pub fn forgo_claim(&mut self) {
+        self.is_unclaimed = true;
     }
 
     /// Sets the date that the baton in its reply will bear.

@@ -10,6 +10,7 @@
 //! | [`packs`] | Packs keep what the record lacks, and go only when nobody needs them. | `log` |
 //! | [`rolls`] | Rolls and merges may land in any order, and the term's record names all that is needed. | `log` |
 //! | [`ownership`] | A database has one history, with every acknowledged commit in it. | `log`, `packs` |
+//! | [`glances`] | A read of a sleeper that makes no claim is fresh, and settles a 504. | `ownership` |
 //! | [`layers`] | A layer that the record names is there. | |
 //! | [`forks`] | For format 4: a shared layer stays while a fork uses it or ever could, and no longer. | `layers` |
 //! | [`history`] | For format 4: expiry takes nothing that a restore names or a held export reads. | `layers` |
@@ -25,6 +26,7 @@ pub mod check;
 pub mod conformance;
 pub mod fence;
 pub mod forks;
+pub mod glances;
 pub mod history;
 pub mod layers;
 pub mod log;

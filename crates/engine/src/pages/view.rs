@@ -57,6 +57,7 @@ pub struct View {
     pub read_only: bool,
     /// No transaction may write, however it was begun.
     pub caller_is_read_only: bool,
+    pub is_unclaimed: bool,
     /// Something other than a DELETE has written since all changes were last published.
     pub may_have_added: bool,
     /// The request has taken a snapshot.
@@ -91,6 +92,7 @@ impl View {
             in_write_transaction: false,
             read_only: false,
             caller_is_read_only: false,
+            is_unclaimed: false,
             may_have_added: false,
             has_read: false,
             may_step_aside: false,
@@ -256,6 +258,11 @@ impl View {
         Err(self.fail(BadRequest { code: "TOO_MANY_COLD_PAGES", message }.into()))
     }
 
+    /// Fails the whole request if its database has none.
+    pub fn need_owner(&mut self) -> Result<(), Refusal> {
+        if self.is_unclaimed { Err(self.fail(ExecuteError::Closed)) } else { Ok(()) }
+    }
+
     pub fn may_write(&self) -> bool {
         !self.read_only && !self.caller_is_read_only
     }
@@ -268,6 +275,7 @@ impl View {
         if !self.may_write() {
             return Err(Refusal::ReadOnly);
         }
+        self.need_owner()?;
         if self.is_in_the_past() {
             return Err(Refusal::StaleSnapshot);
         }

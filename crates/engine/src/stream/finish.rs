@@ -178,6 +178,7 @@ pub fn run(
         connection.context().trail.begin_request(&suspect, may_share);
         holds.iter().try_for_each(|holds| connection.context().trail.check(&suspect, holds))?;
         connection.context().view.caller_is_read_only = request.caller.read_only;
+        connection.context().view.is_unclaimed = request.is_unclaimed;
         connection.context().view.waiter = ticket.request.waiter(request);
         connection.context().view.gives_way_until = gives_way_until;
         connection.context().view.may_step_aside = may_step_aside;

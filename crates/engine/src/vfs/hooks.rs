@@ -275,14 +275,20 @@ unsafe fn answer(call: *mut sqlite3_context, compute: impl FnOnce(&mut Context) 
 }
 
 unsafe extern "C" fn roost_epoch(call: *mut sqlite3_context, _: c_int, _: *mut *mut sqlite3_value) {
+    let epoch = |Context { view, .. }: &mut Context| {
+        view.need_owner().map_or(0, |()| view.shared().epoch.0 as i64)
+    };
     // SAFETY: SQLite passes the call in progress.
-    unsafe { answer(call, |context| context.view.shared().epoch.0 as i64) }
+    unsafe { answer(call, epoch) }
 }
 
 unsafe extern "C" fn roost_owner(call: *mut sqlite3_context, _: c_int, _: *mut *mut sqlite3_value) {
     // SAFETY: SQLite passes the call in progress, whose data is the context, and copies the result.
     unsafe {
         with_context(ffi::sqlite3_user_data(call), |context| {
+            if context.view.need_owner().is_err() {
+                return;
+            }
             let name = &context.view.shared().engine.node;
             let (text, len) = (name.as_ptr().cast(), name.len() as c_int);
             ffi::sqlite3_result_text(call, text, len, ffi::SQLITE_TRANSIENT());

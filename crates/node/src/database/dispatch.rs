@@ -57,7 +57,7 @@ async fn dispatch(
     served.unwrap_or_else(|absent| match absent {
         Absent::OwnedBy(owner) => Outcome::OwnedBy(owner),
         Absent::PerhapsAt(term) => Outcome::PerhapsAt(term),
-        Absent::Unclaimed | Absent::HomeMoved => Outcome::NotOwner,
+        Absent::Unclaimed | Absent::HomeMoved | Absent::Asleep(_) => Outcome::NotOwner,
         Absent::Failed(failure) => {
             if let Failure::Damaged(_) = failure {
                 term.service

@@ -29,7 +29,19 @@ impl Term {
         addressee: Addressee,
         if_unused: IfUnused,
     ) -> Result<InUse, Absent> {
-        let begin_wake = |seats: &mut Seats| begin_wake(seats, self, account, addressee, if_unused);
+        self.enter_or_glance(account, addressee, if_unused, false).await
+    }
+
+    /// The same, but if it `may_glance` it may get the record of a database that is [`Absent::Asleep`].
+    pub(super) async fn enter_or_glance(
+        self: &Arc<Self>,
+        account: &Account,
+        addressee: Addressee,
+        if_unused: IfUnused,
+        may_glance: bool,
+    ) -> Result<InUse, Absent> {
+        let begin_wake =
+            |seats: &mut Seats| begin_wake(seats, self, account, addressee, if_unused, may_glance);
         self.databases.enter(&self.tasks, account, addressee, if_unused, begin_wake).await
     }
 
@@ -47,6 +59,7 @@ fn begin_wake(
     account: &Account,
     addressee: Addressee,
     if_unused: IfUnused,
+    may_glance: bool,
 ) -> Result<Change, Absent> {
     let name = &account.database;
     if let (Some(owner), Addressee::Home { not }) = (seats.last_seen_with(name), addressee)
@@ -69,7 +82,11 @@ fn begin_wake(
     }
     let (may_claim, looks_new) =
         (addressee != Addressee::Owner, matches!(if_unused, IfUnused::Expect(_)));
-    spawn_wake(seats, term, account, Lead::Request { may_claim, looks_new })
+    let lead = match may_claim.then(|| term.glanced.take(name)).flatten() {
+        Some(released) => Lead::HandedOver(Box::new(released)),
+        None => Lead::Request { may_claim, looks_new, may_glance },
+    };
+    spawn_wake(seats, term, account, lead)
 }
 
 fn spawn_wake(

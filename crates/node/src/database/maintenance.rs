@@ -87,6 +87,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         !database.timeline.may_change_layers() || term.writer.gc.expect(&database.name)
     };
     term.service.storage.warm_layers.expire(now);
+    term.glanced.expire(now);
     let mut uncheckpointed_bytes = 0;
     let take_stock = |database: &Arc<OpenDatabase>| {
         foreign_keys::renew(term, database, now);

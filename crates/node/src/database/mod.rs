@@ -6,10 +6,10 @@
 //! cycle. From the bottom up:
 //!
 //! ```text
-//! state       open, table, term
+//! state       open, table, glanced, term
 //! coming      home, wake, enter
 //! going       checkpoint, replace, handover, abandoned, orphans
-//! a request   commit, repeats, foreign_keys, execute, serve, admin, dispatch
+//! a request   commit, repeats, foreign_keys, execute, glance, serve, admin, dispatch
 //! upkeep      reclaim, rebalance, maintenance, start
 //! ```
 //!
@@ -18,7 +18,7 @@
 //! - An open database's record is swapped only by the holder of its `MaintenanceLock`.
 //! - A database is closed before its release is sent, and is never served again in that epoch.
 //! - A swap that has been sent is seen through in a task of the term, even if its client leaves.
-//! - A reply leaves only through `serve::pass_gate`.
+//! - A reply leaves only through `serve::pass_gate`, unless it is that of a `glance`.
 
 mod abandoned;
 mod admin;
@@ -28,6 +28,8 @@ mod dispatch;
 mod enter;
 mod execute;
 mod foreign_keys;
+mod glance;
+mod glanced;
 pub(crate) mod handover;
 mod home;
 mod maintenance;

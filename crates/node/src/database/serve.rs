@@ -21,7 +21,7 @@ use super::open::{OpenDatabase, Runner};
 use super::repeats::{Recalled, Ungated, key_of, recall};
 use super::table::{Absent, IfUnused};
 use super::wake::confirm_unused;
-use super::{Service, Term, foreign_keys};
+use super::{Service, Term, foreign_keys, glance};
 use crate::cluster::messages::{Call, Outcome, Sql};
 use crate::request::{Description, Failure};
 use crate::runtime::scheduler::{Permit, Run, Scheduler, Ticket, Turn};
@@ -73,6 +73,13 @@ pub(super) async fn run(
             () => IfUnused::Create(call.deadline),
         };
         let mut hang_up = Either::Right(hang_up);
+        if glance::is_worth_trying(term, call, &request) {
+            let read = Box::pin(glance::read(term, (call, sql), &request, if_unused, feedback));
+            if let Some(reply) = unless(&mut hang_up, read).await.ok_or_else(hung_up)?? {
+                count_answer(term, &account, false, arrived);
+                return Ok(Outcome::Reply(reply));
+            }
+        }
         // A failover outlasts several attempts of each request, and only the last is worth running.
         let entered = term.enter(&account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
@@ -147,11 +154,15 @@ pub(super) async fn run(
     // A commit and a strict read each wait for a segment of their own, which a sealed log refuses.
     let needs_confirmation = call.needs_confirmation && !committed && !sql.strict;
     pass_gate(term, &database, needs, read_lease, needs_confirmation).await;
+    count_answer(term, &account, committed, arrived);
+    Ok(outcome)
+}
+
+fn count_answer(term: &Term, account: &Account, committed: bool, arrived: Instant) {
     let metrics = &term.service.metrics;
-    metrics.by_account.count(&account, |it| it.requests += 1);
+    metrics.by_account.count(account, |it| it.requests += 1);
     let waits = if committed { &metrics.commit_waits } else { &metrics.read_waits };
     waits.observe((term.tasks.now() - arrived).as_secs_f64());
-    Ok(outcome)
 }
 
 fn hung_up() -> Failure {

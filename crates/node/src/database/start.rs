@@ -26,6 +26,7 @@ impl Term {
             wal,
             admission: Admission::default(),
             databases: Table::default(),
+            glanced: Default::default(),
             balancer: Mutex::default(),
         });
         // A peer that finds it listed may ping at once, and would take any other answer for a death.

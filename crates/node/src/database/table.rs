@@ -11,7 +11,7 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{DatabaseName, Tenant, TermId};
+use roost_format::{DatabaseName, DatabaseRecord, Tenant, TermId};
 use roost_protocol::scheduler::Account;
 use rustc_hash::FxHashMap;
 
@@ -45,6 +45,7 @@ struct Demand {
     /// The latest deadline of those who may create it.
     create_by: Option<Instant>,
     last_asked: Instant,
+    is_shared: bool,
 }
 
 /// At most one thing at a time happens to a database's record, and the seat says which.
@@ -108,6 +109,8 @@ pub(super) enum Absent {
     Unclaimed,
     /// It has no record, and was not to be given one.
     Unused,
+    /// Nothing was claimed, since the wake's only caller wanted a glance at this record.
+    Asleep(Arc<DatabaseRecord>),
     /// Another node has just become its home.
     HomeMoved,
     Failed(Failure),
@@ -139,7 +142,7 @@ impl Table {
         // Whether the change that is waited for began after this call did.
         let mut is_news = false;
         loop {
-            let change = {
+            let (change, is_ours) = {
                 let mut table = self.0.lock();
                 let (change, is_ours) = match table.seats.get(name) {
                     Some(Seat::Held(held)) => return Ok(InUse(held.clone())),
@@ -150,16 +153,18 @@ impl Table {
                 let creator = create_by.map(|_| account.tenant.clone());
                 let last_asked = tasks.now();
                 if is_ours {
-                    table.wakes.insert(name.clone(), Demand { creator, create_by, last_asked });
+                    let demand = Demand { creator, create_by, last_asked, is_shared: false };
+                    table.wakes.insert(name.clone(), demand);
                 } else if let Some(demand) = table.wakes.get_mut(name) {
                     *demand = Demand {
                         creator: demand.creator.take().or(creator),
                         create_by: demand.create_by.max(create_by),
                         last_asked,
+                        is_shared: true,
                     };
                 }
                 is_news |= is_ours;
-                change
+                (change, is_ours)
             };
             match change.await {
                 Ok(Ok(())) => {}
@@ -167,6 +172,8 @@ impl Table {
                 Ok(Err(Absent::Unclaimed)) if addressee != Addressee::Owner => {}
                 // We may create it, or someone may have done so since that wake looked.
                 Ok(Err(Absent::Unused)) if if_unused != IfUnused::Refuse || !is_news => {}
+                // That record may have been read before this call arrived.
+                Ok(Err(Absent::Asleep(_))) if !is_ours => {}
                 Ok(Err(absent)) => return Err(absent),
                 Err(oneshot::Canceled) => {
                     return Err(Failure::retry("The node lost its lease").into());
@@ -184,6 +191,11 @@ impl Table {
     /// Whether a request that may create the database has joined its wake, and still has time.
     pub(super) fn is_creation_wanted(&self, name: &DatabaseName, now: Instant) -> bool {
         self.0.lock().wakes.get(name).is_some_and(|demand| demand.create_by > Some(now))
+    }
+
+    /// Whether any request has joined the one that began the database's wake.
+    pub(super) fn is_wake_shared(&self, name: &DatabaseName) -> bool {
+        self.0.lock().wakes.get(name).is_none_or(|demand| demand.is_shared)
     }
 
     /// When a request last joined the database's wake.

@@ -8,6 +8,7 @@ use roost_format::{DatabaseName, TermId};
 use roost_protocol::rebalance::Balancer;
 use roost_protocol::scheduler::memory::Ledger;
 
+use super::glanced::Glanced;
 use super::table::Table;
 use crate::cluster::Cluster;
 use crate::cluster::policy::Policy;
@@ -49,6 +50,7 @@ pub(crate) struct Term {
     pub wal: Arc<Wal>,
     pub admission: Admission,
     pub(super) databases: Table,
+    pub(super) glanced: Glanced,
     pub(super) writer: Arc<Writer>,
     pub(super) balancer: Mutex<Balancer>,
 }

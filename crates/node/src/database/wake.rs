@@ -3,9 +3,11 @@
 //! It takes three round trips to the first commit: the record, then its swap beside the layers' heads,
 //! then the log. A wake may be given up at any step before the swap is sent, and at none after.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
+use roost_breaks::broken;
 use roost_format::{DatabaseRecord, TermId, keys};
 use roost_protocol::ownership;
 use roost_protocol::scheduler::Account;
@@ -31,7 +33,7 @@ const SEAL_EXPECTED: Duration = Duration::from_secs(1);
 
 /// What leads to a wake.
 pub(super) enum Lead {
-    Request { may_claim: bool, looks_new: bool },
+    Request { may_claim: bool, looks_new: bool, may_glance: bool },
     HandedOver(Box<Released>),
 }
 
@@ -40,8 +42,9 @@ pub(super) async fn wake(
     account: &Account,
     lead: Lead,
 ) -> Result<OpenDatabase, Absent> {
+    let mut may_glance = matches!(lead, Lead::Request { may_claim: true, may_glance: true, .. });
     let (may_claim, looks_new, mut released) = match lead {
-        Lead::Request { may_claim, looks_new } => (may_claim, looks_new, None),
+        Lead::Request { may_claim, looks_new, .. } => (may_claim, looks_new, None),
         Lead::HandedOver(released) => (true, false, Some(released)),
     };
     let home = may_claim.then(|| Home::of(term, &account.database));
@@ -54,6 +57,16 @@ pub(super) async fn wake(
         };
         steps.end("record");
         wake.check_owner(&record).await?;
+        if let Condition::Matches(version) = &when
+            && std::mem::take(&mut may_glance)
+            && wake.may_stop_at(&record)
+        {
+            let record = Arc::new(record);
+            // By then it would have gone to sleep again.
+            let until = term.tasks.now() + term.service.config.sleep_after;
+            term.glanced.keep(&term.service.memory.holder(account), &record, version, until);
+            return Err(Absent::Asleep(record));
+        }
         if when == Condition::Absent {
             wake.prepare_creation(&mut record).await?;
         }
@@ -89,6 +102,14 @@ impl<'a> Wake<'a> {
             return Err(Absent::Unclaimed);
         }
         Ok(())
+    }
+
+    /// Whether a record is a whole database that exists, and only one request wants it.
+    fn may_stop_at(&self, record: &DatabaseRecord) -> bool {
+        (record.owner.is_none() || broken!(AGlanceTrustsASeal))
+            && record.has_marker
+            && record.page_count > 0
+            && !self.term.databases.is_wake_shared(&record.name)
     }
 
     /// For a name that has no record. Fails unless one of the wake's callers may create it.

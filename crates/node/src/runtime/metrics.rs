@@ -71,6 +71,7 @@ pub(crate) struct Metrics {
     pub strangers: IntCounter,
     pub read_questions: IntCounter,
     pub unconfirmed_reads: IntCounter,
+    pub glances: IntCounter,
     pub(crate) request_waits: Histogram,
     outcomes: [IntCounter; OUTCOMES.len()],
     seals: [IntCounter; Reason::ALL.len()],
@@ -154,6 +155,10 @@ impl Metrics {
             read_questions: counter(
                 "roost_read_questions_total",
                 "Times a peer was asked to confirm reads, by knowing of no seal of this node's term.",
+            ),
+            glances: counter(
+                "roost_glances_total",
+                "Reads of sleeping databases that were answered with no claim",
             ),
             unconfirmed_reads: counter(
                 "roost_unconfirmed_reads_total",

@@ -116,8 +116,11 @@ impl Audit {
         };
         let finding = durability.is_durable(ledger, name, state);
         self.sim.uphold("the bucket holds all that a reply shows", finding);
-        let finding = fencing.could_answer(ledger, (name.clone(), epoch), asked, lease);
-        self.sim.uphold("P3: a fenced owner answers nothing", finding);
+        // A reply that names no epoch may have had no owner.
+        if epoch > Epoch(0) {
+            let finding = fencing.could_answer(ledger, (name.clone(), epoch), asked, lease);
+            self.sim.uphold("P3: a fenced owner answers nothing", finding);
+        }
     }
 
     pub(crate) fn handle_description(&self, name: &DatabaseName, txid: TxId) {

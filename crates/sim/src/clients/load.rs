@@ -97,6 +97,9 @@ impl Load {
                 let pause = dice.seconds(0.001..longest_s);
                 clients.transact(&name, self.effect(dice), pause, manner).await;
             }
+            Operation::Read if dice.chance(0.25) => {
+                clients.glance(&name, dice.chance(0.15), manner).await;
+            }
             Operation::Read => drop(clients.read(&name, dice.chance(0.15), manner).await),
             Operation::Describe => clients.describe(&name).await,
             Operation::Repeat => clients.repeat_any(manner).await,

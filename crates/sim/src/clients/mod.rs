@@ -134,8 +134,17 @@ impl Clients {
     }
 
     pub async fn read(&self, name: &DatabaseName, deep: bool, manner: Manner) -> Option<State> {
+        self.read_by(name, sql::read(deep), manner).await
+    }
+
+    /// A read that does not ask for the epoch, and so need not wake its database.
+    pub async fn glance(&self, name: &DatabaseName, deep: bool, manner: Manner) -> Option<State> {
+        self.read_by(name, sql::glance(deep), manner).await
+    }
+
+    async fn read_by(&self, name: &DatabaseName, body: Bytes, manner: Manner) -> Option<State> {
         let began = self.begin(name);
-        let reply = self.send(&self.request(name, sql::read(deep), manner), manner).await.ok()?;
+        let reply = self.send(&self.request(name, body, manner), manner).await.ok()?;
         self.observe(name, began, &Reply::parse(&reply))
     }
 

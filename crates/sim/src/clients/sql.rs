@@ -130,6 +130,11 @@ pub fn read(deep: bool) -> Bytes {
     body(None, &[select_state(deep)], true)
 }
 
+/// The same with zero for its epoch, so that it needs no owner.
+pub fn glance(deep: bool) -> Bytes {
+    body(None, &[select_state(deep).replace("roost_epoch()", "0")], true)
+}
+
 /// A deep read whose [`Reply::texts`] are the integrity check's verdict and the chain's ids.
 pub fn read_back() -> Bytes {
     let ids = "SELECT group_concat(id, ' ' ORDER BY seq) FROM chain";

@@ -101,7 +101,7 @@ fn no_tenant_is_refused_its_only_wake_however_many_others_want_one() {
             stage.write(database, ROW).await;
         }
         stage.until(|| (0..TENANTS).all(|it| stage.audit.owner(&name(it)).is_none())).await;
-        let read = r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}}]}"#;
+        let read = r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT roost_epoch()"}}]}"#;
         let ends = join_all((0..TENANTS).map(|it| stage.request(NODE, pipeline(it, read)))).await;
         let is_refused = |end: &_| format!("{end:?}").contains("its share of the bucket");
         assert!(!ends.iter().any(is_refused), "a tenant was refused its only wake");

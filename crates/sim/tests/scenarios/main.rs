@@ -17,6 +17,7 @@ mod failover;
 mod foreign_keys;
 mod garbage;
 mod garbling;
+mod glances;
 mod handover;
 mod health;
 mod hidden_pauses;

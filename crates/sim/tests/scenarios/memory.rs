@@ -53,7 +53,8 @@ impl Stage {
     }
 
     async fn count_rows(&self, via: Machine, database: usize) -> Value {
-        let count = begin("t", database, &["SELECT count(*) FROM t"]);
+        // Asking for the epoch wakes it.
+        let count = begin("t", database, &["SELECT count(*), roost_epoch() FROM t"]);
         let reply = self.unless_refused(via, count).await.expect("a read is not refused");
         reply["results"][0]["response"]["result"]["rows"][0][0]["value"].clone()
     }
