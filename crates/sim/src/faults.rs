@@ -59,13 +59,15 @@ enum Kind {
     Split,
     Join,
     WholeBucket,
+    /// Large commits outlast their deadlines, while the log goes on and reads are answered.
+    OverflowStalls,
     ThirdDies,
     AllDie,
     /// Strikes whoever next takes a certain step, just as it lands.
     Ambush,
 }
 
-const WEIGHTS: [(Kind, f64); 23] = [
+const WEIGHTS: [(Kind, f64); 24] = [
     (Kind::Crash, 3.0),
     (Kind::PowerOff, 2.0),
     (Kind::Drain, 2.0),
@@ -86,6 +88,7 @@ const WEIGHTS: [(Kind, f64); 23] = [
     (Kind::Split, 1.0),
     (Kind::Join, 1.0),
     (Kind::WholeBucket, 3.0),
+    (Kind::OverflowStalls, 1.0),
     (Kind::ThirdDies, 0.7),
     (Kind::AllDie, 0.4),
     (Kind::Ambush, 8.0),
@@ -298,6 +301,10 @@ impl Striker {
             }
             Kind::Join => self.start(Machine(all.len().min(MAX_MACHINES - 1))),
             Kind::WholeBucket => in_force.push(bucket.inject(None, self.bucket_fault())),
+            Kind::OverflowStalls => {
+                in_force.push(bucket.inject(None, BucketFault::StallUnder(layout::OVERFLOW)));
+                sim.sleep(self.fleet.config.patience).await;
+            }
             Kind::ThirdDies | Kind::AllDie => {
                 let count =
                     if matches!(kind, Kind::AllDie) { all.len() } else { all.len().div_ceil(3) };
