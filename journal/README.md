@@ -41,6 +41,8 @@ When you add a file, add its line here.
 - [overlapping-faults](overlapping-faults.md): A sick node is judged and sealed in time although its peers are sick or throttled too.
 - [cannot-dial](cannot-dial.md): How a node knows that it, and not its peers, is the one that cannot connect.
 - [confirmed-reads](confirmed-reads.md): Beside its lease, a read needs a peer that knows of no seal.
+- [passing-reads](passing-reads.md): Reads that pass over commits, statements that change nothing, and batches between interactive transactions.
+- [glances](glances.md): One read of a sleeper, with no claim.
 - [quick-seals](quick-seals.md): Fewer round trips to fence a dead node's log.
 - [takeover-steps](takeover-steps.md): A takeover, round trip by round trip, and the steps that were taken out.
 - [large-fleets](large-fleets.md): Joins, watching and deaths whose cost grows with the fleet, and not with its square.
