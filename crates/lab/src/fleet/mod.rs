@@ -69,6 +69,7 @@ pub struct View {
     pub placement: PlacementRecord,
     /// `None` from a build that does not count them.
     pub peer_bytes: Option<u64>,
+    pub uncheckpointed_bytes: Option<u64>,
 }
 
 impl View {

@@ -1,5 +1,6 @@
 //! What the load cost: the figures that come from the bucket's counts and the operating system.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::clients::add_percentiles;
@@ -64,17 +65,23 @@ pub fn add_figures(
     let kb_per_commit = |bytes| ratio(per_s(bytes) / KB, commits_per_s);
     figures.add("bucket_kb_written_per_commit", kb_per_commit(traffic.bytes_in));
     figures.add("bucket_kb_read_per_commit", kb_per_commit(traffic.bytes_out));
+    for kind in ["log", "entities", "layers", "packs"] {
+        let written = (last.traffic_of(kind) - first.traffic_of(kind)).bytes_in;
+        figures.add(format!("bucket_{kind}_kb_written_per_commit"), kb_per_commit(written));
+    }
     figures.add("usd_per_hour", micro_usd_per_s * 3_600.0 / 1e6);
     figures.add("usd_per_million_commits", ratio(micro_usd_per_s, commits_per_s));
     figures.add("log_objects_growth", ratio(last.log_objects as f64, middle.log_objects as f64));
     let stored_bytes = seen.stored_bytes.map_or(f64::NAN, |bytes| bytes as f64);
     figures.add("bucket_bytes_per_live_byte", ratio(stored_bytes, live_bytes as f64));
 
-    let timed = seen.peer_traffic.iter().filter(|traffic| start < traffic.by && traffic.by <= end);
-    let peer_bytes = timed.map(|traffic| traffic.bytes).reduce(|sum, bytes| sum + bytes);
+    let timed = seen.node_counts.iter().filter(|traffic| start < traffic.by && traffic.by <= end);
+    let peer_bytes = timed.map(|traffic| traffic.peer_bytes).reduce(|sum, bytes| sum + bytes);
     let peer_kb_per_s =
         peer_bytes.map_or(f64::NAN, |bytes| bytes as f64 / KB / workload.duration_s);
     figures.add("peer_kb_per_request", ratio(peer_kb_per_s, requests_per_s));
+
+    add_owed_work(workload, seen, figures);
 
     let node_cores = cores(|usage| usage.nodes_cpu);
     let mib = |bytes: Option<u64>| bytes.map_or(f64::NAN, |bytes| bytes as f64 / MIB);
@@ -86,6 +93,19 @@ pub fn add_figures(
     figures.add("node_cpu_cores", node_cores);
     figures.add("bucket_cpu_cores", cores(|usage| usage.bucket_cpu));
     figures.add("generator_cpu_cores", cores(|usage| usage.generator_cpu));
+}
+
+/// The commits that wait for a checkpoint, which must level off.
+fn add_owed_work(workload: &Workload, seen: &Observations, figures: &mut Figures) {
+    let (start, quarter) = (workload.warmup(), (workload.length() - workload.warmup()) / 4);
+    let owed_in = |quarters: Range<u32>| {
+        let times = start + quarter * quarters.start..start + quarter * quarters.end;
+        let looks = seen.node_counts.iter().filter(move |look| times.contains(&look.by));
+        looks.filter_map(|look| Some(look.uncheckpointed_bytes? as f64 / MIB))
+    };
+    let mean = |of: Range<u32>| ratio(owed_in(of.clone()).sum(), owed_in(of).count() as f64);
+    figures.add("node_uncheckpointed_mb_max", owed_in(0..4).fold(f64::NAN, f64::max));
+    figures.add("uncheckpointed_growth", ratio(mean(3..4), mean(2..3)));
 }
 
 /// The busiest node's CPU time over the mean, of the nodes that ran at all.
@@ -107,7 +127,7 @@ mod tests {
     use roost_bucket::Traffic;
 
     use super::*;
-    use crate::sample::PeerTraffic;
+    use crate::sample::NodeCounts;
 
     #[test]
     fn costs_cover_only_the_timed_part_and_deletes_are_writes_but_free() {
@@ -131,10 +151,14 @@ mod tests {
                 ..Sample::default()
             }
         };
-        let exchanged = |second| PeerTraffic { by: Duration::from_secs(second), bytes: 5_000_000 };
+        let exchanged = |second| NodeCounts {
+            by: Duration::from_secs(second),
+            peer_bytes: 5_000_000,
+            uncheckpointed_bytes: Some(second.min(20) << 20),
+        };
         let seen = Observations {
             samples: (0..60).map(sample).collect(),
-            peer_traffic: (0..60).map(exchanged).collect(),
+            node_counts: (0..60).map(exchanged).collect(),
             ..Observations::default()
         };
         let mut figures = Figures::default();
@@ -152,5 +176,8 @@ mod tests {
         assert_eq!(figures.get("usd_per_hour").0, 2.16);
         assert_eq!(figures.get("node_cpu_imbalance").0, 1.5);
         assert_eq!(figures.get("peer_kb_per_request").0, 2.0);
+        assert_eq!(figures.get("bucket_log_kb_written_per_commit").0, 4.0);
+        assert_eq!(figures.get("node_uncheckpointed_mb_max").0, 20.0);
+        assert_eq!(figures.get("uncheckpointed_growth").0, 1.0);
     }
 }

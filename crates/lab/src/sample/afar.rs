@@ -39,7 +39,7 @@ impl Watched {
         let view = async |node: usize| View::of(&http, nodes[node]).await.ok();
         // Lives cannot be told apart from here, but a new one shows as a count that has fallen.
         let look = async |node| Some((0, view(node).await?));
-        let (samples, bare_puts, (news, peer_traffic)) = tokio::try_join!(
+        let (samples, bare_puts, (news, node_counts)) = tokio::try_join!(
             each_period(origin, stop, async || Sample::take(&control, origin).await),
             bare_put::probe(bucket, origin, stop),
             async { Ok(terms::watch(names, look, origin, stop).await) },
@@ -47,7 +47,7 @@ impl Watched {
         let views = join_all((0..nodes.len()).map(&view)).await;
         let silent = (0..nodes.len()).filter(|&node| views[node].is_none()).collect();
         let observations =
-            Observations { samples, bare_puts, peer_traffic, ..Observations::default() };
+            Observations { samples, bare_puts, node_counts, ..Observations::default() };
         Ok(Self { observations, news, silent })
     }
 

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::afar::Watched;
 use self::bare_put::BarePut;
 pub use self::stored::stored_bytes;
-pub use self::terms::{PeerTraffic, TermNews};
+pub use self::terms::{NodeCounts, TermNews};
 use crate::fleet::{Fleet, Node, usage};
 use crate::trouble::Troubles;
 
@@ -66,7 +66,7 @@ pub struct Observations {
     pub samples: Vec<Sample>,
     pub disks: Vec<DiskSample>,
     pub bare_puts: Vec<BarePut>,
-    pub peer_traffic: Vec<PeerTraffic>,
+    pub node_counts: Vec<NodeCounts>,
     /// What the bucket held at the end, without the databases that were never touched.
     pub stored_bytes: Option<u64>,
 }
@@ -144,13 +144,13 @@ pub async fn watch(
         let (life, view) = (node.life()?, fleet.view(node).await.ok()?);
         (node.life() == Some(life)).then_some((life, view))
     };
-    let (samples, disks, bare_puts, (news, peer_traffic)) = tokio::try_join!(
+    let (samples, disks, bare_puts, (news, node_counts)) = tokio::try_join!(
         each_period(origin, stop, sample),
         watch_disks(fleet, origin, stop),
         bare_put::probe(fleet.bucket_address(), origin, stop),
         async { Ok(terms::watch(&fleet.names(), look, origin, stop).await) },
     )?;
-    Ok((Observations { samples, disks, bare_puts, peer_traffic, stored_bytes: None }, news))
+    Ok((Observations { samples, disks, bare_puts, node_counts, stored_bytes: None }, news))
 }
 
 pub async fn ensure_bucket_never_failed(bucket: &Control) -> Result<()> {

@@ -1,5 +1,5 @@
 //! Notices when a node joins the fleet, leaves it, loses its term, or homes are assigned by load,
-//! and keeps its count of the bytes that it exchanges with peers.
+//! and keeps its counts of the bytes that it exchanges with peers and that it has yet to checkpoint.
 
 use std::time::{Duration, Instant};
 
@@ -23,11 +23,14 @@ pub struct TermNews {
     pub memberships: Vec<Membership>,
 }
 
-/// What one node exchanged with its peers between two looks at it.
+/// What one look at one node showed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct PeerTraffic {
+pub struct NodeCounts {
     pub by: Duration,
-    pub bytes: u64,
+    /// Exchanged with its peers since the last look.
+    pub peer_bytes: u64,
+    /// Work that it has put off. `None` from a build that does not say.
+    pub uncheckpointed_bytes: Option<u64>,
 }
 
 impl TermNews {
@@ -44,7 +47,7 @@ pub async fn watch(
     look: impl AsyncFn(usize) -> Option<(u32, View)>,
     origin: Instant,
     stop: &CancellationToken,
-) -> (TermNews, Vec<PeerTraffic>) {
+) -> (TermNews, Vec<NodeCounts>) {
     let (nodes, members) = (names.len(), Mutex::new(Members::new(names)));
     let rebalancings = Mutex::new(Vec::new());
     let watch_one = async |node: usize| {
@@ -64,8 +67,9 @@ pub async fn watch(
             known_lost = view.terms_lost;
             note_placement(&mut rebalancings.lock(), &view.placement, at);
             if let Some(total) = view.peer_bytes {
-                let bytes = total.checked_sub(known_bytes).unwrap_or(total);
-                traffic.push(PeerTraffic { by: at, bytes });
+                let peer_bytes = total.checked_sub(known_bytes).unwrap_or(total);
+                let uncheckpointed_bytes = view.uncheckpointed_bytes;
+                traffic.push(NodeCounts { by: at, peer_bytes, uncheckpointed_bytes });
                 known_bytes = total;
             }
             members.lock().hear(node, view, at);

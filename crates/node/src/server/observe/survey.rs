@@ -37,6 +37,8 @@ pub struct Fleet<N = FleetNode> {
     pub placement: PlacementRecord,
     /// In the messages that this process has answered for its peers, and in its answers.
     pub peer_bytes: u64,
+    /// The commits that only its log holds, before compression.
+    pub uncheckpointed_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -192,6 +194,7 @@ fn fleet_of<N>(server: &Server, nodes: Vec<N>) -> Fleet<N> {
         terms_lost: server.metrics.terms_lost.get(),
         placement: (*server.cluster.roster.placement()).clone(),
         peer_bytes: server.metrics.peer_bytes.get(),
+        uncheckpointed_bytes: server.metrics.uncheckpointed_bytes.get() as u64,
     }
 }
 
