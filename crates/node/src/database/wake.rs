@@ -43,8 +43,8 @@ pub(super) async fn wake(
     lead: Lead,
 ) -> Result<OpenDatabase, Absent> {
     let mut may_glance = matches!(lead, Lead::Request { may_claim: true, may_glance: true, .. });
-    let (may_claim, looks_new, mut released) = match lead {
-        Lead::Request { may_claim, looks_new, .. } => (may_claim, looks_new, None),
+    let (may_claim, mut looks_new, mut released) = match lead {
+        Lead::Request { may_claim, looks_new, .. } => (may_claim, may_claim && looks_new, None),
         Lead::HandedOver(released) => (true, false, Some(released)),
     };
     let home = may_claim.then(|| Home::of(term, &account.database));
@@ -53,7 +53,8 @@ pub(super) async fn wake(
         let mut steps = Steps::begin(&term.service.tasks);
         let (mut record, when) = match released.take() {
             Some(released) => (released.record, Condition::Matches(released.version)),
-            None => wake.find_record(looks_new).await?,
+            // If the guess is wrong the claim loses, and the record is read after all.
+            None => wake.find_record(std::mem::take(&mut looks_new)).await?,
         };
         steps.end("record");
         wake.check_owner(&record).await?;

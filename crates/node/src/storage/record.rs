@@ -15,7 +15,7 @@ use super::store::Store;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
-use crate::world::Condition;
+use crate::world::{Condition, Version};
 
 /// Replaying this many commits takes about a millisecond.
 const COMMITS_PER_TURN: usize = 128;
@@ -58,17 +58,19 @@ pub(crate) async fn read_record(
     why: Purpose<'_>,
     name: &DatabaseName,
 ) -> Result<(DatabaseRecord, Condition), Damaged> {
-    read_record_or_mark(store, why, name, is_marked(store, why, name)).await
+    let found = store.read(why, &keys::database(name)).await?;
+    record_or_mark(store, why, name, found, is_marked(store, why, name)).await
 }
 
-pub(crate) async fn read_record_or_mark(
+/// What to make of what a read of the record has `found`.
+pub(crate) async fn record_or_mark(
     store: &Store,
     why: Purpose<'_>,
     name: &DatabaseName,
+    mut found: Option<(DatabaseRecord, Version)>,
     is_marked: impl Future<Output = bool>,
 ) -> Result<(DatabaseRecord, Condition), Damaged> {
     let key = keys::database(name);
-    let mut found = store.read::<DatabaseRecord>(why, &key).await?;
     if found.is_none() && is_marked.await {
         // Someone may have created both since the first read. A record is older than its mark.
         let again = store.read(why, &key).await?;

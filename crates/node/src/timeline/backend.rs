@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_format::{TermId, keys};
+use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Ledger;
 use tokio::sync::Mutex;
 
@@ -53,12 +54,15 @@ impl Backend {
     }
 
     /// Whether the bucket has `fleet`. All who ask at about the same time share one read.
-    pub(super) async fn has_fleet_record(&self) -> bool {
+    pub(super) async fn has_fleet_record(&self, account: &Account) -> bool {
         let mut latest = self.fleet_sighting.lock().await;
         match *latest {
             Some((at, was_found)) if self.tasks.now() - at < SIGHTING_KEPT => was_found,
             _ => {
-                let is_found = self.store.get(Purpose::InTurn, keys::FLEET, None).await.is_some();
+                let look = |store: Arc<Store>, _| async move {
+                    store.get(Purpose::InTurn, keys::FLEET, None).await.is_some()
+                };
+                let is_found = self.store.race(account, 0, look).await;
                 latest.insert((self.tasks.now(), is_found)).1
             }
         }

@@ -7,9 +7,11 @@
 //! all. So while that is missing, no name is taken to be unused.
 
 use bytes::Bytes;
-use futures::channel::oneshot;
+use futures::FutureExt;
 use futures::future::join;
-use roost_format::{CreationMarker, Damage, DatabaseName, DatabaseRecord, Stored, keys};
+use roost_format::{
+    CreationMarker, Damage, DatabaseName, DatabaseRecord, MAX_INLINE_BYTES, Stored, keys,
+};
 use roost_protocol::scheduler::Account;
 
 use super::backend::Backend;
@@ -18,64 +20,47 @@ use super::writer::Writer;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
-use crate::storage::record::{Creation, is_marked, read_record_or_mark};
+use crate::storage::record::{Creation, is_marked, record_or_mark};
 use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Runtime};
 
 /// A database's record, for a client. If it has none, a conditional write or a listing must confirm
 /// that before the client is told anything.
+///
+/// If the database `looks_new`, its marker is read at once, and the lack of one is taken for the lack
+/// of a record. That is only a guess, which the caller's conditional write must put to the test.
 pub(crate) async fn find_record(
     writer: &Writer,
     account: &Account,
     looks_new: bool,
 ) -> Result<(DatabaseRecord, Condition), Damaged> {
-    let (backend, mut has_fleet) = (&writer.backend, true);
-    let evidence = look_for_evidence(writer, account, looks_new);
-    let is_marked = async {
-        let is_marked;
-        (is_marked, has_fleet) = evidence.await;
-        is_marked
-    };
-    let why = Purpose::Client(account);
-    match read_record_or_mark(&backend.store, why, &account.database, is_marked).await? {
-        (_, Condition::Absent) if !has_fleet => Err(Damaged::at(keys::FLEET)(Damage::Missing)),
-        found => Ok(found),
-    }
-}
-
-/// Whether the creation marker is there, and whether `fleet` is. The look is begun at once if the
-/// database `looks_new`, which saves its creation a round trip.
-fn look_for_evidence(
-    writer: &Writer,
-    account: &Account,
-    looks_new: bool,
-) -> impl Future<Output = (bool, bool)> {
-    let look = async |backend: &Backend, account: &Account| {
-        let is_marked = is_marked(&backend.store, Purpose::Client(account), &account.database);
-        Box::pin(join(is_marked, backend.has_fleet_record())).await
-    };
-    let (mut tell, told) = oneshot::channel();
-    if looks_new {
-        // A task, since a read that is dropped takes its connection with it.
-        let (backend, account) = (writer.backend.clone(), account.clone());
-        writer.tasks.spawn(Runtime::Requests, async move {
-            let is_given_up = async {
-                tell.cancellation().await;
-                if !backend.store.is_holding_back(&account) {
-                    std::future::pending::<()>().await;
-                }
-            };
-            if let Some(evidence) = unless(is_given_up, look(&backend, &account)).await {
-                let _ = tell.send(evidence);
-            }
-        });
-    }
-    async move {
-        match told.await {
-            Ok(evidence) => evidence,
-            Err(oneshot::Canceled) => look(&writer.backend, account).await,
+    let Writer { backend, .. } = writer;
+    let is_marked = backend.store.race(account, 0, |store, account| async move {
+        is_marked(&store, Purpose::Client(&account), &account.database).await
+    });
+    // Whether the creation marker is there, and whether `fleet` is.
+    let evidence = join(is_marked, backend.has_fleet_record(account)).boxed().shared();
+    let is_unused = async {
+        if !looks_new || evidence.clone().await != (false, true) {
+            std::future::pending::<()>().await;
         }
-    }
+    };
+    let found = async {
+        let (why, name) = (Purpose::Client(account), &account.database);
+        let first =
+            backend.store.race(account, MAX_INLINE_BYTES as u64, |store, account| async move {
+                store.read(Purpose::Client(&account), &keys::database(&account.database)).await
+            });
+        let is_marked = evidence.clone().map(|(is_marked, _)| is_marked);
+        match record_or_mark(&backend.store, why, name, first.await?, is_marked).await? {
+            (_, Condition::Absent) if !evidence.clone().await.1 => {
+                Err(Damaged::at(keys::FLEET)(Damage::Missing))
+            }
+            found => Ok(found),
+        }
+    };
+    let unused = || Ok((DatabaseRecord::unused(account.database.clone()), Condition::Absent));
+    unless(is_unused, found).await.unwrap_or_else(unused)
 }
 
 /// With the condition on which it can be replaced.

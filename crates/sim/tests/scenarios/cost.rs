@@ -9,7 +9,7 @@ use roost_node::Config;
 use roost_protocol::log::RING;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketRequest, Machine, Verb};
+use roost_sim::world::{BucketRequest, Climate, Machine, Verb};
 
 use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds, sleepy};
 
@@ -73,6 +73,35 @@ fn a_creation_costs_one_write_more_than_a_wake_and_no_more_time() {
         let requests = stage.bucket.requests_during(create_and_sleep).await;
         assert_eq!(count(&requests, Verb::Put, layout::RECORDS), 2);
         assert_eq!(count(&requests, Verb::Put, layout::MARKERS), 1);
+    });
+}
+
+#[test]
+fn a_wake_reads_its_record_twice_at_once_where_delays_vary() {
+    play(1, sleepy(), async |stage| {
+        stage.bucket.set_climate(Climate { spread: 3.0, ..Climate::steady(ROUND_TRIP) });
+        let wake_all = async || {
+            for database in 0..20 {
+                stage.write(database, ROW).await;
+            }
+            stage.until_asleep(19).await;
+        };
+        wake_all().await;
+        let requests = stage.bucket.requests_during(wake_all()).await;
+        assert!(count(&requests, Verb::Get, layout::RECORDS) >= 2 * 20);
+    });
+}
+
+#[test]
+fn a_database_that_lacks_its_marker_is_not_created_anew() {
+    play(1, sleepy(), async |stage| {
+        stage.write(0, ROW).await;
+        stage.until_asleep(0).await;
+        stage.bucket.tamper(&stage.bucket.keys(layout::MARKERS)[0], |_| None);
+        // The marker's absence is then known before the record has come.
+        stage.bucket.set_climate(Climate { bytes_per_s: 1e4, ..Climate::steady(ROUND_TRIP) });
+        stage.write(0, ROW).await;
+        stage.read_back(1).await;
     });
 }
 

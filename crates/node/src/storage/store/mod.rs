@@ -4,6 +4,7 @@ mod confirm;
 mod detour;
 mod layers;
 mod queues;
+mod race;
 mod retry;
 mod trial;
 
@@ -31,6 +32,7 @@ use self::detour::Detours;
 pub(crate) use self::detour::{Carrier, Parcel};
 pub(crate) use self::layers::LayerWritten;
 use self::queues::{LinkQueue, Permit, RateQueue, Turn};
+use self::race::RaceGain;
 use self::retry::Cost;
 use self::trial::Overdue;
 pub(crate) use self::trial::{TimeLimit, Trial};
@@ -78,6 +80,7 @@ pub(crate) struct Store {
     witness: OnceLock<Witness>,
     carrier: OnceLock<Carrier>,
     detours: Detours,
+    race_gain: Mutex<RaceGain>,
     damage_logged: Mutex<Option<Instant>>,
 }
 
@@ -105,6 +108,7 @@ impl Store {
             witness: OnceLock::new(),
             carrier: OnceLock::new(),
             detours: Detours::default(),
+            race_gain: Mutex::default(),
             damage_logged: Mutex::default(),
         }
     }

@@ -173,6 +173,13 @@ impl<T: Waiter> Rate<T> {
         self.has_decreased_within(THROTTLED_FOR)
     }
 
+    /// Whether a request that only saves time would hold up no other.
+    pub fn has_tokens_to_spare(&mut self, now: Instant) -> bool {
+        !self.is_throttled(now)
+            && self.clients_waiting() == 0
+            && self.tokens >= self.most_tokens() / 4.0
+    }
+
     /// The time between the log's segments. The log has a reserve that no tenant can take from it, and
     /// while no client waits, what others leave. When many tenants wait, it counts as one of them.
     ///
