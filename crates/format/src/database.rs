@@ -144,6 +144,7 @@ impl Stored for DatabaseRecord {
     const KIND: [u8; 4] = *b"enty";
 
     fn encode(&self) -> Bytes {
+        crate::idempotency::assert_whole(&self.idempotency_records);
         if self.borrowed.is_empty() {
             return wrap(Self::KIND, VERSION, self);
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Damage;
 use crate::compress::{compress, decompress, stated_len};
+use crate::{Damage, ReplyPlace};
 
 /// The longest reply that an idempotency record holds.
 pub const MAX_REPLY_BYTES: usize = 40 << 20;
@@ -119,12 +119,21 @@ impl IdempotencyRecord {
     }
 }
 
+/// To store a block from a key table in the place of its whole would lose its replies.
+pub(crate) fn assert_whole(blocks: &[IdempotencyBlock]) {
+    assert!(blocks.iter().all(|block| block.replies_at.is_none()), "a block lacks its replies");
+}
+
 /// Idempotency records compressed together, which makes similar replies almost free.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdempotencyBlock {
     pub newest: Age,
     pub fingerprints: Vec<u64>,
     packed: Bytes,
+    /// `Some` if this came from a layer's key table, and so lacks its large replies. It must be made
+    /// whole, or give those up, before it is stored again.
+    #[serde(skip)]
+    pub replies_at: Option<ReplyPlace>,
 }
 
 impl IdempotencyBlock {
@@ -134,7 +143,8 @@ impl IdempotencyBlock {
         assert!(plain.len() <= MAX_BLOCK_BYTES, "no successor would read so large a block");
         let keys = idempotency_records.iter().flat_map(IdempotencyRecord::keys);
         let fingerprints = keys.map(RequestKey::fingerprint).collect();
-        Self { newest, fingerprints, packed: Bytes::copy_from_slice(&compress(&plain)) }
+        let packed = Bytes::copy_from_slice(&compress(&plain));
+        Self { newest, fingerprints, packed, replies_at: None }
     }
 
     pub fn unpack(&self) -> Result<Vec<IdempotencyRecord>, Damage> {
@@ -158,6 +168,7 @@ impl IdempotencyBlock {
     /// Empties every reply that is not to be kept, but no refusal: an empty reply says that its
     /// request was executed. A block that is damaged stays so, with nothing in it.
     pub fn erase_replies(&mut self, is_kept: impl Fn(&IdempotencyRecord) -> bool) {
+        self.replies_at = None;
         let Ok(mut idempotency_records) = self.unpack() else { return self.packed.clear() };
         idempotency_records
             .iter_mut()
@@ -166,6 +177,10 @@ impl IdempotencyBlock {
             })
             .for_each(|r| r.reply.clear());
         *self = Self::pack(&idempotency_records, self.newest);
+    }
+
+    pub fn has_only_made_up_keys(&self) -> bool {
+        self.fingerprints.iter().all(|fingerprint| fingerprint & 1 == 1)
     }
 
     pub fn has_made_up_keys(&self) -> bool {

@@ -4,6 +4,8 @@
 //! index, in an envelope | idempotency records, in an envelope | packed pages, in order of number
 //! ```
 //!
+//! The index may be followed, within its envelope, by a [key table](crate::key_table).
+//!
 //! A large layer is cut into *parts* at fixed offsets, without regard to what lies there, and each
 //! part is an object. So no object is larger than [`PART_BYTES`], whatever the database's size.
 
@@ -11,8 +13,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use roost_breaks::broken;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::envelope::{VERSION, unwrap, wrap};
+use crate::idempotency::assert_whole;
+use crate::key_table::KeyTable;
 use crate::{Age, Damage, Epoch, IdempotencyBlock, PAGE_BYTES, PackedPage, PageNo, Stored};
 
 /// An upload shows no progress until it ends, so a larger one that is lost would be missed too late.
@@ -50,7 +56,8 @@ pub struct LayerRef {
     /// that are not, and is merged only once most of its pages have been changed or given back.
     pub is_slice: bool,
     pub(crate) index_hash: u64,
-    /// The number of its last part, and the size of each before that.
+    /// The number of its last part, and the size of each before that. The size is odd if, and only
+    /// if, the layer has a key table: a reference has no room for a field that earlier builds would keep.
     pub(crate) last_part: u16,
     pub(crate) part_bytes: u32,
 }
@@ -134,11 +141,27 @@ impl LayerRef {
         (self.last_part > 0).then_some(self.part_bytes.into())
     }
 
+    pub fn has_key_table(&self) -> bool {
+        self.part_bytes % 2 == 1
+    }
+
+    /// How much of the layer's start [`Self::kept_blocks`] needs.
+    pub fn bytes_to_keys(&self) -> u64 {
+        if self.has_key_table() { self.index_bytes.into() } else { self.head_bytes() }
+    }
+
+    /// About what [`Self::kept_blocks`] gives.
+    pub fn kept_bytes(&self) -> usize {
+        (if self.has_key_table() { self.index_bytes } else { self.idempotency_bytes }) as usize
+    }
+
     /// Says that the layer, of `layer_bytes` in all, is stored as objects of at most `part_bytes`.
     pub(crate) fn cut(&mut self, layer_bytes: u64, part_bytes: u32) {
+        let parity = self.part_bytes % 2;
+        let part_bytes = part_bytes - (part_bytes + parity) % 2;
         let last_part = (layer_bytes - 1) / u64::from(part_bytes);
         self.last_part = last_part.try_into().expect("a database's size is limited");
-        self.part_bytes = if last_part == 0 { 0 } else { part_bytes };
+        self.part_bytes = if last_part == 0 { parity } else { part_bytes };
     }
 
     pub fn parts(&self) -> impl Iterator<Item = PartId> + use<> {
@@ -159,16 +182,28 @@ impl LayerRef {
 
     /// `head` is the start of the layer.
     pub fn index(&self, head: &[u8]) -> Result<LayerIndex, Damage> {
-        let stored = head.get(..self.index_bytes as usize).ok_or(Damage::Malformed)?;
-        let Entries(entries) = Entries::decode(stored)?;
-        if xxhash_rust::xxh3::xxh3_64(stored) != self.index_hash {
-            return Err(Damage::Misplaced);
-        }
+        let Entries(entries) = self.index_envelope(head)?;
         // A search would miss pages, and older versions from the layers beneath would show instead.
         if !entries.is_sorted_by(|a, b| a.page < b.page) {
             return Err(Damage::Malformed);
         }
         Ok(LayerIndex::new(entries, self))
+    }
+
+    fn index_envelope<T: DeserializeOwned>(&self, head: &[u8]) -> Result<T, Damage> {
+        let stored = head.get(..self.index_bytes as usize).ok_or(Damage::Malformed)?;
+        let contents = unwrap(Entries::KIND, VERSION, stored)?;
+        let is_ours = xxhash_rust::xxh3::xxh3_64(stored) == self.index_hash;
+        if is_ours { Ok(contents) } else { Err(Damage::Misplaced) }
+    }
+
+    /// Its idempotency records as an owner holds them: from the key table, if there is one.
+    pub fn kept_blocks(&self, head: &[u8]) -> Result<Vec<IdempotencyBlock>, Damage> {
+        if !self.has_key_table() {
+            return self.idempotency_records(head);
+        }
+        let (_, table): (Entries, KeyTable) = self.index_envelope(head)?;
+        table.into_blocks(self.id, self.index_bytes.into()..self.head_bytes())
     }
 
     pub fn idempotency_records(&self, head: &[u8]) -> Result<Vec<IdempotencyBlock>, Damage> {
@@ -187,9 +222,20 @@ pub struct NewLayer {
 impl NewLayer {
     pub fn new(
         id: LayerId,
-        mut pages: Vec<(PageNo, PackedPage)>,
+        pages: Vec<(PageNo, PackedPage)>,
         idempotency_records: Vec<IdempotencyBlock>,
     ) -> Self {
+        Self::with_key_table(id, pages, idempotency_records, None)
+    }
+
+    /// The table is the same blocks again, with their large replies erased.
+    pub fn with_key_table(
+        id: LayerId,
+        mut pages: Vec<(PageNo, PackedPage)>,
+        idempotency_records: Vec<IdempotencyBlock>,
+        key_table: Option<Vec<IdempotencyBlock>>,
+    ) -> Self {
+        assert_whole(&idempotency_records);
         pages.sort_unstable_by_key(|(number, _)| *number);
         assert!(pages.is_sorted_by(|a, b| a.0 < b.0), "a layer has one version of a page");
         let entry = |(page, packed): &(PageNo, PackedPage)| Entry {
@@ -198,8 +244,12 @@ impl NewLayer {
             checksum: crc32fast::hash(&packed.0),
         };
         let entries = Entries(pages.iter().map(entry).collect());
-        let (stored_index, stored_idempotency_records) =
-            (entries.encode(), idempotency_records.encode());
+        let key_table = key_table.map(|blocks| KeyTable::new(&idempotency_records, blocks));
+        let stored_index = match &key_table {
+            Some(key_table) => wrap(Entries::KIND, VERSION, &(&entries, key_table)),
+            None => entries.encode(),
+        };
+        let stored_idempotency_records = idempotency_records.encode();
         let reference = LayerRef {
             id,
             index_bytes: stored_index.len().try_into().expect("a database's size is limited"),
@@ -211,7 +261,7 @@ impl NewLayer {
             is_slice: false,
             index_hash: xxhash_rust::xxh3::xxh3_64(&stored_index),
             last_part: 0,
-            part_bytes: 0,
+            part_bytes: key_table.is_some().into(),
         };
         let mut pieces: Vec<&[u8]> = vec![&stored_index, &stored_idempotency_records];
         pieces.extend(pages.iter().map(|(_, packed)| &packed.0[..]));
@@ -236,6 +286,7 @@ impl NewLayer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{IdempotencyRecord, RequestKey};
 
     fn layer(fill: u8) -> NewLayer {
         let page = |n: u8| (PageNo(n.into()), PackedPage::pack(&[n + fill; PAGE_BYTES]));
@@ -257,7 +308,7 @@ mod tests {
     #[test]
     fn every_range_is_found_in_the_parts_whatever_their_size() {
         let length = layer(0).bytes.len();
-        for part_bytes in [1, 7, length / 2, length - 1, length, length + 1] {
+        for part_bytes in [2, 7, length / 2, length - 1, length, length + 1] {
             let layer = layer(0).in_parts_of(part_bytes as u32);
             let (ids, objects): (Vec<_>, Vec<_>) = layer.parts().unzip();
             assert!(layer.reference.parts().eq(ids));
@@ -282,6 +333,35 @@ mod tests {
         let NewLayer { reference, bytes, .. } =
             NewLayer::new(id, (1..128).map(noise).collect(), vec![]);
         assert!((1.0..1.05).contains(&(reference.most_bytes() as f64 / bytes.len() as f64)));
+    }
+
+    #[test]
+    fn a_key_table_leads_to_each_reply_and_hides_nothing_from_a_reader_that_ignores_it() {
+        let block = |n: u8| {
+            let record = IdempotencyRecord::new(RequestKey([n; 16]), 1, vec![n; 999].into());
+            IdempotencyBlock::pack(&[record], Age::default())
+        };
+        let whole = Vec::from_iter((0..200).map(block));
+        let mut table = whole.clone();
+        table.iter_mut().for_each(|block| block.erase_replies(|_| false));
+        let pages = vec![(PageNo(1), PackedPage::pack(&[1; PAGE_BYTES]))];
+        for part_bytes in [100, 101, PART_BYTES] {
+            let (id, table) = (layer(0).reference.id, Some(table.clone()));
+            let NewLayer { reference, bytes, .. } =
+                NewLayer::with_key_table(id, pages.clone(), whole.clone(), table)
+                    .in_parts_of(part_bytes);
+            assert!(reference.has_key_table());
+            assert!(!layer(0).in_parts_of(part_bytes).reference.has_key_table());
+            assert_eq!(reference.index(&bytes).unwrap().position(PageNo(1)), Some(0));
+            assert_eq!(reference.idempotency_records(&bytes).as_ref(), Ok(&whole));
+
+            let kept = reference.kept_blocks(&bytes[..reference.index_bytes as usize]).unwrap();
+            let places = Vec::from_iter(kept.iter().map(|block| block.replies_at.unwrap()));
+            assert!(
+                places.iter().map(|place| place.block_in(&bytes, 0).unwrap()).eq(whole.clone())
+            );
+            assert_eq!(places[1].block_in(&bytes, 1), Err(Damage::Checksum));
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod database;
 mod envelope;
 mod idempotency;
 mod ids;
+mod key_table;
 pub mod keys;
 mod layer;
 mod name;
@@ -37,6 +38,7 @@ pub use idempotency::{
     Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey, Step,
 };
 pub use ids::{Epoch, Slot, TermId, TxId};
+pub use key_table::ReplyPlace;
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer, PART_BYTES, PartId};
 pub use name::{BadName, DatabaseName};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};

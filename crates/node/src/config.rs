@@ -21,9 +21,6 @@ pub struct Config {
     pub memory_bytes: u64,
     /// Memory for what is cached. The commits that wait for a checkpoint are held in proportion.
     pub cache_bytes: u64,
-    /// The most of that which decides how long commits wait. A cache that is large only because the
-    /// machine is must not lengthen a failover.
-    pub patient_cache_bytes: u64,
     pub disk_bytes: u64,
     /// The disk's cache grows past `disk_bytes`, up to this, while it leaves as much free as it takes.
     pub disk_growth_bytes: u64,
@@ -33,6 +30,8 @@ pub struct Config {
     pub part_bytes: u32,
     /// A claim borrows a dead term's commits if they are so many bytes, and it took so long to read them.
     pub borrow_from: (usize, Duration),
+    /// A layer gets a key table if its replies are so many bytes in all, and so many for each key.
+    pub key_table_from: (usize, usize),
     /// What the whole fleet may ask of the bucket.
     pub bucket_writes_per_s: f64,
     pub bucket_reads_per_s: f64,
@@ -60,12 +59,12 @@ impl Config {
             packs: PackLimits::default(),
             memory_bytes: 4096 << 20,
             cache_bytes: 512 << 20,
-            patient_cache_bytes: u64::MAX,
             disk_bytes: 4096 << 20,
             disk_growth_bytes: 0,
             slice_bytes: 16 << 20,
             part_bytes: roost_format::PART_BYTES,
             borrow_from: (1 << 20, Duration::from_secs(2)),
+            key_table_from: (256 << 10, 128),
             bucket_writes_per_s: 3500.0,
             bucket_reads_per_s: 5500.0,
             sleep_after: Duration::from_secs(60),
@@ -107,11 +106,13 @@ impl Config {
         (self.cache_bytes / 128).min(4 << 20) as usize
     }
 
-    /// Checkpoints keep what a failover must move below this. It grows with
-    /// the databases, or a node with many would spend its budget on tiny checkpoints.
-    pub(crate) fn uncheckpointed_target_bytes(&self, databases: usize) -> u64 {
-        let least = self.cache_bytes.min(self.patient_cache_bytes) * 3 / 8;
-        (databases as u64 * (64 << 10)).clamp(least, self.cache_bytes * 3 / 4)
+    /// Checkpoints keep what a failover must read and replay below this. About a third of it is read.
+    ///
+    /// It is enough for most databases to be checkpointed only as they fall asleep. It grows with the
+    /// databases, or a node with many would spend its budget on tiny checkpoints. A large cache alone does
+    /// not raise it, since that would only lengthen a failover.
+    pub(crate) fn owed_target_bytes(&self, databases: usize) -> u64 {
+        (databases as u64 * (384 << 10)).max(576 << 20).min(self.cache_bytes * 9 / 8)
     }
 
     /// How long the node that took a request may repeat it, with slack for a clock that runs slow.

@@ -115,6 +115,21 @@ impl IdempotencyIndex {
         (self.first_block..).zip(&self.blocks).skip(first.saturating_sub(self.first_block) as usize)
     }
 
+    /// The blocks before number `end` have been written to a layer, and are to be held as `kept` has
+    /// them: with their replies, or with the place of those.
+    pub fn handle_written(&mut self, end: u32, kept: Vec<IdempotencyBlock>) {
+        let held = self.blocks.range_mut(..end.saturating_sub(self.first_block) as usize);
+        for (block, mut kept) in held.rev().zip(kept.into_iter().rev()) {
+            // Otherwise ours is the same, unless it has been trimmed since.
+            if block.replies_at.or(kept.replies_at).is_some() {
+                // The index is by ours, which differ only if the block was stored damaged.
+                kept.fingerprints.clone_from(&block.fingerprints);
+                self.block_bytes = self.block_bytes - block.stored_bytes() + kept.stored_bytes();
+                *block = kept;
+            }
+        }
+    }
+
     pub fn expire(&mut self, now: Age) {
         while let Some(block) = self.blocks.pop_front_if(|block| has_expired(block.newest, now)) {
             for fingerprint in &block.fingerprints {
@@ -136,7 +151,12 @@ impl IdempotencyIndex {
         let untrimmed = self.blocks.range_mut((self.first_untrimmed - self.first_block) as usize..);
         for block in untrimmed.take_while(|it| now.0.saturating_sub(it.newest.0) > retried_for) {
             let bytes = block.stored_bytes();
-            if bytes > block.fingerprints.len() * SMALL_REPLY_BYTES && block.has_made_up_keys() {
+            if block.replies_at.is_some() {
+                // They take no memory, but the next merge need not carry them.
+                block.replies_at = block.replies_at.filter(|_| !block.has_only_made_up_keys());
+            } else if bytes > block.fingerprints.len() * SMALL_REPLY_BYTES
+                && block.has_made_up_keys()
+            {
                 block.erase_replies(|record| !record.key.is_made_up());
                 self.block_bytes = self.block_bytes - bytes + block.stored_bytes();
             }

@@ -18,6 +18,10 @@ const BUSY_GAP: Duration = Duration::from_millis(200);
 /// A move that failed is tried again after this long, and then after twice as long each time.
 const FIRST_MOVE_BACKOFF: Duration = Duration::from_secs(2);
 const LONGEST_MOVE_BACKOFF: Duration = Duration::from_secs(60);
+/// A database that never sleeps is checkpointed this often, however little it owes.
+const LONGEST_IN_THE_LOG: Duration = Duration::from_secs(3600);
+/// One that has been idle for one part in this many of the time before a sleep will probably sleep.
+const DROWSY_AFTER_PARTS: u32 = 3;
 /// More than a round can begin.
 const MAX_JOBS: usize = 1024;
 
@@ -31,6 +35,8 @@ pub struct Standing {
     /// Since its record was last written.
     pub since_swap: Duration,
     pub uncheckpointed_bytes: u64,
+    /// Those bytes and the log's records of them: what a successor would replay, and what it would read.
+    pub owed_bytes: u64,
     /// A dead term cannot be swept until it has been checkpointed.
     pub has_borrowed: bool,
     /// An earlier job is still under way.
@@ -54,8 +60,8 @@ pub struct Limits {
     pub sleep_after: Duration,
     /// One database is checkpointed when it alone has more than this.
     pub checkpoint_at_bytes: u64,
-    /// Beyond this much in all, the largest are checkpointed.
-    pub uncheckpointed_target_bytes: u64,
+    /// Checkpoints keep what all databases owe below this.
+    pub owed_target_bytes: u64,
     /// How many databases may be sent to a node that has just joined, in this round.
     pub moves_per_home: usize,
     /// Handovers are too few to relieve such a node. What is away from home then sleeps, and wakes there.
@@ -87,7 +93,7 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
         if database.is_in_maintenance {
             continue;
         }
-        unattended_bytes += database.uncheckpointed_bytes;
+        unattended_bytes += database.owed_bytes;
         if database.since_swap < MIN_SWAP_GAP {
             continue;
         }
@@ -103,9 +109,7 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
     let moves = moves(&awake, limits);
     let staying =
         awake.into_iter().filter(|(index, _)| moves.iter().all(|(moved, _)| moved != index));
-    let least = |it: &Standing| if it.has_borrowed { limits.checkpoint_at_bytes + 1 } else { 0 };
-    let staying = staying.map(|(index, it)| (index, it.uncheckpointed_bytes.max(least(it))));
-    let staying = staying.filter(|&(_, bytes)| bytes > 0).collect();
+    let staying = staying.filter(|(_, it)| it.owed_bytes > 0 || it.has_borrowed).collect();
     let mut kinds = [checkpoints(staying, unattended_bytes, limits), sleeps, moves];
     kinds.rotate_left((round % 3) as usize);
     let mut jobs: Vec<_> =
@@ -140,20 +144,35 @@ fn moves(awake: &[(usize, &Standing)], limits: &Limits) -> Vec<(usize, Job)> {
     moves
 }
 
-/// The largest first, because they free the most for one write.
+/// Those that are due on their own account, largest first, and then as many as bring the total down.
+///
+/// A checkpoint is worth the bytes that it frees times how long they would take to gather again, which
+/// gives the fewest writes for a given total. Going by size alone would checkpoint the busiest databases
+/// over and over. One that is about to sleep comes last, since its release will free its bytes for nothing.
 fn checkpoints(
-    mut candidates: Vec<(usize, u64)>,
+    candidates: Vec<(usize, &Standing)>,
     mut unattended_bytes: u64,
     limits: &Limits,
 ) -> Vec<(usize, Job)> {
-    candidates.sort_by_key(|&(_, bytes)| Reverse(bytes));
-    let due = candidates.into_iter().take_while(|&(_, bytes)| {
-        let is_due = unattended_bytes > limits.uncheckpointed_target_bytes
-            || bytes > limits.checkpoint_at_bytes;
-        unattended_bytes = unattended_bytes.saturating_sub(bytes);
-        is_due
+    let (mut due, mut rest): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|(_, it)| {
+        it.has_borrowed
+            || it.uncheckpointed_bytes > limits.checkpoint_at_bytes
+            || it.since_swap >= LONGEST_IN_THE_LOG
     });
-    due.map(|(index, _)| (index, Job::Checkpoint)).collect()
+    due.sort_by_key(|(_, it)| Reverse(it.uncheckpointed_bytes));
+    unattended_bytes -= due.iter().map(|(_, it)| it.owed_bytes).sum::<u64>();
+    if unattended_bytes > limits.owed_target_bytes {
+        rest.sort_by_cached_key(|(_, it)| {
+            let is_drowsy = it.may_sleep && it.idle > limits.sleep_after / DROWSY_AFTER_PARTS;
+            (is_drowsy, Reverse(u128::from(it.owed_bytes) * it.since_swap.as_millis()))
+        });
+        due.extend(rest.into_iter().take_while(|(_, it)| {
+            let is_over = unattended_bytes > limits.owed_target_bytes;
+            unattended_bytes -= it.owed_bytes;
+            is_over
+        }));
+    }
+    due.into_iter().map(|(index, _)| (index, Job::Checkpoint)).collect()
 }
 
 #[cfg(test)]
@@ -163,14 +182,21 @@ mod tests {
     const LIMITS: Limits = Limits {
         sleep_after: Duration::from_secs(60),
         checkpoint_at_bytes: 100,
-        uncheckpointed_target_bytes: 150,
+        owed_target_bytes: 150,
         moves_per_home: 2,
         is_short_of_memory: false,
     };
 
     fn with_bytes(uncheckpointed_bytes: u64) -> Standing {
         let since_swap = MIN_SWAP_GAP;
-        Standing { since_swap, uncheckpointed_bytes, may_sleep: true, ..Standing::default() }
+        let owed_bytes = uncheckpointed_bytes;
+        Standing {
+            since_swap,
+            uncheckpointed_bytes,
+            owed_bytes,
+            may_sleep: true,
+            ..Standing::default()
+        }
     }
 
     fn idle() -> Standing {
@@ -192,6 +218,23 @@ mod tests {
     }
 
     #[test]
+    fn commits_that_gathered_slowly_go_first_and_those_of_a_drowsy_database_last() {
+        let slow = Standing { since_swap: MIN_SWAP_GAP * 100, ..with_bytes(40) };
+        let drowsy = Standing { idle: LIMITS.sleep_after / 2, ..slow };
+        let jobs = plan(&[drowsy, with_bytes(90), slow], &LIMITS, 0);
+        assert_eq!(jobs, [(2, Job::Checkpoint)]);
+        let jobs = plan(&[drowsy; 4], &LIMITS, 0);
+        assert_eq!(jobs, [(0, Job::Checkpoint)]);
+    }
+
+    #[test]
+    fn no_commit_stays_in_the_log_for_ever() {
+        let after = |since_swap| plan(&[Standing { since_swap, ..with_bytes(1) }], &LIMITS, 0);
+        assert_eq!(after(LONGEST_IN_THE_LOG / 2), []);
+        assert_eq!(after(LONGEST_IN_THE_LOG), [(0, Job::Checkpoint)]);
+    }
+
+    #[test]
     fn a_database_that_is_wanted_for_its_memory_is_not_checkpointed_too() {
         let jobs = [(0, Job::Sleep), (1, Job::Checkpoint), (0, Job::Checkpoint)];
         assert_eq!(one_job_each(jobs.into_iter()).collect::<Vec<_>>(), jobs[..2]);
@@ -206,7 +249,7 @@ mod tests {
 
     #[test]
     fn a_database_that_may_not_sleep_is_still_checkpointed() {
-        let held = Standing { may_sleep: false, uncheckpointed_bytes: 101, ..idle() };
+        let held = Standing { may_sleep: false, idle: LIMITS.sleep_after, ..with_bytes(101) };
         assert_eq!(plan(&[held], &LIMITS, 0), [(0, Job::Checkpoint)]);
     }
 

@@ -284,7 +284,6 @@ impl Args {
             bytes(self.memory_mb).or_else(memory_limit_bytes).unwrap_or(config.memory_bytes);
         let cache = bytes(self.cache_mb).unwrap_or_else(|| {
             let may_be_shared = self.memory_mb.is_none() && machine_memory_bytes() == Some(memory);
-            config.patient_cache_bytes = config.cache_bytes;
             default_cache_bytes(memory, may_be_shared, config.threads)
         });
         match bytes(self.disk_mb) {

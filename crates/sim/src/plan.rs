@@ -80,6 +80,11 @@ impl Plan {
                 slice_bytes: (cache_bytes / 32).max(256 << 10) as usize,
                 part_bytes: dice.pick(&[100_000, 100_000, 300_000, 1_000_000, PART_BYTES]),
                 borrow_from: dice.pick(&[(0, Duration::ZERO), Config::new("", "").borrow_from]),
+                key_table_from: dice.pick(&[
+                    (0, 0),
+                    (4_000, 0),
+                    Config::new("", "").key_table_from,
+                ]),
                 bucket_writes_per_s: nodes as f64 * dice.magnitude(30.0..200.0),
                 bucket_reads_per_s: nodes as f64 * dice.magnitude(50.0..300.0),
                 sleep_after: dice.seconds(0.3..60.0),

@@ -65,6 +65,7 @@ const RARE_PATHS: &[&str] = &[
     "step: CheckpointedBySealedTerm",
     "step: ClaimedBySealedTerm",
     "step: Fenced",
+    "step: KeyTableMerged",
     "step: LayerDeleted",
     "step: LayerInParts",
     "step: LayersMerged",

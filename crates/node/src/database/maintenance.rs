@@ -110,6 +110,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
             request_gap: standing.request_gap,
             since_swap: now - backlog.last_swap,
             uncheckpointed_bytes: backlog.uncheckpointed_bytes,
+            owed_bytes: backlog.uncheckpointed_bytes + backlog.logged_bytes,
             has_borrowed: backlog.has_borrowed,
             is_in_maintenance: standing.is_in_maintenance,
             may_sleep: !standing.is_pinned
@@ -131,7 +132,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     let limits = Limits {
         sleep_after: config.sleep_after,
         checkpoint_at_bytes: config.checkpoint_at_bytes(),
-        uncheckpointed_target_bytes: config.uncheckpointed_target_bytes(databases.len()),
+        owed_target_bytes: config.owed_target_bytes(databases.len()),
         moves_per_home: moves_per_home(term, view.peers.len()),
         is_short_of_memory: term.service.memory.is_short(),
     };

@@ -13,9 +13,9 @@ use roost_format::{IdempotencyRecord, RequestKey, Step, TxId};
 use roost_protocol::idempotency::has_expired;
 use roost_protocol::scheduler::memory::{Holder, Use};
 
-use super::Term;
 use super::checkpoint::{checkpoint, room_for};
 use super::open::{MaintenanceLock, OpenDatabase};
+use super::{Service, Term};
 use crate::cluster::messages::{Call, Sql};
 use crate::repair::lost_keys;
 use crate::replies::{Finder, HeldKey, KeyUse};
@@ -119,7 +119,7 @@ pub(super) async fn read_old_records(
     let layers = image.record.layers.iter().enumerate();
     let layers = Vec::from_iter(layers.filter(|(_, layer)| unread.contains(&layer.id)));
     let live = layers.iter().filter(|(_, layer)| has_live_idempotency_records(layer, age));
-    let bytes = live.map(|(_, layer)| layer.idempotency_bytes as usize).sum();
+    let bytes = live.map(|(_, layer)| layer.kept_bytes()).sum();
     let _memory = holder.try_charge_again(Use::Writes, bytes)?;
     let mut read = Vec::new();
     for (rank, &layer) in layers {
@@ -196,10 +196,8 @@ pub(super) async fn recall(
     database.note_request(term.tasks.now());
     let hash = request.body_hash();
     let look_up = |key| database.timeline.look_up(key);
-    match finder(term, request.holder())
-        .key_use(look_up, key, hash, call.former_key.as_deref())
-        .await?
-    {
+    let finder = finder(term, request.holder());
+    match finder.key_use(look_up, key, hash, call.former_key.as_deref()).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return repeat(database, record),
         KeyUse::AnotherRequest if key != sql.key => return Err(baton_reused()),
@@ -214,7 +212,7 @@ pub(super) async fn recall(
     // The engine calls a transaction lost if it does not have it. That is true only if no request
     // has committed it, under whatever key, and if the record of one that had would still be here.
     if let Some((step, issued)) = step.zip(issued) {
-        let latest = find(term, database, request.holder(), step.stream_key()).await?;
+        let latest = finder.read_for(hash, look_up(step.stream_key()), step.stream_key()).await?;
         match latest.filter(|it| it.step.is_some_and(|taken| taken.sequence >= step.sequence)) {
             Some(record) if record.request == hash => return repeat(database, record),
             Some(_) => return Err(baton_reused()),
@@ -235,10 +233,7 @@ pub(super) async fn recall(
     // A step commits only in a transaction that this epoch has open, so no copy of it did before.
     let refusal = match step {
         Some(_) => None,
-        None => {
-            let finder = finder(term, request.holder());
-            Box::pin(lost_keys::refusal(finder, &database.timeline, call, key)).await?
-        }
+        None => Box::pin(lost_keys::refusal(finder, &database.timeline, call, key)).await?,
     };
     Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, may_commit, refusal, _held: held })))
 }
@@ -254,18 +249,20 @@ fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled
     Ok(Recalled::Repeat(Ungated::of_read(record.reply, needs)))
 }
 
-/// The latest record that `key` finds. `holder` pays for unpacking it.
+/// The latest record that `key` finds, with only such a reply as a key table keeps.
+/// `holder` pays for unpacking it.
 pub(super) async fn find(
     term: &Term,
     database: &OpenDatabase,
     holder: &Holder,
     key: RequestKey,
 ) -> Result<Option<IdempotencyRecord>, Failure> {
-    finder(term, holder).read(database.timeline.look_up(key), key).await
+    finder(term, holder).read(database.timeline.look_up(key).map(|found| found.kept), key).await
 }
 
 pub(super) fn finder<'a>(term: &'a Term, holder: &'a Holder) -> Finder<'a> {
-    Finder { tasks: &term.tasks, scheduler: &term.service.scheduler, holder }
+    let Service { scheduler, store, .. } = &*term.service;
+    Finder { tasks: &term.tasks, scheduler, store, holder }
 }
 
 fn baton_reused() -> Failure {

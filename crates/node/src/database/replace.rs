@@ -4,6 +4,8 @@
 use std::sync::Arc;
 
 use roost_format::Tenant;
+use roost_protocol::scheduler::memory::Charge;
+use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
 
 use super::Term;
 use super::open::{MaintenanceLock, OpenDatabase};
@@ -27,6 +29,20 @@ pub(super) fn check_target(
     }
 }
 
+/// An import or a fork writes all live replies again, so it must read those that were left in layers.
+fn memory_to_carry_replies(
+    database: &OpenDatabase,
+    replacement: &Replacement,
+) -> Result<Option<Charge>, Failure> {
+    match database.timeline.footprint().stored_reply_bytes {
+        bytes if bytes == 0 || replacement.kind.is_deletion() => Ok(None),
+        bytes if bytes > MAX_RECOVERY_BYTES as u64 => {
+            Err(Failure::overloaded("This database has too many recent commits to be replaced"))
+        }
+        bytes => Ok(Some(database.charges().to_merge(bytes)?)),
+    }
+}
+
 pub(super) async fn replace(
     term: &Arc<Term>,
     database: MaintenanceLock,
@@ -35,6 +51,7 @@ pub(super) async fn replace(
     contents: &Contents,
     deadline: Instant,
 ) -> Result<Answer, Failure> {
+    let _memory = memory_to_carry_replies(&database, replacement)?;
     let has_layers = !database.timeline.image().layers.is_empty();
     let gc_intent =
         if has_layers { Some(term.writer.gc.begin(&database.name).await) } else { None };

@@ -149,7 +149,11 @@ impl Inspector {
     async fn check_layer(&self, name: &DatabaseName, layer: &LayerRef) -> Result<(), Damaged> {
         let check_head = |head: &Bytes| {
             let index = layer.index(head)?;
-            check_idempotency_records(&layer.idempotency_records(head)?).map(|()| index)
+            check_idempotency_records(&layer.idempotency_records(head)?)?;
+            if layer.has_key_table() {
+                check_idempotency_records(&layer.kept_blocks(head)?)?;
+            }
+            Ok(index)
         };
         let check_head =
             |head: &Bytes| check_head(head).map_err(Damaged::at(&keys::layer(name, layer.id)));

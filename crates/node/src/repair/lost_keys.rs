@@ -64,7 +64,8 @@ pub(crate) async fn refusal(
     if key.is_made_up() && !call.is_in_doubt {
         return Ok(None);
     }
-    let Some(notice) = finder.read(timeline.look_up(NOTICE), NOTICE).await? else {
+    let Some(notice) = finder.read(timeline.look_up(NOTICE).map(|it| it.kept), NOTICE).await?
+    else {
         return Ok(None);
     };
     let (written, stamp) = (Duration::from_millis(notice.request), notice.request as u32);

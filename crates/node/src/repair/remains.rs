@@ -12,7 +12,7 @@ use super::write_off::{changing, is_sealed, read_marker, write_off};
 use super::{lost_keys, lost_owner};
 use crate::cluster::admin::{Answer, Contents, Replacement};
 use crate::cluster::policy::Policy;
-use crate::replies::{Finder, KeyUse, replacements};
+use crate::replies::{Finder, Found, KeyUse, replacements};
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::scheduler::Scheduler;
@@ -124,8 +124,9 @@ impl Remains {
         index.expire(record.age);
         record.idempotency_records = index.blocks_from(0).map(|(_, it)| it.clone()).collect();
         let (holder, key) = (backend.memory.holder(account), replacement.key);
-        let look_up = |key| index.look_up(key);
-        let finder = Finder { tasks: &writer.tasks, scheduler, holder: &holder };
+        let look_up = |key| Some(Found { kept: index.look_up(key)?, layer: None });
+        let finder =
+            Finder { tasks: &writer.tasks, scheduler, store: &backend.store, holder: &holder };
         match finder.key_use(look_up, key, replacement.request, former_key).await? {
             KeyUse::Nothing => Ok(None),
             KeyUse::ThisRequest(record) => Ok(Some(replacements::recall(&record))),

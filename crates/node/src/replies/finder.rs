@@ -1,15 +1,20 @@
 //! Reading a key's idempotency record back out of the compressed block that holds it.
 
 use futures::channel::oneshot;
+use futures::future::{Either, ready};
 use roost_engine::Offload;
 use roost_format::v1::FormerKey;
-use roost_format::{IdempotencyBlock, IdempotencyRecord, RequestKey};
+use roost_format::{Damage, IdempotencyBlock, IdempotencyRecord, ReplyPlace, RequestKey};
 use roost_protocol::idempotency::Kept;
-use roost_protocol::scheduler::memory::Holder;
+use roost_protocol::scheduler::memory::{Charge, Holder};
 
-use crate::request::Failure;
+use super::kept::Found;
+use crate::request::{Damaged, Failure};
+use crate::runtime::purpose::Purpose;
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::tasks::Tasks;
+use crate::storage::replies::fetch_replies;
+use crate::storage::store::Store;
 
 /// A block of this size takes about as long to unpack as its request did to read.
 const UNPACKED_IN_PLACE_BYTES: usize = 32 << 10;
@@ -32,6 +37,7 @@ impl KeyUse {
 pub(crate) struct Finder<'a> {
     pub tasks: &'a Tasks,
     pub scheduler: &'a Scheduler,
+    pub store: &'a Store,
     /// Who pays for unpacking a large block.
     pub holder: &'a Holder,
 }
@@ -40,22 +46,73 @@ impl Finder<'_> {
     /// What `key` has been used for, as the request whose hash is `request` sees it.
     pub async fn key_use(
         self,
-        look_up: impl Fn(RequestKey) -> Option<Kept>,
+        look_up: impl Fn(RequestKey) -> Option<Found>,
         key: RequestKey,
         request: u64,
         former: Option<&FormerKey>,
     ) -> Result<KeyUse, Failure> {
         for key in [key.of_reuse(request), key] {
-            if let Some(record) = self.read(look_up(key), key).await? {
+            if let Some(record) = self.read_for(request, look_up(key), key).await? {
                 return Ok(KeyUse::of(record, request));
             }
         }
         let Some(former) = former else { return Ok(KeyUse::Nothing) };
-        let converted = self.read(look_up(former.key), former.key).await?;
+        let converted = self.read_for(former.request, look_up(former.key), former.key).await?;
         Ok(converted.map_or(KeyUse::Nothing, |record| KeyUse::of(record, former.request)))
     }
 
-    /// The record for `key`, from where it is kept.
+    /// The record for `key`. It has its reply if it is of the request whose hash is `request`.
+    pub fn read_for(
+        self,
+        request: u64,
+        found: Option<Found>,
+        key: RequestKey,
+    ) -> impl Future<Output = Result<Option<IdempotencyRecord>, Failure>> {
+        match found {
+            None => Either::Left(ready(Ok(None))),
+            // Boxed, or every request's task would have room for it.
+            Some(found) => Either::Right(Box::pin(self.read_found(request, found, key))),
+        }
+    }
+
+    /// Once the key is known to have been used, no failure lets the request run again.
+    async fn read_found(
+        self,
+        request: u64,
+        Found { kept, layer }: Found,
+        key: RequestKey,
+    ) -> Result<Option<IdempotencyRecord>, Failure> {
+        let (Kept::Packed(block), Some(layer)) = (&kept, layer) else {
+            return self.read(Some(kept), key).await;
+        };
+        let mut blocks = [block.clone()];
+        match self.read(Some(kept), key).await? {
+            Some(record) if record.request == request && record.reply.is_empty() => {}
+            record => return Ok(record),
+        }
+        let _memory = self.memory(blocks[0].replies_at.map_or(0, ReplyPlace::bytes)).await?;
+        let account = self.holder.account();
+        let (why, name) = (Purpose::Client(account), &account.database);
+        match fetch_replies(self.store, why, name, &layer.reference, &mut blocks).await {
+            Ok(()) => {}
+            // A successor may have merged the layer away, and can then answer.
+            Err(Damaged { damage: Damage::Missing, .. }) => {
+                return Err(Failure::unknown("The reply to an earlier copy could not be read"));
+            }
+            Err(damaged) => return Err(damaged.into()),
+        }
+        let [whole] = blocks;
+        let record = self.read(Some(Kept::Packed(whole)), key).await?;
+        record.map(Some).ok_or_else(|| damaged(Damage::Misplaced))
+    }
+
+    /// Room for a block twice: as it is read, and as what is copied out of it.
+    async fn memory(self, bytes: usize) -> Result<Charge, Failure> {
+        let memory = self.holder.charge_or_wait(2 * bytes, |time| self.tasks.sleep(time));
+        memory.await.map_err(|_| no_memory())
+    }
+
+    /// The record for `key`, as far as it is in memory.
     pub async fn read(
         self,
         kept: Option<Kept>,
@@ -78,23 +135,26 @@ impl Finder<'_> {
         block: IdempotencyBlock,
         key: RequestKey,
     ) -> Result<Option<IdempotencyRecord>, Failure> {
-        // No refusal will do here, since an earlier copy has probably committed.
-        let unknown = || Failure::unknown("There is no memory for the reply to an earlier copy");
-        // The block, and the reply that is copied out of it.
-        let memory =
-            self.holder.charge_or_wait(2 * block.plain_bytes(), |time| self.tasks.sleep(time));
-        let memory = memory.await.map_err(|_| unknown())?;
+        let memory = self.memory(block.plain_bytes()).await?;
         let (send, sent) = oneshot::channel();
         self.scheduler.offload.of(self.holder.account()).offload(Box::new(move || {
             if !send.is_canceled() {
                 let _ = send.send((unpack(&block, key), memory));
             }
         }));
-        sent.await.map_err(|_| unknown())?.0
+        sent.await.map_err(|_| no_memory())?.0
     }
 }
 
 fn unpack(block: &IdempotencyBlock, key: RequestKey) -> Result<Option<IdempotencyRecord>, Failure> {
-    let damaged = |damage| Failure::Damaged(format!("An idempotency record is damaged: {damage}"));
     block.find(key).map_err(damaged)
+}
+
+fn damaged(damage: Damage) -> Failure {
+    Failure::Damaged(format!("An idempotency record is damaged: {damage}"))
+}
+
+/// No refusal will do, since an earlier copy has probably committed.
+fn no_memory() -> Failure {
+    Failure::unknown("There is no memory for the reply to an earlier copy")
 }

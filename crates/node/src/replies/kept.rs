@@ -4,12 +4,29 @@
 //! the database's record come last. A checkpoint relies on that to pick a layer's blocks by range.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_format::{Age, IdempotencyBlock, IdempotencyRecord, LayerId, LayerRef, RequestKey};
 use roost_protocol::idempotency::{IdempotencyIndex, Kept};
 
-use crate::storage::layer::has_live_idempotency_records;
+use super::unused_offs::UnusedOffs;
+use crate::storage::layer::{Layer, has_live_idempotency_records};
+
+/// A reply of up to this size takes no more room than its key.
+const SHORT_REPLY_BYTES: usize = 16;
+
+/// Whether a key table keeps a record's reply. It must for every record that is read other than by a repeat.
+pub(crate) fn stays_with_its_key(record: &IdempotencyRecord) -> bool {
+    record.reply.len() <= SHORT_REPLY_BYTES || record.key == UnusedOffs::key()
+}
+
+/// Where a key's record is.
+pub(crate) struct Found {
+    pub kept: Kept,
+    /// The layer that has its reply, if that is not in memory. It is not deleted while this is held.
+    pub layer: Option<Arc<Layer>>,
+}
 
 pub(crate) struct KeptReplies {
     index: IdempotencyIndex,
@@ -48,8 +65,17 @@ impl KeptReplies {
         self.index.insert(record, now);
     }
 
-    pub fn look_up(&self, key: RequestKey) -> Option<Kept> {
-        self.index.look_up(key)
+    /// `layers` are those that the database has now.
+    pub fn look_up(&self, key: RequestKey, layers: &[Arc<Layer>]) -> Option<Found> {
+        let kept = self.index.look_up(key)?;
+        let place = if let Kept::Packed(block) = &kept { block.replies_at } else { None };
+        let layer = place.and_then(|at| layers.iter().find(|it| it.reference.id == at.layer));
+        Some(Found { kept, layer: layer.cloned() })
+    }
+
+    /// See [`IdempotencyIndex::handle_written`].
+    pub fn handle_written(&mut self, end: u32, kept: Vec<IdempotencyBlock>) {
+        self.index.handle_written(end, kept);
     }
 
     /// Puts every record so far into a block, and returns the number that the next block will have.

@@ -2,8 +2,9 @@
 //!
 //! Every commit carries an idempotency record: its request's key, a hash of the request, and the
 //! reply. This module holds those records in memory ([`kept`]), reads them back ([`finder`]), and
-//! makes copies of one request take turns ([`key_locks`]). It does no I/O. The timeline stores the
-//! records, and `database::repeats` decides what each copy of a request is told.
+//! makes copies of one request take turns ([`key_locks`]). The timeline stores the records, and
+//! may leave large replies in its layers, from where the finder reads one back for a repeat.
+//! `database::repeats` decides what each copy of a request is told.
 //!
 //! Invariants:
 //! - Only the holder of a key's lock commits a record under that key, and it looks for an earlier
@@ -17,6 +18,6 @@ pub(crate) mod replacements;
 mod unused_offs;
 
 pub(crate) use self::finder::{Finder, KeyUse};
-pub(crate) use self::kept::KeptReplies;
+pub(crate) use self::kept::{Found, KeptReplies, stays_with_its_key};
 pub(crate) use self::key_locks::{HeldKey, KeyLocks};
 pub(crate) use self::unused_offs::UnusedOffs;

@@ -331,7 +331,7 @@ pub(super) async fn read_head(
     let name = &account.database;
     let key = keys::layer(name, reference.id);
     let end = if has_live_idempotency_records(reference, age) {
-        reference.head_bytes()
+        reference.bytes_to_keys()
     } else {
         reference.index_bytes.into()
     };
@@ -343,7 +343,7 @@ pub(super) async fn read_head(
 pub(super) fn parse_head(reference: &LayerRef, age: Age, bytes: &[u8]) -> Result<Head, Damage> {
     let index = reference.index(bytes)?;
     let is_live = has_live_idempotency_records(reference, age);
-    Ok((index, if is_live { reference.idempotency_records(bytes)? } else { Vec::new() }))
+    Ok((index, if is_live { reference.kept_blocks(bytes)? } else { Vec::new() }))
 }
 
 pub(crate) fn has_live_idempotency_records(layer: &LayerRef, age: Age) -> bool {

@@ -9,6 +9,7 @@ pub(crate) mod prefetch;
 mod read_ahead;
 mod reader;
 pub(crate) mod record;
+pub(crate) mod replies;
 pub(crate) mod store;
 pub(crate) mod warm;
 

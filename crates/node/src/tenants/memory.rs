@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use roost_format::{Age, DatabaseRecord, LayerRef, MAX_INLINE_BYTES};
+use roost_protocol::idempotency::BLOCK_BYTES;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{
-    DATABASE_BYTES, MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES,
+    DATABASE_BYTES, MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES, MAX_STORED_REPLY_BYTES,
 };
 
 use super::split_charge::SplitCharge;
@@ -19,6 +20,8 @@ use crate::world::Instant;
 const BYTES_PER_INLINE_PAGE: usize = 96;
 /// An index in memory is this many times as large as it is stored.
 const INDEX_GROWTH: usize = 3;
+/// As it is stored, at most.
+const INDEX_BYTES_PER_PAGE: usize = 10;
 /// About what the checkpoint or the replay that is in the way takes.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
@@ -50,7 +53,7 @@ impl Charges {
         age: Age,
     ) -> Result<[Charge; 2], OverShare> {
         let live = record.layers.iter().filter(|it| has_live_idempotency_records(it, age));
-        let replies: usize = live.map(|layer| layer.idempotency_bytes as usize).sum();
+        let replies: usize = live.map(LayerRef::kept_bytes).sum();
         let written = replies + record.inline_bytes().saturating_sub(MAX_INLINE_BYTES);
         // So that only a database which has hoarded replies, or whose log has just been replayed, is
         // kept asleep by what writes hold.
@@ -86,6 +89,7 @@ impl Charges {
         };
         admits(&self.commits, held.uncheckpointed_bytes)
             && admits(&self.idempotency_records, held.reply_bytes)
+            && (reply_bytes <= BLOCK_BYTES || held.stored_reply_bytes <= MAX_STORED_REPLY_BYTES)
     }
 
     /// Says who pays for what is added from now on.
@@ -163,6 +167,11 @@ pub(crate) async fn until_room(tasks: &Tasks, holder: &Holder, bytes: usize, unt
 /// What a record takes in memory, with its layers' indexes.
 pub(crate) fn image_bytes(record: &DatabaseRecord) -> usize {
     let pages = record.pages.iter().map(|(_, page)| page.stored_bytes() + BYTES_PER_INLINE_PAGE);
-    let index = |layer: &LayerRef| layer.index_bytes as usize * INDEX_GROWTH;
+    let index = |layer: &LayerRef| {
+        // A key table is charged with the idempotency records.
+        let most = record.page_count as usize * INDEX_BYTES_PER_PAGE;
+        let bytes = layer.index_bytes as usize;
+        INDEX_GROWTH * if layer.has_key_table() { bytes.min(most) } else { bytes }
+    };
     DATABASE_BYTES + pages.chain(record.layers.iter().map(index)).sum::<usize>()
 }

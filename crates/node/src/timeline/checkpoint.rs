@@ -11,7 +11,7 @@
 
 use roost_breaks::broken;
 use roost_engine::Cut;
-use roost_format::{DatabaseRecord, LayerId, NewLayer, PackedPage, PageNo};
+use roost_format::{DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, PackedPage, PageNo};
 use roost_protocol::merge::{MAX_MERGE_BYTES, MAX_RELEASE_MERGE_BYTES, Merge};
 use roost_protocol::scheduler::memory::{Charge, OverShare};
 
@@ -20,11 +20,12 @@ use super::compaction::{
     replies_left_after, sheds_expired_replies, sheds_returned_pages, stored_bytes, take_stock,
 };
 use super::gc::GcIntent;
-use super::marker;
 use super::spill::Spill;
 use super::state::{AtCut, Base, NextBase, Timeline};
 use super::writer::{Contradicted, Writer};
+use super::{key_tables, marker};
 use crate::cluster::messages::Released;
+use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::image::Image;
 use crate::storage::layer::Layer;
@@ -63,6 +64,8 @@ pub(crate) struct Checkpoint<'a> {
     first_inline_block: u32,
     /// Held if a layer is written or dropped.
     gc_intent: Option<GcIntent>,
+    /// The idempotency records of the new layer, as the owner is to hold them.
+    written_blocks: Vec<IdempotencyBlock>,
 }
 
 impl Timeline {
@@ -119,6 +122,7 @@ impl Timeline {
             layers,
             first_inline_block,
             gc_intent: None,
+            written_blocks: Vec::new(),
         }
     }
 }
@@ -145,7 +149,7 @@ impl<'a> Checkpoint<'a> {
                 let new_bytes = stored_bytes(&pages, &self.record.idempotency_records);
                 let sizes = mergeable(&self.layers, age, expired);
                 let (merge, _memory) = affordable_merge(memory_for, new_bytes, &sizes, budget);
-                let (layer, first_block) = self.merge(pages, &merge).await;
+                let (layer, first_block) = self.merge(pages, &merge, expired).await;
                 self.add_layer(&gc_intent, layer, first_block).await?;
             }
             self.gc_intent = Some(gc_intent);
@@ -193,7 +197,11 @@ impl<'a> Checkpoint<'a> {
             first_blocks,
             first_inline_block: self.first_inline_block,
         };
-        Ok(Checkpointed::Kept(NextBase { base, saved: at_cut.footprint }))
+        Ok(Checkpointed::Kept(NextBase {
+            base,
+            saved: at_cut.footprint,
+            written_blocks: self.written_blocks,
+        }))
     }
 
     /// The priorities of its writes, and of its reads.
@@ -244,29 +252,47 @@ impl<'a> Checkpoint<'a> {
         &mut self,
         mut pages: Vec<(PageNo, PackedPage)>,
         merge: &Merge,
+        expired: ExpiredReplies,
     ) -> (NewLayer, u32) {
         let ((_, why), end_block) = (self.purposes(), self.at_cut.end_block);
-        let Self { timeline, writer, record, layers, .. } = self;
-        let mut idempotency_records = std::mem::take(&mut record.idempotency_records);
+        let Self { timeline, writer, record, layers, at_cut, .. } = self;
+        let Writer { backend, tasks, .. } = writer;
+        let mut held = std::mem::take(&mut record.idempotency_records);
+        let mut whole = held.clone();
         let mut first_block = std::mem::replace(&mut self.first_inline_block, end_block);
+        let absorb = async {
+            let first = layers[..merge.newest].last().map_or(first_block, |it| it.first_block);
+            let held = timeline.idempotency_blocks(first..end_block);
+            let mut whole = held.clone();
+            key_tables::make_whole(backend, why, &at_cut.base.image, &mut whole).await?;
+            Ok::<_, Damaged>((live_pages(layers, merge, why).await?, (first, held, whole)))
+        };
         // A damaged layer is left as it is. The pages that can be saved still must be.
-        match live_pages(layers, merge, why).await {
-            Ok(older) => {
-                pages.extend(older);
-                first_block = layers[..merge.newest].last().map_or(first_block, |s| s.first_block);
+        match absorb.await {
+            Ok((older_pages, blocks)) => {
+                pages.extend(older_pages);
+                (first_block, held, whole) = blocks;
                 let mut ranks = 0..;
                 layers.retain(|_| !ranks.next().is_some_and(|rank| merge.absorbs(rank)));
-                idempotency_records = timeline.idempotency_blocks(first_block..end_block);
             }
             Err(damaged) => {
                 // A successor may have merged it away, unless this term is still unsealed after the read.
                 writer.confirm_unsealed().await;
-                writer.backend.store.report_damage(&damaged, "layers cannot be merged");
+                backend.store.report_damage(&damaged, "layers cannot be merged");
             }
         }
+        // Replies that must be shed are also counted, and it is their memory that counts them.
+        let has_table = expired == ExpiredReplies::MayStay
+            && key_tables::is_worthwhile(&backend.config, &whole);
+        let table = if has_table { Some(key_tables::build(tasks, held).await) } else { None };
         let id = LayerId { epoch: record.epoch, number: record.revision };
-        let layer = NewLayer::new(id, pages, idempotency_records);
-        (layer.in_parts_of(writer.backend.config.part_bytes), first_block)
+        let layer = NewLayer::with_key_table(id, pages, whole.clone(), table)
+            .in_parts_of(backend.config.part_bytes);
+        self.written_blocks = match has_table {
+            true => layer.reference.kept_blocks(&layer.bytes).expect("it has just been encoded"),
+            false => whole,
+        };
+        (layer, first_block)
     }
 
     /// Writes `new`, and puts it on top of the other layers.

@@ -52,6 +52,11 @@ impl Stock {
         places.map(|place| place.end - place.start).sum()
     }
 
+    /// Without its index, which is neither live nor garbage.
+    fn stored_bytes(&self) -> u64 {
+        self.layer.stored_bytes() - u64::from(self.layer.reference.index_bytes)
+    }
+
     /// Of its pages beyond the end of a database of this size.
     fn bytes_beyond(&self, page_count: u32) -> u64 {
         let index = &self.layer.index;
@@ -132,16 +137,9 @@ pub(super) fn stored_bytes(
 
 /// The sizes of the layers above the first of an import's slices that is mostly live.
 pub(super) fn mergeable(layers: &[Stock], age: Age, expired: ExpiredReplies) -> Vec<LayerSize> {
-    let reply_bytes = |layer: &LayerRef| {
-        let weighed = if expired == ExpiredReplies::Shed {
-            hoarded_bytes(layer, age) * HOARD_WEIGHT
-        } else {
-            0
-        };
-        weighed.max(layer.idempotency_bytes.into())
-    };
+    let weight = if expired == ExpiredReplies::Shed { HOARD_WEIGHT } else { 0 };
     let size = |stock: &Stock| LayerSize {
-        stored_bytes: stock.layer.stored_bytes() + reply_bytes(&stock.layer.reference),
+        stored_bytes: stock.stored_bytes() + hoarded_bytes(&stock.layer.reference, age) * weight,
         live_bytes: stock.live_bytes(age),
         has_idempotency_records: has_live_idempotency_records(&stock.layer.reference, age),
     };

@@ -30,6 +30,7 @@ mod compaction;
 pub(crate) mod deferred;
 mod existence;
 mod gc;
+mod key_tables;
 pub(crate) mod marker;
 pub(crate) mod orphans;
 mod pins;

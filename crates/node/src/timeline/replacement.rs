@@ -9,6 +9,7 @@ use roost_engine::Cut;
 use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord};
 
 use super::gc::GcIntent;
+use super::key_tables::{BLOCKS_PER_TURN, make_whole};
 use super::marker;
 use super::spill::Spill;
 use super::state::{AtCut, Timeline};
@@ -17,9 +18,6 @@ use crate::cluster::admin::{Contents, Replacement};
 use crate::replies::replacements;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
-
-/// Unpacking and packing this many blocks of idempotency records takes about a millisecond.
-const BLOCKS_PER_TURN: usize = 32;
 
 /// What takes a database's place.
 pub(crate) struct NewContents<'a> {
@@ -48,15 +46,26 @@ impl Timeline {
             self.gate.pass(cut.txid).await;
         }
         let old = &base.image.record;
-        let last = DatabaseRecord {
+        let mut last = DatabaseRecord {
             revision: base.revision,
             txid: cut.txid,
             age: self.age(writer.tasks.now()),
             idempotency_records: self.idempotency_blocks(0..end_block),
             ..old.clone()
         };
-        let mut record = new.record_after(writer, last).await;
         let why = Purpose::Client(&self.account);
+        if !new.is_deletion
+            && let Err(damaged) =
+                make_whole(&writer.backend, why, &base.image, &mut last.idempotency_records).await
+        {
+            // A successor may have merged it away, unless this term is still unsealed after the read.
+            writer.confirm_unsealed().await;
+            writer
+                .backend
+                .store
+                .report_damage(&damaged, "some keys are kept without their replies");
+        }
+        let mut record = new.record_after(writer, last).await;
         let spill = Spill::write(writer, why, &mut record).await;
         let has_won = writer.swap(why, &record, base.version).await?.is_some();
         if has_won {
@@ -92,6 +101,8 @@ impl<'a> NewContents<'a> {
             erase_replies(&writer.tasks, &mut last.idempotency_records).await;
             last.idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
         }
+        // The layers are about to go. A salvage carries over no more than their key tables have.
+        last.idempotency_records.iter_mut().for_each(|block| block.replies_at = None);
         last.idempotency_records.push(IdempotencyBlock::pack(std::slice::from_ref(own), last.age));
         marker::make_sure(&writer.backend, &mut last).await;
         DatabaseRecord {

@@ -18,17 +18,16 @@ use roost_format::{
     Age, Commit, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, LayerId, LogRecord,
     MAX_INLINE_BYTES, RequestKey, TxId,
 };
-use roost_protocol::idempotency::Kept;
 use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
 use super::pins::Pins;
 use super::writer::Writer;
-use crate::replies::KeptReplies;
+use crate::replies::{Found, KeptReplies};
 use crate::storage::Storage;
 use crate::storage::image::Image;
-use crate::storage::layer::Layer;
+use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::warm::Opened;
 use crate::wal::Gate;
 use crate::world::{Instant, Version};
@@ -54,8 +53,8 @@ struct State {
     replies: KeptReplies,
     pins: Pins,
     backlog: Backlog,
-    /// The size of the log's records of the uncheckpointed commits.
-    logged_bytes: usize,
+    /// As of the last time that replies were expired.
+    stored_reply_bytes: u64,
 }
 
 /// The database's record as this term last wrote it.
@@ -77,6 +76,8 @@ pub(crate) struct Backlog {
     /// The bytes of the commits since the last checkpoint, before compression. The changed pages
     /// in memory take no more than this, as each was logged whole.
     pub uncheckpointed_bytes: u64,
+    /// The size of the log's records of those commits.
+    pub logged_bytes: u64,
     /// The claim has borrowed commits, so the image has more than the record in the bucket.
     pub has_borrowed: bool,
 }
@@ -89,6 +90,8 @@ pub(crate) struct Footprint {
     /// The same commits, as the log's records.
     pub logged_bytes: usize,
     pub reply_bytes: usize,
+    /// The live replies that take none, because they have been left in layers.
+    pub stored_reply_bytes: u64,
 }
 
 impl Footprint {
@@ -111,6 +114,8 @@ pub(crate) struct NextBase {
     pub(super) base: Base,
     /// As of its cut.
     pub(super) saved: Footprint,
+    /// The blocks of idempotency records in the layer that it wrote, as they are to be held.
+    pub(super) written_blocks: Vec<IdempotencyBlock>,
 }
 
 impl NextBase {
@@ -123,8 +128,9 @@ impl State {
     fn footprint(&self) -> Footprint {
         Footprint {
             uncheckpointed_bytes: self.backlog.uncheckpointed_bytes as usize,
-            logged_bytes: self.logged_bytes,
+            logged_bytes: self.backlog.logged_bytes as usize,
             reply_bytes: self.replies.memory_bytes(),
+            stored_reply_bytes: self.stored_reply_bytes,
         }
     }
 }
@@ -150,6 +156,7 @@ impl Timeline {
         let first_inline_block = replies.load(std::mem::take(&mut record.idempotency_records));
 
         let DatabaseRecord { epoch, txid, age, .. } = record;
+        let stored_reply_bytes = stored_reply_bytes(&record, age);
         let image = Image::new(storage, record, layers, Vec::new());
         Self {
             account,
@@ -168,8 +175,13 @@ impl Timeline {
                 dropped: Vec::new(),
                 replies,
                 pins: Pins::default(),
-                backlog: Backlog { last_swap: now, uncheckpointed_bytes, has_borrowed },
-                logged_bytes: 0,
+                backlog: Backlog {
+                    last_swap: now,
+                    uncheckpointed_bytes,
+                    logged_bytes: 0,
+                    has_borrowed,
+                },
+                stored_reply_bytes,
             }),
             woke: now,
             age_at_wake: age,
@@ -227,8 +239,10 @@ impl Timeline {
         (cut, AtCut { base: state.base.clone(), end_block, footprint: state.footprint() })
     }
 
-    pub fn rebase(&self, NextBase { base, saved }: NextBase, now: Instant) {
-        let mut state = self.state.lock();
+    pub fn rebase(&self, next: NextBase, now: Instant) {
+        let (NextBase { base, saved, written_blocks }, mut state) = (next, self.state.lock());
+        state.replies.handle_written(base.first_inline_block, written_blocks);
+        state.stored_reply_bytes = stored_reply_bytes(&base.image.record, self.age(now));
         let State { base: old, dropped, .. } = &mut *state;
         dropped.retain(|layer| layer.strong_count() > 0);
         let is_dropped = |layer: &&Arc<Layer>| !base.image.record.names(layer.reference.id);
@@ -236,8 +250,9 @@ impl Timeline {
         *old = base;
         let uncheckpointed_bytes =
             state.backlog.uncheckpointed_bytes - saved.uncheckpointed_bytes as u64;
-        state.backlog = Backlog { last_swap: now, uncheckpointed_bytes, has_borrowed: false };
-        state.logged_bytes -= saved.logged_bytes;
+        let logged_bytes = state.backlog.logged_bytes - saved.logged_bytes as u64;
+        state.backlog =
+            Backlog { last_swap: now, uncheckpointed_bytes, logged_bytes, has_borrowed: false };
     }
 
     /// Whether the swaps of this epoch have ruled out every reference to a layer, and nothing reads it.
@@ -256,8 +271,9 @@ impl Timeline {
             || bytes + state.backlog.uncheckpointed_bytes as usize > MAX_INLINE_BYTES
     }
 
-    pub fn look_up(&self, key: RequestKey) -> Option<Kept> {
-        self.state.lock().replies.look_up(key)
+    pub fn look_up(&self, key: RequestKey) -> Option<Found> {
+        let State { replies, base, .. } = &*self.state.lock();
+        replies.look_up(key, &base.image.layers)
     }
 
     pub(super) fn idempotency_blocks(&self, numbers: Range<u32>) -> Vec<IdempotencyBlock> {
@@ -270,8 +286,9 @@ impl Timeline {
     }
 
     pub fn expire_replies(&self, now: Instant, retried_for: Duration) {
-        let State { replies, base, .. } = &mut *self.state.lock();
-        replies.expire(self.age(now), retried_for, &base.image.record.layers);
+        let (state, age) = (&mut *self.state.lock(), self.age(now));
+        state.replies.expire(age, retried_for, &state.base.image.record.layers);
+        state.stored_reply_bytes = stored_reply_bytes(&state.base.image.record, age);
     }
 
     /// The layers whose idempotency records the wake left unread. Until those have been read, the lack
@@ -289,6 +306,11 @@ impl Timeline {
             base.first_blocks[rank] = first_block;
         }
     }
+}
+
+fn stored_reply_bytes(record: &DatabaseRecord, age: Age) -> u64 {
+    let live = record.layers.iter().filter(|layer| has_live_idempotency_records(layer, age));
+    live.filter(|layer| layer.has_key_table()).map(|layer| u64::from(layer.idempotency_bytes)).sum()
 }
 
 /// The right to add a timeline's next commit.
@@ -310,7 +332,7 @@ impl Append<'_> {
             (changes.len() + idempotency_record.reply.len()) as u64;
         state.replies.insert(idempotency_record.clone(), *age);
         let record = LogRecord::new(account.database.clone(), *epoch, txid, commit);
-        state.logged_bytes += record.stored_bytes();
+        state.backlog.logged_bytes += record.stored_bytes() as u64;
         writer.wal.append(account, record, gate.clone());
     }
 }

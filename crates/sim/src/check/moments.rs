@@ -45,6 +45,9 @@ pub enum Moment {
     LayerWritten,
     /// A record names a new layer that is several objects.
     LayerInParts,
+    /// The same for a layer that has a key table, and for one that absorbs such a layer.
+    KeyTable,
+    KeyTableMerged,
     LayersMerged,
     LayerDeleted,
     Shrunk,
@@ -117,6 +120,11 @@ fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
         (Moment::Settled, is_claim && !is_held),
         (Moment::Spilled, is_claim && top.is_some()),
         (Moment::LayerInParts, top.is_some_and(|layer| layer.parts().count() > 1)),
+        (Moment::KeyTable, top.is_some_and(|layer| layer.has_key_table())),
+        (
+            Moment::KeyTableMerged,
+            top.is_some() && old.layers.iter().any(|it| it.has_key_table() && !new.names(it.id)),
+        ),
         (Moment::ClaimedFromOwnTerm, is_claim && is_held && new.owner == old.owner),
         (Moment::ClaimedBySealedTerm, is_claim && is_sealed(new)),
         (Moment::CheckpointedBySealedTerm, !is_claim && is_sealed(old)),

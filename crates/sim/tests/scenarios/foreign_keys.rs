@@ -60,6 +60,19 @@ fn a_delete_on_a_later_stream_than_the_pragmas_keeps_children() {
     }
 }
 
+#[test]
+fn an_unused_off_is_kept_in_a_key_table() {
+    play(1, Config { key_table_from: (0, 0), ..sleepy() }, async |stage| {
+        stage.make_family("CASCADE").await;
+        stage.must(&[OFF]).await;
+        let fill = "CREATE TABLE filler AS SELECT randomblob(500000)";
+        assert_eq!(stage.tells("another", &[fill]).await, "ok");
+        stage.until_asleep(0).await;
+        assert!(stage.audit.record(&name(0)).unwrap().layers[0].has_key_table());
+        assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
+    });
+}
+
 /// SQLite ignores the pragma there, and clients put a transaction around every batch.
 #[test]
 fn children_are_kept_if_the_pragma_was_in_the_transaction() {

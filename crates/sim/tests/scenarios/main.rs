@@ -22,6 +22,7 @@ mod handover;
 mod health;
 mod hidden_pauses;
 mod inspecting;
+mod key_tables;
 mod large;
 mod listings;
 mod memory;

@@ -26,6 +26,11 @@ fn cramped() -> Config {
     Config { memory_bytes: 128 << 20, cache_bytes: 8 << 20, ..config() }
 }
 
+/// Replies stay in memory, as they do under a quota and in the layers of earlier builds.
+fn holding_replies(config: Config) -> Config {
+    Config { key_table_from: (usize::MAX, 0), ..config }
+}
+
 fn sql(tenant: &str, database: usize, baton: &Value, statements: &[&str]) -> Request {
     let execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
     let requests = Vec::from_iter(statements.iter().map(execute));
@@ -129,7 +134,7 @@ fn a_small_commit_waits_for_its_databases_checkpoint_when_others_take_memory_sud
 
 #[test]
 fn a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes() {
-    play(1, cramped(), async |stage| {
+    play(1, holding_replies(cramped()), async |stage| {
         let keyed = |key: usize| Request {
             idempotency_key: Some(key.to_string()),
             ..begin("guest", 0, &[CREATE, LARGE_REPLY])
@@ -149,9 +154,8 @@ fn a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes() {
     });
 }
 
-/// A known issue: the replies are within the share of their first node, and far over that of the next.
+/// The replies are within the share of their first node, and far over that of the next.
 #[test]
-#[should_panic(expected = "the successor takes no write")]
 fn a_database_with_many_kept_replies_takes_writes_on_a_smaller_node() {
     play_seeds(1, 1, config(), async |stage| {
         for key in 0..100 {
@@ -190,36 +194,51 @@ async fn may_the_other_tenant_write(stage: &Stage) -> bool {
 
 #[test]
 fn a_guest_that_fills_a_database_with_replies_is_refused_and_its_other_tenant_is_not() {
-    play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..config() }, async |stage| {
-        fill_with_a_guests_replies(&stage).await;
-        assert!(may_the_other_tenant_write(&stage).await, "refused for the guest's replies");
-    });
+    play_seeds(
+        1,
+        1,
+        holding_replies(Config { memory_bytes: 8 << 30, ..config() }),
+        async |stage| {
+            fill_with_a_guests_replies(&stage).await;
+            assert!(may_the_other_tenant_write(&stage).await, "refused for the guest's replies");
+        },
+    );
 }
 
 #[test]
 fn a_guests_replies_are_not_held_against_the_tenant_that_wakes_their_database() {
-    play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..config() }, async |stage| {
-        fill_with_a_guests_replies(&stage).await;
-        stage.until_asleep(OTHERS).await;
-        assert!(may_the_other_tenant_write(&stage).await, "refused for the guest's replies");
-        let stash = begin("guest", 0, &["INSERT INTO t VALUES (1) RETURNING randomblob(15e6)"]);
-        let stash = Request { idempotency_key: Some("more".into()), ..stash };
-        assert!(stage.unless_refused(NODE, stash).await.is_none(), "the guest may go on");
-    });
+    play_seeds(
+        1,
+        1,
+        holding_replies(Config { memory_bytes: 8 << 30, ..config() }),
+        async |stage| {
+            fill_with_a_guests_replies(&stage).await;
+            stage.until_asleep(OTHERS).await;
+            assert!(may_the_other_tenant_write(&stage).await, "refused for the guest's replies");
+            let stash = begin("guest", 0, &["INSERT INTO t VALUES (1) RETURNING randomblob(15e6)"]);
+            let stash = Request { idempotency_key: Some("more".into()), ..stash };
+            assert!(stage.unless_refused(NODE, stash).await.is_none(), "the guest may go on");
+        },
+    );
 }
 
 /// A known issue: nothing stored says whose a reply is.
 #[test]
 #[should_panic(expected = "refused for the guest's replies")]
 fn nor_against_one_that_then_adds_many_of_its_own() {
-    play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..config() }, async |stage| {
-        fill_with_a_guests_replies(&stage).await;
-        stage.until_asleep(OTHERS).await;
-        let write = begin("calm", 0, &["INSERT INTO t VALUES (2) RETURNING randomblob(9e6)"]);
-        let write = Request { idempotency_key: Some("own".into()), ..write };
-        let reply = stage.unless_refused(NODE, write).await;
-        assert!(reply.is_some(), "refused for the guest's replies");
-    });
+    play_seeds(
+        1,
+        1,
+        holding_replies(Config { memory_bytes: 8 << 30, ..config() }),
+        async |stage| {
+            fill_with_a_guests_replies(&stage).await;
+            stage.until_asleep(OTHERS).await;
+            let write = begin("calm", 0, &["INSERT INTO t VALUES (2) RETURNING randomblob(9e6)"]);
+            let write = Request { idempotency_key: Some("own".into()), ..write };
+            let reply = stage.unless_refused(NODE, write).await;
+            assert!(reply.is_some(), "refused for the guest's replies");
+        },
+    );
 }
 
 #[test]
@@ -242,7 +261,7 @@ fn a_guests_queue_of_idle_transactions_keeps_no_other_tenant_from_writing() {
 
 #[test]
 fn a_database_whose_writes_are_refused_for_its_replies_can_still_be_read() {
-    play(1, cramped(), async |stage| {
+    play(1, holding_replies(cramped()), async |stage| {
         let mut written = 0;
         let keyed = |key: usize| Request {
             idempotency_key: Some(key.to_string()),
@@ -263,7 +282,7 @@ fn a_database_whose_writes_are_refused_for_its_replies_can_still_be_read() {
 
 #[test]
 fn a_sleeper_that_has_kept_large_replies_can_be_read_if_one_without_them_can() {
-    play(1, cramped(), async |stage| {
+    play(1, holding_replies(cramped()), async |stage| {
         let write = |key: usize| Request {
             idempotency_key: Some(key.to_string()),
             ..begin("t", 1, &[CREATE, LARGE_REPLY])
@@ -337,7 +356,7 @@ impl Stage {
 
 #[test]
 fn the_refusal_of_a_query_takes_no_key_from_a_write_whose_reply_is_unread() {
-    play(1, cramped(), async |stage| {
+    play(1, holding_replies(cramped()), async |stage| {
         stage.wake_without_replies(|| ()).await;
         stage.sim.sleep(seconds(1)).await;
         let begun = stage.unless_refused(NODE, begin("t", 1, &["BEGIN"])).await.unwrap();
@@ -352,7 +371,7 @@ fn the_refusal_of_a_query_takes_no_key_from_a_write_whose_reply_is_unread() {
 
 #[test]
 fn a_database_whose_unread_replies_are_damaged_can_be_deleted() {
-    play(1, cramped(), async |stage| {
+    play(1, holding_replies(cramped()), async |stage| {
         let damage_replies = || {
             for key in stage.bucket.keys(layout::LAYERS) {
                 stage.bucket.tamper(&key, |mut bytes| {
@@ -368,7 +387,7 @@ fn a_database_whose_unread_replies_are_damaged_can_be_deleted() {
 
 #[test]
 fn replies_that_expire_unread_do_not_keep_layers_from_being_merged() {
-    play(1, cramped(), async |stage| {
+    play(1, holding_replies(cramped()), async |stage| {
         let pages = begin("t", 1, &["CREATE TABLE u AS SELECT randomblob(300000)"]);
         stage.unless_refused(NODE, pages).await.unwrap();
         stage.wake_without_replies(|| ()).await;

@@ -138,6 +138,9 @@ pub const LEFT_BY_SOCKETS: usize = 4;
 pub const MAX_RECOVERY_BYTES: usize = 256 << 20;
 /// The same for a tenant that has less than half of it. One commit cannot cross both.
 pub const MAX_SHARED_RECOVERY_BYTES: usize = MAX_RECOVERY_BYTES * 3 / 2;
+/// A write with a large reply is refused while this much of them lies behind key tables. That is some
+/// hundreds of layers, and a successor makes a read for each.
+pub const MAX_STORED_REPLY_BYTES: u64 = 16 << 30;
 /// Nothing says whose the records from before a wake are. A tenant that has added less than this since
 /// is taken to have none. Ten sleeps fit into a record's life, and leave a guest short of the second limit.
 pub const ADDED_BESIDE_INHERITED_BYTES: usize = 8 << 20;
