@@ -17,6 +17,9 @@ When you add a file, add its line here.
 ## Storage
 
 - [record-as-head](record-as-head.md): A database's record holds its hot pages, so that it wakes in one read.
+- [wakes](wakes.md): A wake's small reads are sent twice at once, and a creation waits only for its marker.
+- [checkpoints](checkpoints.md): Commits wait in the log until their database sleeps, within a bound on what a failover must move.
+- [kept-replies](kept-replies.md): Large replies stay in their layers, behind a table of their keys.
 - [format-1](format-1.md): A fleet of format 1 is converted into a new prefix, and its keys are found by their old hashes.
 - [garbage](garbage.md): Noticing a missing record, and collecting what a dead node left.
 - [absence](absence.md): What "not found" proves, and noticing a record that is older than its log.

@@ -62,6 +62,8 @@ An upgraded fleet gains everything but the ranges and the listing by prefix. It 
     record    name, epoch, owner, revision, txid, replaced, age, page_count, serial, wakes, has_marker     as today
               life, key          the key is absent while the name stands for no database
               written_at         the time of the last commit
+              doubt              none, or "a deletion is announced": see "What format 3 squeezes in"
+              unused_offs        the callers that have left foreign keys off
               borrowed           commits that are still in dead terms' logs
               layers             newest first: a reference, and the layer's map
               key tables         a reference and the newest age in each
@@ -106,6 +108,23 @@ Keys expire by waking time and history by the store's, so a sleeper's span may e
 
 **Option.** A section of replies beside the runs would store each reply twice.
 
+Format 3 now has [a first form of this](kept-replies.md): a key table after a layer's index, with the replies left in that layer. Runs still gain three things over it.
+A merge of pages no longer copies replies, an import need not read them, and their bytes are counted with history, so a quota need not keep them in memory.
+
+## What format 3 squeezes in
+
+Four facts have no field in format 3, since an earlier build would drop it. Each gets one, and the upgrading claim translates it.
+
+| fact | in format 3 | in format 4 |
+|---|---|---|
+| A deletion is announced | A revision that is a multiple of 100,000, which an ordinary checkpoint can reach by chance | `doubt`, among the fields that a ranged read of the record's head gives. It also sets "read me" in the [padding](#listings). Every later swap clears it |
+| A creation was abandoned | A marker that is not empty, but holds only defaults. Any later use of the marker erases the verdict | The marker has `verdict`, *created* or *abandoned*, and the id of the life that it speaks of. It is written once for a name, and later swaps of the marker carry it over |
+| A caller has an unused `foreign_keys = OFF` | An idempotency record under a fixed key, committed again every two minutes so that it never expires, and spared by key tables | `unused_offs`: up to 400 hashes of callers, each with what ends it. A commit may carry a new list in the place of its idempotency record, and a replay takes the last. It never expires, so the renewals go. A deletion, an import and a restore empty it, and a fork begins with none |
+| A layer has a key table | An odd size of its parts | The record's own list of key tables |
+
+The list of callers takes up to 7 KB of the record. It is not encrypted, and says nothing of the data.
+The upgrading claim reads the old record for it from the layers, beside its swap, so it writes the list as "unknown" and its first checkpoint fills it in. While it is unknown, the owner looks where format 3 does.
+
 ## A key and an id for each life
 
 All that a database puts outside its record is encrypted with AES-256-GCM, after compression.
@@ -139,6 +158,9 @@ Giving a fork its parent's key would let it read the parent's history, and would
 A claim always **borrows**: it writes the record as it found it, with a note of the dead term's commits. It replays them in memory, and its first checkpoint writes them.
 Replay into the record and spills go, and commits reach the history by one path. A claimant that would be the fifth borrower in a row, and a sweeper, write the checkpoint's object first, under a drawn number,
 and name it in their one swap. The argument for today's spill covers that object.
+
+This does not pay on format 3. A fleet that is still at format 2 may not borrow, and a sweeper and the fifth borrower have no checkpoint's object to write, so replay into the record
+and spills would both stay. And every database with commits would cost a second write after a failover, when writes are scarcest. In format 4 that write is the one that keeps its history.
 
 A read of a sleeper needs no claim if the record, read after the request arrived, names no owner. An object that has gone meanwhile means "read the record again".
 

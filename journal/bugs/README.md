@@ -26,7 +26,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed for a backlog of up to about ten seconds of load, and open beyond that, and for clients that give an attempt about a second) |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open if memory is short or the owner dies first, until the database is next used) |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) |
-| [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes |
+| [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota) |
 | [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault |
 | [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches (fixed; open for a database whose commits take over about 6 s to read) |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
