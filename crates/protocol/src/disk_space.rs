@@ -25,7 +25,13 @@ const SAMPLE: usize = 16;
 /// Each takes a few hundred bytes of memory.
 const MAX_UNUSED: usize = 100_000;
 
-/// A hash of all that a record says of a layer.
+/// A new layer has its database's latest pages, and the next merge will read it. So it counts as
+/// read this often, or as often as the layers that it lies on or replaces.
+const READS_OF_A_NEW_LAYER: f64 = 8.0;
+/// It gets room whatever it is worth, if it takes at most one part in this many of the file.
+const NEW_LAYER_PARTS: u64 = 8;
+
+/// The upper half is a hash of a database's name, and the lower of all that its record says of the layer.
 pub type LayerKey = u128;
 
 pub struct DiskSpace {
@@ -215,6 +221,18 @@ impl DiskSpace {
         (entry.reads, entry.since) = (entry.reads_at(now) + reads, now);
     }
 
+    /// For a layer that this node has made, and is about to write. A busy database replaces its layers
+    /// every few seconds, and would stop each time if the new one had to earn its room by misses.
+    pub fn welcome(&mut self, key: LayerKey, layer_bytes: u64, now: Instant) {
+        let lower_half = LayerKey::from(u64::MAX);
+        let older = self.in_use.range(key & !lower_half..=key | lower_half);
+        let reads: f64 = older.map(|older| self.layers[older].reads_at(now)).sum();
+        self.count_reads(key, reads.max(READS_OF_A_NEW_LAYER), now);
+        if layer_bytes <= self.capacity_bytes() / NEW_LAYER_PARTS {
+            self.make_room(ranks(&(0..layer_bytes)).len(), f64::INFINITY, key, now);
+        }
+    }
+
     /// Whether each chunk has been written. Those past the end have not.
     pub fn chunks(&self, key: LayerKey) -> &[bool] {
         &self.layers[&key].chunks
@@ -247,11 +265,7 @@ impl DiskSpace {
         if entry.slots.len() + wanted.len() > self.slots as usize {
             return None;
         }
-        while self.free_slots() < wanted.len() {
-            let longest_unused = self.unused.first().map(|&(_, key)| key);
-            let victim = longest_unused.or_else(|| self.worth_less(worth / ADVANTAGE, key, now))?;
-            self.evict(victim);
-        }
+        self.make_room(wanted.len(), worth / ADVANTAGE, key, now)?;
         for rank in wanted {
             let slot = self.free.pop_first().unwrap_or(self.end);
             self.end = self.end.max(slot + 1);
@@ -291,6 +305,16 @@ impl DiskSpace {
 
     fn free_slots(&self) -> usize {
         (self.slots - self.end) as usize + self.free.len()
+    }
+
+    /// Frees so many slots for the layer `key`, at the cost of no layer that is worth `limit`.
+    fn make_room(&mut self, slots: usize, limit: f64, key: LayerKey, now: Instant) -> Option<()> {
+        while self.free_slots() < slots {
+            let longest_unused = self.unused.first().map(|&(_, key)| key);
+            let victim = longest_unused.or_else(|| self.worth_less(limit, key, now))?;
+            self.evict(victim);
+        }
+        Some(())
     }
 
     /// The least useful of a sample of the layers in use, if it is worth less than `limit`.

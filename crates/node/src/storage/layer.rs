@@ -22,9 +22,6 @@ use crate::world::Runtime;
 
 /// A merge reads this many chunks in one request, and makes two at once.
 const CHUNKS_MERGED_AT_ONCE: usize = 8;
-/// A new layer has its database's latest pages, and the next merge will read it. So it begins with
-/// as good a claim to the disk as one that has been read this often.
-const READS_OF_A_NEW_LAYER: f64 = 8.0;
 
 type Delete = Box<dyn Fn(&LayerRef) + Send + Sync>;
 
@@ -101,7 +98,7 @@ impl Layer {
         new: NewLayer,
     ) -> (Arc<Self>, impl Future<Output = ()> + Send + use<>) {
         let layer = Self::new(storage, account, new.reference, new.index);
-        layer.on_disk.count_reads(READS_OF_A_NEW_LAYER);
+        layer.on_disk.welcome(layer.stored_bytes());
         let keeping = layer.keep(0..layer.chunk_count(), Span { start: 0, bytes: new.bytes });
         (layer, keeping)
     }

@@ -212,16 +212,27 @@ impl Layer {
         starts.filter_map(|start| self.missing_of(start..start + CHUNKS_PER_SPAN))
     }
 
-    /// From the first to the last of these chunks that are neither on the disk nor about to be.
+    /// From the first to the last of these chunks that are neither on the disk nor being loaded.
     pub(super) fn missing_of(&self, chunks: Range<usize>) -> Option<Range<usize>> {
+        self.missing_beside(chunks, |_| true)
+    }
+
+    /// The same for a request, which cannot count on a load that is overdue.
+    pub(super) fn missing_for_now(&self, chunks: Range<usize>) -> Option<Range<usize>> {
         let now = self.storage.tasks.now();
-        let is_coming = |load: Load| now < load.due || load.span.peek().is_some();
+        self.missing_beside(chunks, |load| now < load.due || load.span.peek().is_some())
+    }
+
+    fn missing_beside(
+        &self,
+        chunks: Range<usize>,
+        counts: impl Fn(&Load) -> bool,
+    ) -> Option<Range<usize>> {
         // A chunk is marked as written before its load is forgotten, so the loads are looked at first.
-        let loads = self.loads.listed.lock().clone();
+        let mut loads = self.loads.listed.lock().clone();
+        loads.retain(|(_, load)| counts(load));
         let mut missing = self.on_disk.missing(chunks.start..chunks.end.min(self.chunk_count()));
-        missing.retain(|chunk| {
-            !loads.iter().any(|(chunks, load)| chunks.contains(chunk) && is_coming(load.clone()))
-        });
+        missing.retain(|chunk| !loads.iter().any(|(chunks, _)| chunks.contains(chunk)));
         Some(*missing.first()?..missing.last()? + 1)
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
+use roost_format::DatabaseName;
 use roost_protocol::misses::Urgency;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::bucket::{
@@ -75,13 +76,16 @@ impl Prefetcher {
 
     pub(super) fn add(&self, layer: &Arc<Layer>, urgency: Urgency) {
         let queue = if urgency == Urgency::Now { &self.now } else { &self.later };
-        let missing = Vec::from_iter(layer.missing_spans().map(|it| (Arc::downgrade(layer), it)));
-        if !missing.is_empty() {
-            let mut spans = queue.spans.lock();
-            let room = MAX_QUEUED - spans.len();
-            spans.extend(missing.into_iter().take(room));
-            queue.added.notify_waiters();
-        }
+        queue.extend(layer.missing_spans().map(|span| (Arc::downgrade(layer), span)).collect());
+    }
+
+    /// Makes urgent what is queued for a database, whose claim may still be under way.
+    pub fn hurry(&self, name: &DatabaseName) {
+        let is_of_it = |(layer, _): &&(Weak<Layer>, _)| {
+            layer.upgrade().is_some_and(|layer| layer.account.database == *name)
+        };
+        let spans = Vec::from_iter(self.later.spans.lock().iter().filter(is_of_it).cloned());
+        self.now.extend(spans);
     }
 
     /// Whether some of the layer is being loaded, or is about to be.
@@ -133,6 +137,15 @@ pub(crate) async fn prefetch(storage: Arc<Storage>) {
 }
 
 impl Queue {
+    fn extend(&self, more: Vec<(Weak<Layer>, Range<usize>)>) {
+        if !more.is_empty() {
+            let mut spans = self.spans.lock();
+            let room = MAX_QUEUED - spans.len();
+            spans.extend(more.into_iter().take(room));
+            self.added.notify_waiters();
+        }
+    }
+
     async fn work(&self, storage: &Storage, urgency: Urgency) {
         let Storage { prefetcher, tasks, caches, .. } = storage;
         let why: fn(&Account) -> Purpose<'_> = match urgency {
@@ -140,11 +153,12 @@ impl Queue {
             Urgency::Later => |_| Purpose::Cleanup,
         };
         loop {
-            let (wanted, span) = until(&self.added, || self.spans.lock().pop_front()).await;
+            until(&self.added, || self.spans.lock().front().map(|_| ())).await;
             while urgency == Urgency::Later && prefetcher.is_making_way(tasks.now()) {
                 // Unevenly, so that the successors do not all begin together.
                 tasks.sleep_about(BACKLOG_TIME * 2).await;
             }
+            let Some((wanted, span)) = self.spans.lock().pop_front() else { continue };
             while let Some(layer) = wanted.upgrade().filter(|_| caches.disk.is_working())
                 && let Some(missing) = layer.missing_of(span.clone())
             {

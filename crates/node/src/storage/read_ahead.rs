@@ -98,7 +98,7 @@ impl ReadAhead {
         for number in chunks.start / STRETCH_CHUNKS..chunks.end.div_ceil(STRETCH_CHUNKS) {
             let first = number * STRETCH_CHUNKS;
             if self.wanted_again(layer, number).is_none()
-                && let Some(missing) = source.missing_of(first..first + STRETCH_CHUNKS)
+                && let Some(missing) = source.missing_for_now(first..first + STRETCH_CHUNKS)
                 && self.try_for_turn(&source.account.tenant)
             {
                 let (work, fetch) = source.clone().fetch_ahead(missing).remote_handle();

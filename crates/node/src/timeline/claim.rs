@@ -105,7 +105,15 @@ impl<'a> Claim<'a> {
         let dead = ownership::predecessor(&self.record, self.writer.term);
         self.replayed =
             inherit(&self.writer.backend, self.why, dead, &mut self.record, steps).await?;
+        if self.is_busy() {
+            self.writer.backend.storage.prefetcher.hurry(&self.record.name);
+        }
         Ok(self.replayed.commits)
+    }
+
+    fn is_busy(&self) -> bool {
+        let over = self.record.age.0.saturating_sub(self.age_at_checkpoint.0);
+        misses::is_busy(self.replayed.commits, over)
     }
 
     /// Decides whether an earlier claim that left no page created a database, unless that is known.
@@ -144,6 +152,7 @@ impl<'a> Claim<'a> {
 
     /// `None` if the record has changed since it was read.
     pub async fn swap(self) -> Option<Claimed<'a>> {
+        let is_busy = self.is_busy();
         let Self { writer, account, when, mut record, mut borrower, spill, .. } = self;
         let (is_new, commits) = (when == Condition::Absent, self.replayed.commits);
         let version = take(writer, borrower.as_mut().unwrap_or(&mut record), when).await?;
@@ -151,8 +160,6 @@ impl<'a> Claim<'a> {
             (record.epoch, record.owner, record.revision) = (epoch, owner, revision);
             (record.serial, record.wakes) = (serial, wakes);
         }
-        let is_busy =
-            misses::is_busy(commits, record.age.0.saturating_sub(self.age_at_checkpoint.0));
         let (has_borrowed, spilled) = (borrower.is_some(), spill.map(Spill::named));
         Some(Claimed {
             writer,

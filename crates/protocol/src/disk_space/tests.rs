@@ -104,3 +104,19 @@ fn a_scan_does_not_push_out_a_layer_that_is_read_now_and_then() {
     (0..1000).for_each(|n| space.count_page(1, at(60) + Duration::from_micros(20 * n)));
     assert!(!read(&mut space, 1, at(61)));
 }
+
+#[test]
+fn a_layer_that_the_node_has_made_gets_room_and_keeps_it_if_its_database_is_busy() {
+    let mut space = DiskSpace::new(8 * LAYER_BYTES);
+    let [first, new] = [0, 1];
+    for database in 0..8 {
+        space.open(database << 64);
+        space.count_reads(database << 64, 100.0 - database as f64, at(0));
+        assert!(read(&mut space, database << 64, at(0)));
+    }
+    space.open(new);
+    space.welcome(new, LAYER_BYTES, at(0));
+    assert!(read(&mut space, new, at(0)));
+    assert!(is_held(&space, first) && !is_held(&space, 7 << 64));
+    assert!(!read(&mut space, 7 << 64, at(1)));
+}

@@ -18,7 +18,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, LayerRef};
 use roost_protocol::disk_space::{DiskSpace, LayerKey, Listing};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Fill;
 use super::guard::Guard;
@@ -81,8 +81,9 @@ impl DiskCache {
 
     /// What the disk has of a layer, which may be from an earlier wake.
     pub fn open(self: &Arc<Self>, name: &DatabaseName, layer: &LayerRef) -> Arc<DiskCopy> {
-        let identity = postcard::to_allocvec(&(name, layer)).expect("both can be encoded");
-        let key = xxh3_128(&identity);
+        let layer = postcard::to_allocvec(layer).expect("it can be encoded");
+        let [upper, lower] = [name.as_str().as_bytes(), &layer].map(xxh3_64).map(LayerKey::from);
+        let key = upper << 64 | lower;
         self.space.lock().open(key);
         Arc::new(DiskCopy { cache: self.clone(), key, is_obsolete: false.into() })
     }
@@ -137,6 +138,12 @@ impl DiskCopy {
     pub fn count_reads(&self, reads: f64) {
         let now = self.cache.tasks.now();
         self.cache.space.lock().count_reads(self.key, reads, now);
+    }
+
+    /// For a layer that this node has made.
+    pub fn welcome(&self, layer_bytes: u64) {
+        let now = self.cache.tasks.now();
+        self.cache.space.lock().welcome(self.key, layer_bytes, now);
     }
 
     pub fn count_page(&self) {
