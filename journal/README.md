@@ -24,6 +24,7 @@ When you add a file, add its line here.
 - [garbage](garbage.md): Noticing a missing record, and collecting what a dead node left.
 - [absence](absence.md): What "not found" proves, and noticing a record that is older than its log.
 - [garbled-reads](garbled-reads.md): One node's bad read is no verdict on the bucket: a peer confirms damage, and a seal's losses can be taken back.
+- [cold-pages](cold-pages.md): A wake brings its whole database to the disk, which keeps the most useful layers across sleeps and restarts.
 - [scans](scans.md): Reading ahead, for scans of more than the caches hold.
 - [bad-disk](bad-disk.md): Going on without a cache disk that hangs, and past a log that blocks.
 - [transfers](transfers.md): A transfer pays for what it holds, and waits only for its own tenant.
