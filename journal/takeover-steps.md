@@ -31,6 +31,7 @@ A drain has neither the detection nor that wait.
 | A watcher sends segments while silence may decide | Up to 0.8 s in an idle fleet. With the first row, a third of 20 idle nodes that lost power were back after 3.5 s in the simulator, where it was 4.6. |
 | A drain reads every slot that it is unsure of | One round trip, when a segment has been overtaken: its slots took 4.7 s and not 6.3, with 2 s added to each request. |
 | A seal of an isolated node looks where its watcher last did | Up to two round trips. |
+| A swap that loses to the holder's renewal uses the record that its loss has read | One of three round trips for each loss. With 1 s added, three were as long as renewals are apart, and four sealers lost for 5.7 s. |
 | A request that is in doubt tries to the end | Its last 1.5 s, which were kept so that it could be called not executed. |
 
 **What failed.** At first a watcher sent segments for the whole of any inquiry. A node that could not hear then kept its own log busy, which lengthened its seal by 0.2 s, and `large.rs` missed P5.

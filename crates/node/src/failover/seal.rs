@@ -195,7 +195,19 @@ async fn swap(
             announce(&failover.cluster, term);
             Ok(version)
         }
-        Written::Lost(_) => Err(failover.cluster.read_term(term).await),
+        // The loss has read the record. With a second read, an attempt on a slow bucket would take as
+        // long as the holder's renewals are apart, and could lose to every one.
+        Written::Lost(found) => {
+            let found =
+                found.and_then(|it| Some((TermRecord::decode(&it.bytes).ok()?, it.version)));
+            match found.filter(|(found, _)| found.member.term == term) {
+                Some((found, version)) => {
+                    failover.cluster.roster.learn(found.clone());
+                    Err(Some((found, version)))
+                }
+                None => Err(failover.cluster.read_term(term).await),
+            }
+        }
     }
 }
 

@@ -31,6 +31,7 @@ async fn serve_refuses_unsafe_settings_and_says_what_to_do() {
     assert!(refusal(&["--tls-cert=/dev/null"]).await.contains("--tls-key"));
     assert!(refusal(&["--tls-cert=/dev/null", "--tls-key=/dev/null"]).await.contains("PEM"));
     assert!(refusal(&["--bucket=roost"]).await.contains("s3://NAME"));
+    assert!(refusal(&["--zone="]).await.contains("1 to 64 bytes"));
 }
 
 #[tokio::test]
