@@ -33,6 +33,10 @@ On real nodes, five on four cores, one run each:
 
 Neither run had a violation or a healthy takeover.
 
+`partitions` on four cores, which are too few, broke P5 once: after a freeze the busy database's backlog took until 21.9 s, with all four cores full. The seal had ended after 7.8 s.
+With [fewer steps in a takeover](takeover-steps.md), one run each had no violation and no healthy takeover: `partitions` on eight cores (longest wait 10.6 s), `brownout` at a tenth of its size beside it (16.0 s, and nothing moved), and `grey` on four (7.6 s).
+Nor had a fleet of four nodes of `d96828e8` and four of this build with zones, through kills, power cuts, drains, cuts and a stall.
+
 In the simulator, five nodes on a bucket of 150 ms, give or take a factor of three. The longest wait of 30 databases, in seconds, as the median and the worst of twelve seeds (`measure_how_soon_failed_nodes_are_replaced`):
 
 | the node | calm | stalls 3 s in 7 | unreachable 2 s in 7 | 30% of replies lost | 1 s slower |
@@ -47,4 +51,7 @@ In the simulator, five nodes on a bucket of 150 ms, give or take a factor of thr
 
 `measure_how_often_healthy_nodes_are_sealed` runs five nodes for an hour in each of twenty kinds of trouble that all share: stalls and outages of 2 to 12 s, 30 to 90% of replies lost, 30 and 70% of requests swallowed, throttling,
 1 to 8 s more for each request, jitter from 30 ms to 3 s with one request in fifty taking up to 30 s, and pauses of up to 1.4 and 2.5 s, one node after another.
-**No node was sealed in those 100 node-hours.** For each kind alone, five node-hours bound the rate only to about 0.6 for a node and hour, at 95% confidence.
+**In nineteen of them no node was sealed,** which is 95 node-hours. For each kind alone, five node-hours bound the rate only to about 0.6 for a node and hour, at 95% confidence.
+
+Pauses of 1.25 to 2.5 s had **131 seals in about 900 pauses.** By the constants, a node that stops for a little over 2 s is sealed. That run had none while an idle watcher's clock moved in steps of 0.8 s,
+so this is the price of [the quicker takeover](takeover-steps.md#what-was-taken-out) in an idle fleet.

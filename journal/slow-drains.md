@@ -27,4 +27,7 @@ Real nodes, with `cloud` latency and databases of 48 KB, one run each, side by s
 | the same node is killed | | 29.7 s |
 | three of eight drain at once, three times | 3.2 s | 1.4 s |
 
+With the [steps that were later taken out](takeover-steps.md) the first row is 20.8 s, so **it still misses P5**, for two requests of that run. The databases were claimed 14.4 s after the signal, and a commit then takes over 2 s.
+The clients of those two were backing off from the node that had stopped.
+
 The run before did not meet the hang of 8 to 10 s. The simulator's `drains.rs` has both cases.
