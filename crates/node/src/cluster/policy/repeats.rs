@@ -29,7 +29,9 @@ pub(super) type Outcome = Result<Vec<String>, String>;
 pub(super) struct Request(Option<[u8; 16]>);
 
 impl Request {
+    /// Only the first line of [a key](crate::Request::idempotency_key) counts, as in earlier builds' records.
     pub fn new(key: Option<&str>, what: &impl Serialize) -> Self {
+        let key = key.and_then(|text| text.split('\n').next());
         Self(key.map(|key| hash(&(key, what))))
     }
 }
@@ -128,5 +130,16 @@ impl Policy {
         });
         let now_s = self.cluster.tasks.wall_clock().as_secs();
         Records { stored: stored.unwrap_or_default(), when: Condition::of(object), now_s }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_is_known_by_the_same_hash_as_in_builds_that_had_no_former_keys() {
+        let Request(request) = Request::new(Some("caller/key\nformer/key"), &7);
+        assert_eq!(request, Some(hash(&("caller/key", 7))));
     }
 }
