@@ -87,7 +87,10 @@ testBoth("a table that is rebuilt keeps its children", async (scheme) => {
   await db.batch([insert("a"), "CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE)", "INSERT INTO tags VALUES (1)"]);
   const rebuild = ["CREATE TABLE new (id INTEGER PRIMARY KEY, body)", "INSERT INTO new SELECT * FROM notes", "DROP TABLE notes", "ALTER TABLE new RENAME TO notes"];
   await db.batch(rebuild);
-  for (const sql of ["PRAGMA foreign_keys = OFF", ...rebuild]) await db.execute(sql);
+  // On a socket it depends on timing whether the pragma's stream has closed before the next statement runs.
+  for (let round = 0; round < 20; round++) {
+    for (const sql of ["PRAGMA foreign_keys = OFF", ...rebuild]) await db.execute(sql);
+  }
   await assert.rejects(db.execute("DELETE FROM notes"), { code: "PRAGMA_WITHOUT_EFFECT", message: /foreign_keys = ON/ });
   await db.migrate(rebuild);
   await db.executeMultiple(["PRAGMA foreign_keys = OFF", ...rebuild].join(";"));

@@ -52,14 +52,21 @@ async fn a_conversion_that_was_killed_is_not_served_and_two_at_once_finish_it() 
     let (before, target) = (fleet.original().all().await, fleet.objects());
     fleet.roost(&["list", "--bucket", &fleet.original_url()]).await.fails(7, "format version 1");
     let is_under_way = async || !target.keys(keys::CREATION_MARKERS).await.is_empty();
-    tokio::select! {
-        ran = fleet.convert(&["--requests-per-s=30"]) => drop(ran.ok()),
-        () = until("the first database", is_under_way) => {}
+    for attempt in 1.. {
+        tokio::select! {
+            ran = fleet.convert(&["--requests-per-s=30"]) => drop(ran.ok()),
+            () = until("the first database", is_under_way) => {}
+        }
+        if target.get(keys::POLICY).await.is_none() {
+            break;
+        }
+        // On a busy machine it may finish before it is killed, and that would test nothing.
+        assert!(attempt < 5, "the conversion was never interrupted");
+        for key in target.keys("").await {
+            target.set(&key, None).await;
+        }
     }
-    // On a busy machine it may have finished before it was killed.
-    if target.get(keys::POLICY).await.is_none() {
-        fleet.assert_unserved().await;
-    }
+    fleet.assert_unserved().await;
     let (first, second) = join(fleet.convert(&[]), fleet.convert(&[])).await;
     assert!((first.ok() + &second.ok()).contains("Start the nodes"));
     assert!(fleet.original().all().await == before, "the original has changed");
