@@ -40,11 +40,12 @@ and mapped pages count as the process's. No real device was hung to test this; t
 | one node of `compact`, 70 + 60 s: commit p50; p99; read p99 | not run | 122; 196; 16 |
 | a quarter of `storm`: longest wait; bystanders' p99 | 10,237; 1,121 | 9,519; 1,064 |
 | half of `hot-kill`: the same | 11,717; 680 | 10,824; 526 |
+| the same, with a busy database loaded beside its claim | | 8,705; 535 |
 | half of `cold-start`: longest wait | not run | 22,011 and 23,621 |
 | a cold scan of 50 MB with its wake: median of seven | 1,540 | 520 |
 
-The short warm-up is hard on the old build, which had a p99 of about 300 after 100 s on four nodes. The rows for `compact` and for 128 MB also have
-packs side by side, and reads that pass over commits.
+The short warm-up is hard on the old build, which had a p99 of about 300 after 100 s on four nodes. The rows for `compact`, for 128 MB and the second for `hot-kill` also have
+packs side by side, reads that pass over commits and the new handling of overload. `storm` ran before the bound on loads in flight was doubled, to a quarter of the cache.
 
 The loads and the eviction were built together, and were not timed apart. With the default disk nothing is evicted in these runs, so the first rows are the loads' gain, and the rows with small disks are mostly the eviction's.
 
