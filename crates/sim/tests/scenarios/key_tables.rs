@@ -50,7 +50,7 @@ impl Stage {
     }
 
     async fn rows_written(&self) -> String {
-        let body = r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT count(*) FROM t"}}]}"#;
+        let body = r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT count(*), roost_epoch() FROM t"}}]}"#;
         let reply = self.request(self.running()[0], pipeline(0, body)).await.unwrap();
         let reply: Value = serde_json::from_slice(&reply).unwrap();
         reply["results"][0]["response"]["result"]["rows"][0][0]["value"].as_str().unwrap().into()
