@@ -17,6 +17,8 @@ pub struct Config {
     pub lease: Duration,
     pub ring: Ring,
     pub packs: PackLimits,
+    /// The p99 of commits that the log aims for, with the fewest writes.
+    pub commit_target: Option<Duration>,
     /// All that the process may hold.
     pub memory_bytes: u64,
     /// Memory for what is cached. The commits that wait for a checkpoint are held in proportion.
@@ -57,6 +59,7 @@ impl Config {
             lease: Duration::from_secs(10),
             ring: roost_protocol::log::RING,
             packs: PackLimits::default(),
+            commit_target: None,
             memory_bytes: 4096 << 20,
             cache_bytes: 512 << 20,
             disk_bytes: 4096 << 20,

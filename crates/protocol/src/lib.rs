@@ -5,6 +5,7 @@ pub mod custody;
 pub mod dialling;
 pub mod disk_space;
 pub mod health;
+pub mod hedging;
 pub mod idempotency;
 pub mod intake;
 pub mod log;

@@ -1,11 +1,13 @@
 //! The owner's side of a term's log: what goes into which slot, and what that proves.
 //!
-//! Segments leave at a steady pace without waiting for each other, and each also carries the earlier
+//! Segments leave at a steady pace without waiting for each other, and each also carries some earlier
 //! records that are not yet known to have landed. A commit thus waits for the fastest of several
-//! writes, and a write that stalls or fails delays nobody.
+//! writes, and a write that stalls or fails delays it little. [`pace`] decides how often, and which.
 //!
 //! Slots go round a [`Ring`]. One may be used only once the published watermark has passed the slot
 //! whose place it takes.
+
+mod pace;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::slice;
@@ -16,6 +18,8 @@ use roost_format::bundle::Segment;
 use roost_format::{DatabaseName, LogRecord, Ring, Slot};
 use rustc_hash::FxHashSet;
 
+pub use self::pace::SLOWEST_GAP;
+use self::pace::{Pace, USUAL_GAP};
 use crate::Instant;
 use crate::health::Wait;
 use crate::progress::{ProgressClock, Reading};
@@ -25,7 +29,8 @@ use crate::scheduler::bucket::LinkState;
 /// sealer knows when it has taken every slot that could still be used.
 pub const WINDOW: u64 = 32;
 
-/// Twice what the fastest log uses between writing a slot and publishing a watermark above it.
+/// A node that fences a log without its record takes the ring to have this size, so it cannot grow within
+/// a format. A log that is faster than it allows has its watermark published more often instead.
 pub const RING: Ring = Ring::of(512);
 
 /// As much of a ring as its owner may fill. A window is kept clear, because an earlier build that fences
@@ -49,19 +54,17 @@ pub const READ_LEASE_WHEN_BUSY: Duration = Duration::from_millis(900);
 const HEARTBEAT_NINTHS: u32 = 4;
 const HEARTBEAT_RETRY: Duration = Duration::from_millis(250);
 
-/// A record rides in this many segments in a row. More would add bytes and hardly any speed.
-const MAX_CARRIES: u32 = 8;
+/// The most that a segment holds of copies that are not overdue.
 const CARRIED_BYTES: usize = 1 << 20;
 /// A write that has taken this long is taken for lost, and its copies count as in flight no more.
 const GIVEN_UP: Duration = Duration::from_secs(3);
 const SEGMENT_BYTES: usize = 4 << 20;
-/// A record that is not being carried is sent again after this, plus the time that its bytes need.
-const RESEND: Duration = Duration::from_millis(350);
+/// A record is overdue after a slow round trip, and the time that its copies' bytes need at this speed.
 const RESEND_BYTES_PER_S: f64 = 20e6;
 
-/// When nothing has landed for this long, more writes will not help, and the pace slackens.
-const STALL: Duration = Duration::from_millis(400);
-const SLOWEST_GAP: Duration = Duration::from_millis(500);
+/// The gap is at least this part of the time for which segments have been leaving with none of them
+/// landing. So a bucket that slows down gets about so many at a time, and one that stalls ever fewer.
+const SEGMENTS_IN_FLIGHT: u32 = 12;
 
 /// `T` is the caller's tag on a record, handed back when the record is durable.
 pub struct Log<T> {
@@ -88,10 +91,9 @@ pub struct Log<T> {
     stated_expiry: Instant,
     last_sent: Option<Instant>,
     last_heartbeat: Option<Instant>,
-    /// The first send since anything landed.
-    unanswered_since: Option<Instant>,
     progress: ProgressClock,
     link: LinkState,
+    pace: Pace,
     /// The bytes of copies in each slot from the watermark on that has any, and their sum. A seal has to
     /// read them all, so the sum has a limit.
     tail_copies: VecDeque<(Slot, usize)>,
@@ -106,6 +108,7 @@ struct Pending<T> {
     /// How many of those have not failed.
     live_sends: u32,
     first_sent: Option<Instant>,
+    last_sent: Instant,
     resend_at: Instant,
     /// It is in the bucket, but an earlier record of its database is not.
     landed: bool,
@@ -157,12 +160,17 @@ impl<T> Log<T> {
             stated_expiry: now,
             last_sent: None,
             last_heartbeat: None,
-            unanswered_since: None,
             progress: ProgressClock::default(),
             link: LinkState::default(),
+            pace: Pace::new(None),
             tail_copies: VecDeque::new(),
             tail_copy_bytes: 0,
         }
+    }
+
+    /// Has the log make the fewest writes with which 99 commits in 100 take no longer than `target`.
+    pub fn aiming_at(self, target: Option<Duration>) -> Self {
+        Self { pace: Pace::new(target), ..self }
     }
 
     /// A database's records must be appended in order.
@@ -174,6 +182,7 @@ impl<T> Log<T> {
             sends: 0,
             live_sends: 0,
             first_sent: None,
+            last_sent: Instant::default(),
             resend_at: Instant::default(),
             landed: false,
         });
@@ -186,41 +195,45 @@ impl<T> Log<T> {
         self.wanted_to
     }
 
-    /// `gap` is the time between segments that the scheduler allows.
-    pub fn poll(&mut self, now: Instant, gap: Duration) -> Step {
-        let stalled_for = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
-        let (room, (_, published)) = (self.room(), self.watermark);
-        // A watermark that is late may be as late again, and the slots that are left must last.
-        let rationed = (now - published) / room.max(1) as u32;
-        let gap = gap.max((stalled_for.saturating_sub(STALL) / 4).max(rationed).min(SLOWEST_GAP));
+    /// `budget_gap` is the least time between segments that the scheduler allows.
+    pub fn poll(&mut self, now: Instant, budget_gap: Duration) -> Step {
+        self.pace.budget_gap = budget_gap;
+        let least_gap = budget_gap.max(self.caution(now).min(SLOWEST_GAP));
+        let gap = if self.is_quiet() { self.pace.gap_when_quiet() } else { self.pace.gap() };
+        // Without a read lease a log tries as often as a busy one that has no target, since its watchers
+        // now count its silence.
+        let has_lapsed = self.read_lease.is_some_and(|sent| now - sent >= READ_LEASE);
+        let gap = if has_lapsed { gap.min(USUAL_GAP) } else { gap }.max(least_gap);
         let after = |last: Option<Instant>, wait| last.map_or(now, |last| last + wait);
         let next_beat = after(self.last_sent, gap);
 
         if self.next_slot.0 >= self.landed_to.0 + WINDOW {
             return if now < next_beat { Step::Pace(next_beat) } else { self.resend(now) };
         }
-        if room == 0 {
+        if self.room() == 0 {
             return Step::Pace(now + gap.max(HEARTBEAT_RETRY));
         }
-        let heartbeat_gap = HEARTBEAT_RETRY.max(gap * 2);
+        let heartbeat_gap = HEARTBEAT_RETRY.max(least_gap * 2);
         let stale = self.read_lease.map_or(now, |sent| renewal_due(sent, self.lease_expiry - sent));
         let heartbeat = stale.max(after(self.last_heartbeat, heartbeat_gap));
         if now >= heartbeat {
             self.last_heartbeat = Some(now);
             return self.send(&[], now);
         }
+        let is_wanted = self.landed_to < self.wanted_to || has_lapsed;
+        if self.pending.is_empty() && !is_wanted {
+            return Step::Idle(heartbeat);
+        }
         if now < next_beat {
             return Step::Pace(next_beat);
         }
         let chosen = self.choose(now);
-        // Without a read lease an idle log tries as often as a busy one, since its watchers now count its silence.
-        let has_lapsed = self.read_lease.is_some_and(|sent| now - sent >= READ_LEASE);
-        if !chosen.is_empty() || self.landed_to < self.wanted_to || has_lapsed {
+        if is_wanted || chosen.iter().any(|&index| self.needs_segment(&self.pending[index], now)) {
             // A timer that fires a little late must not slow the pace.
             self.last_sent = Some(if now - next_beat < gap / 2 { next_beat } else { now });
             return self.send(&chosen, now);
         }
-        Step::Idle(if self.pending.is_empty() { heartbeat } else { heartbeat.min(now + gap) })
+        Step::Idle(heartbeat.min(now + gap))
     }
 
     /// Returns the records that this makes durable, in order: those that have landed, as have all
@@ -231,7 +244,7 @@ impl<T> Log<T> {
         self.read_lease = self.read_lease.max(Some(flight.first_sent));
         let duration = Duration::from_millis(flight.segment.read_lease_ms.into());
         self.lease_expiry = self.lease_expiry.max(flight.first_sent + duration);
-        self.unanswered_since = None;
+        self.pace.record(flight.first_sent, now - flight.first_sent, self.link.round_trip);
         self.progress.handle_landed(slot, flight.first_sent, now);
         self.forget_needless_flights();
 
@@ -287,6 +300,27 @@ impl<T> Log<T> {
         self.ring.end(self.watermark.0).0 - self.next_slot.0
     }
 
+    /// Whether a third of the ring has landed since `cut`, where the last pack ended. A watermark is then
+    /// due before its usual time, or the log would run short of slots.
+    pub fn has_outrun(&self, cut: Slot) -> bool {
+        self.landed_to.0 >= cut.0 + self.ring.cells() / 3
+    }
+
+    /// Whether the newest segment has landed. Older writes may still be under way, but nothing waits for them.
+    pub fn is_quiet(&self) -> bool {
+        self.landed_to == self.next_slot
+    }
+
+    /// The time between segments while the log is busy and the bucket is well.
+    pub fn gap(&self) -> Duration {
+        self.pace.gap()
+    }
+
+    /// Whether the log has a target that it cannot meet, on this bucket and within the budget.
+    pub fn misses_target(&self) -> bool {
+        self.pace.misses_target()
+    }
+
     /// The one that has been published.
     pub fn watermark(&self) -> Slot {
         self.watermark.0
@@ -337,6 +371,25 @@ impl<T> Log<T> {
         self.progress.read(now)
     }
 
+    /// The least gap while writes do not land, or the watermark is late.
+    fn caution(&self, now: Instant) -> Duration {
+        let oldest = self.flights.range(self.landed_to..).next().map(|(_, it)| it.first_sent);
+        let unanswered = self.last_sent.zip(oldest).map_or(Duration::ZERO, |(last, it)| last - it);
+        // A watermark that is late may be as late again, and the slots that are left must last.
+        let (room, (_, published)) = (self.room(), self.watermark);
+        let is_short = room < self.ring.cells() / 2;
+        let rationed =
+            if is_short { (now - published) / room.max(1) as u32 } else { Duration::ZERO };
+        rationed.max(unanswered / SEGMENTS_IN_FLIGHT)
+    }
+
+    /// Whether a segment is worth sending for this record alone.
+    fn needs_segment(&self, pending: &Pending<T>, now: Instant) -> bool {
+        pending.live_sends == 0
+            || now >= pending.resend_at
+            || self.pace.is_worth_a_segment(pending.sends, now - pending.last_sent)
+    }
+
     /// The indexes of the pending records that the next segment should hold.
     fn choose(&self, now: Instant) -> Vec<usize> {
         let under_way = self.flights.values().filter(|flight| flight.writes_under_way > 0);
@@ -357,8 +410,9 @@ impl<T> Log<T> {
                 continue;
             }
             if pending.live_sends > 0 {
-                let rides =
-                    has_riders && pending.sends < MAX_CARRIES && copy_bytes + size <= CARRIED_BYTES;
+                let rides = has_riders
+                    && copy_bytes + size <= CARRIED_BYTES
+                    && self.pace.is_worth_a_ride(pending.sends, now - pending.last_sent);
                 if copy_bytes >= copy_room || !(rides || now >= pending.resend_at) {
                     continue;
                 }
@@ -376,7 +430,6 @@ impl<T> Log<T> {
     fn send(&mut self, chosen: &[usize], now: Instant) -> Step {
         let slot = self.next_slot;
         self.next_slot = slot.next();
-        self.unanswered_since.get_or_insert(now);
         let records: Vec<_> = chosen.iter().map(|&i| self.pending[i].record.clone()).collect();
         let bytes: usize = records.iter().map(LogRecord::stored_bytes).sum();
         let transfer = Duration::from_secs_f64(bytes as f64 / RESEND_BYTES_PER_S);
@@ -387,8 +440,10 @@ impl<T> Log<T> {
             pending.live_sends += 1;
             pending.sends += 1;
             pending.first_sent.get_or_insert(now);
+            pending.last_sent = now;
             // On a narrow bucket, copies that come too soon only slow each other.
-            pending.resend_at = now + RESEND + transfer * pending.sends.min(MAX_CARRIES);
+            let copies = pending.sends.min(SEGMENTS_IN_FLIGHT);
+            pending.resend_at = now + self.link.round_trip + transfer * copies;
         }
         self.tail_copies.extend((copy_bytes > 0).then_some((slot, copy_bytes)));
         self.tail_copy_bytes += copy_bytes;
@@ -412,7 +467,7 @@ impl<T> Log<T> {
     /// run out before an earlier one does.
     fn state_read_lease(&mut self, now: Instant) -> u16 {
         let is_fresh = |sent| now < renewal_due(sent, READ_LEASE_WHEN_BUSY);
-        let is_busy = self.link.round_trip * 2 <= READ_LEASE_WHEN_BUSY
+        let is_busy = (self.link.round_trip + self.gap()) * 2 <= READ_LEASE_WHEN_BUSY
             && self.read_lease.is_some_and(is_fresh);
         let wanted = if is_busy { READ_LEASE_WHEN_BUSY } else { READ_LEASE };
         let duration = if broken!(TheLeaseIsNotStretched) {

@@ -87,6 +87,10 @@ pub struct Args {
     /// The bucket reads a second that the whole fleet may make
     #[arg(long, env = "ROOST_BUCKET_READS_PER_S", value_name = "N", default_value_t = 5500.0, value_parser = rate)]
     bucket_reads_per_s: f64,
+    /// The p99 to aim for in commits, such as 250ms. The log makes the fewest writes that meet it
+    /// [default: up to 50 writes a second, or two in a round trip of a quick bucket]
+    #[arg(long, env = "ROOST_COMMIT_TARGET", value_name = "TIME", value_parser = commit_target)]
+    commit_target: Option<Duration>,
     /// Threads for requests and their SQL [default: the cores, up to 8]
     #[arg(long, env = "ROOST_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -273,6 +277,7 @@ impl Args {
         let mut config = Config {
             zone: self.zone.clone(),
             lease: self.lease,
+            commit_target: self.commit_target,
             bucket_writes_per_s: self.bucket_writes_per_s,
             bucket_reads_per_s: self.bucket_reads_per_s,
             rebalance: self.rebalance,
@@ -312,6 +317,13 @@ fn lease(text: &str) -> Result<Duration> {
     let lease = humantime::parse_duration(text)?;
     ensure!((1..=3600).contains(&lease.as_secs()), "it must be between a second and an hour");
     Ok(lease)
+}
+
+fn commit_target(text: &str) -> Result<Duration> {
+    let target = humantime::parse_duration(text)?;
+    let range = Duration::from_millis(1)..=Duration::from_secs(3600);
+    ensure!(range.contains(&target), "it must be between a millisecond and an hour");
+    Ok(target)
 }
 
 fn rate(text: &str) -> Result<f64> {

@@ -75,6 +75,7 @@ impl Plan {
                 lease,
                 ring,
                 packs,
+                commit_target: dice.chance(0.2).then(|| dice.seconds(0.01..1.0)),
                 cache_bytes,
                 disk_bytes: dice.magnitude(1e5..16e6) as u64,
                 slice_bytes: (cache_bytes / 32).max(256 << 10) as usize,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{Stored, TermRecord, keys};
+use roost_protocol::log::RING;
 use tokio::sync::{Notify, Semaphore};
 
 use super::Wal;
@@ -14,7 +15,8 @@ use crate::runtime::tasks::{unless, until};
 use crate::storage::store::Written;
 use crate::world::{Condition, Version};
 
-/// Some stores refuse to write one key more often.
+/// Some stores refuse to write one key more often. Those take tens of milliseconds over a write, so their
+/// logs never use a quarter of the ring in this time. A log that does must have its watermark sooner.
 const MIN_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Lease {
@@ -80,7 +82,7 @@ pub(super) fn period(lease: Duration) -> Duration {
 pub(super) async fn keep(wal: Arc<Wal>) {
     let (lease, cluster, key) = (&wal.lease, &wal.cluster, keys::term(wal.id));
     loop {
-        wal.tasks.sleep(MIN_GAP).await;
+        wal.tasks.sleep(MIN_GAP.min(wal.log.gap() * RING.cells() as u32 / 4)).await;
         unless(lease.changed.notified(), wal.tasks.sleep(period(cluster.config.lease))).await;
         let Ok(_renewing) = lease.renewing.acquire().await else { return };
         let record = {

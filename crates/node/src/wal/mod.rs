@@ -87,6 +87,9 @@ impl Wal {
     pub fn start(self: &Arc<Self>) {
         self.tasks.spawn(Runtime::Log, lease::keep(self.clone()));
         self.tasks.spawn(Runtime::Log, shipper::ship(self.clone()));
+        if let Some(target) = self.cluster.config.commit_target {
+            self.tasks.spawn(Runtime::Background, shipper::watch_target(self.clone(), target));
+        }
         self.tasks.spawn(Runtime::Requests, confirmation::keep_asking(self.clone()));
         self.tasks.spawn(Runtime::Background, compactor::compact(self.clone()));
         self.tasks.spawn(Runtime::Background, self.clone().collect_garbage());

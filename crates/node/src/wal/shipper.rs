@@ -31,6 +31,7 @@ const SETTLING_TIME: Duration = Duration::from_millis(300);
 /// Together about as long as an idle log takes to pass a window of slots.
 const CLEARING_PAUSE: Duration = Duration::from_secs(6);
 const CLEARING_TRIES: usize = 4;
+const TARGET_CHECKED_EVERY: Duration = Duration::from_secs(30);
 
 pub(crate) struct Shipper {
     state: Mutex<State>,
@@ -50,6 +51,8 @@ struct State {
     unpacked: Vec<(Slot, Logged)>,
     /// The rolls that have been cut, and whose watermarks are not published yet. Oldest first.
     unpublished: VecDeque<Arc<Vec<Logged>>>,
+    /// The watermark of the latest roll.
+    cut_to: Slot,
     /// While the shipper keeps its pace, appending needs to wake no thread.
     idle: bool,
 }
@@ -57,19 +60,21 @@ struct State {
 impl State {
     fn wants_pack(&self) -> bool {
         // A commit that waits for room gets it from a roll that is under way.
-        self.intake.has_a_roll() || self.intake.is_full() && self.unpublished.is_empty()
+        let needs_room = self.intake.is_full() && self.unpublished.is_empty();
+        self.intake.has_a_roll() || needs_room || self.log.has_outrun(self.cut_to)
     }
 }
 
 impl Shipper {
     pub fn new(record: &TermRecord, tasks: Tasks, config: &Config) -> Self {
-        let log = Log::new(fillable(record.ring), tasks.now());
+        let log = Log::new(fillable(record.ring), tasks.now()).aiming_at(config.commit_target);
         Self {
             state: Mutex::new(State {
                 intake: Intake::new(config.packs.roll_bytes),
                 log,
                 unpacked: Vec::new(),
                 unpublished: VecDeque::new(),
+                cut_to: Slot(0),
                 idle: false,
             }),
             cells: Cells::new(record.member.term, record.ring),
@@ -162,6 +167,15 @@ impl Shipper {
         self.read_lease.lock().age(self.tasks.now())
     }
 
+    /// The time between segments while the log is busy.
+    pub fn gap(&self) -> Duration {
+        self.state.lock().log.gap()
+    }
+
+    pub fn misses_target(&self) -> bool {
+        self.state.lock().log.misses_target()
+    }
+
     pub fn room(&self) -> u64 {
         self.state.lock().log.room()
     }
@@ -182,6 +196,7 @@ impl Shipper {
         let roll = Arc::new(state.unpacked.drain(..count).map(|(_, record)| record).collect());
         state.unpublished.push_back(Arc::clone(&roll));
         state.intake.handle_cut();
+        state.cut_to = watermark;
         (roll, watermark)
     }
 
@@ -249,6 +264,12 @@ impl Shipper {
             let mut state = self.state.lock();
             let durable = state.log.handle_landed(slot, self.tasks.now());
             self.read_lease.lock().renew(&state.log);
+            if state.log.is_quiet() && !state.idle {
+                self.work_arrived.notify_one();
+            }
+            if state.wants_pack() {
+                self.tail_changed.notify_waiters();
+            }
             durable
         };
         durable.iter().for_each(|(record, gate)| gate.open_to(record.txid));
@@ -271,10 +292,21 @@ pub(super) async fn ship(wal: Arc<Wal>) {
         };
         match step {
             Step::Send(segment) => tasks.spawn(Runtime::Log, send(wal.clone(), segment)),
-            Step::Pace(due) => tasks.sleep(due - now).await,
-            Step::Idle(due) => {
+            Step::Pace(due) | Step::Idle(due) => {
                 unless(shipper.work_arrived.notified(), tasks.sleep(due - now)).await;
             }
+        }
+    }
+}
+
+/// Tells the operator while the log cannot meet its target.
+pub(super) async fn watch_target(wal: Arc<Wal>, target: Duration) {
+    loop {
+        wal.tasks.sleep(TARGET_CHECKED_EVERY).await;
+        if wal.log.misses_target() {
+            let is_budget = wal.cluster.store.segment_gap() >= wal.log.gap().mul_f64(0.9);
+            let limit = if is_budget { "--bucket-writes-per-s" } else { "the bucket's latency" };
+            tracing::warn!(?target, limit, "the log cannot meet --commit-target");
         }
     }
 }

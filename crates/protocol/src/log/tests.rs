@@ -60,6 +60,30 @@ fn a_commit_waits_for_the_fastest_segment_that_carries_it() {
 }
 
 #[test]
+fn a_commit_that_finds_no_write_in_flight_goes_at_once_within_the_budget() {
+    let (mut log, budget_gap) = (proven_log(), Duration::from_millis(2));
+    append(&mut log, "a", 1, 100);
+    assert!(matches!(log.poll(at(0), budget_gap), Step::Send(_)));
+    append(&mut log, "a", 2, 100);
+    assert!(matches!(log.poll(at(1), budget_gap), Step::Pace(due) if due == at(20)));
+    land(&mut log, 1, 1);
+    assert!(matches!(log.poll(at(1), budget_gap), Step::Pace(due) if due == at(2)));
+    assert!(matches!(log.poll(at(2), budget_gap), Step::Send(_)));
+}
+
+#[test]
+fn a_bucket_that_stalls_gets_ever_fewer_writes() {
+    let (mut log, mut sent_ms) = (proven_log(), Vec::new());
+    for ms in 0..10_000 {
+        append(&mut log, "a", ms, 8);
+        if let Step::Send(_) = log.poll(at(ms), Duration::from_millis(1)) {
+            sent_ms.push(ms);
+        }
+    }
+    assert!(sent_ms.len() < 70 && sent_ms.iter().filter(|&&ms| ms > 7_000).count() <= 6);
+}
+
+#[test]
 fn a_commit_that_is_too_large_to_be_carried_holds_up_only_its_own_database() {
     let mut log = proven_log();
     append(&mut log, "a", 1, 2 << 20);
@@ -102,8 +126,10 @@ fn a_busy_log_thins_its_copies_out_so_that_some_are_left_until_the_next_pack() {
         append(&mut log, "a", slot, 1_000);
         let (_, records) = send(&mut log, slot * 50);
         with_copies.extend(records.contains(' ').then_some(slot));
-        if slot > 4 {
-            land(&mut log, slot - 4, slot * 50);
+        // Some writes are much slower than their neighbours, so that copies are worth sending.
+        let latency = |earlier: u64| if earlier.is_multiple_of(8) { 8 } else { 4 };
+        for earlier in (1..slot).filter(|&earlier| earlier + latency(earlier) == slot) {
+            land(&mut log, earlier, slot * 50);
         }
     }
     assert!(
@@ -113,10 +139,10 @@ fn a_busy_log_thins_its_copies_out_so_that_some_are_left_until_the_next_pack() {
 }
 
 fn copies_stay_within(limit: usize, mut log: Log<String>) {
-    let (mut appended, mut sent) = (0, 0);
+    let (mut appended, mut sent, size) = (0, 0, record("a", 1, 50_000).stored_bytes());
     for ms in (0..2_500).step_by(10) {
         append(&mut log, "a", ms, 50_000);
-        appended += 50_100;
+        appended += size;
         while let Step::Send(Segment { slot, records, .. }) = log.poll(at(ms), GAP) {
             sent += records.iter().map(LogRecord::stored_bytes).sum::<usize>();
             if records.is_empty() {
@@ -124,7 +150,7 @@ fn copies_stay_within(limit: usize, mut log: Log<String>) {
             }
         }
     }
-    assert!(sent <= appended + limit + 50_100, "{sent} of {appended}");
+    assert!(sent <= appended + limit + size, "{sent} of {appended}");
     assert!(
         at(2_500) - log.read_lease().unwrap() < READ_LEASE,
         "empty segments keep the read lease"

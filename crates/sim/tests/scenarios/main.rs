@@ -30,6 +30,7 @@ mod merges;
 mod newer;
 mod overlaps;
 mod overload;
+mod pace;
 mod packs;
 mod partitions;
 mod parts;

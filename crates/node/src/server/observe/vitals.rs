@@ -1,5 +1,7 @@
 //! How a node is at this moment. These are read when somebody asks, and cost nothing otherwise.
 
+use std::time::Duration;
+
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
 use roost_format::{Rules, Unit};
 use roost_protocol::quarantine::Scope;
@@ -156,8 +158,15 @@ fn gauges(server: &Server) -> Registry {
         "Since the newest landed segment was sent.",
         read_lease_age,
     );
-    let gap = store.segment_gap().as_secs_f64();
-    gauge("roost_log_pace_per_second", "The segments that the budget allows the log.", 1.0 / gap);
+    let term = server.service.term();
+    let log = term.as_ref().map(|term| &term.wal.log);
+    let gap = log.map_or(Duration::ZERO, |log| log.gap()).max(store.segment_gap());
+    gauge("roost_log_pace_per_second", "The segments of a busy log.", 1.0 / gap.as_secs_f64());
+    gauge(
+        "roost_commit_target_missed",
+        "1 while the log cannot meet --commit-target.",
+        flag(log.is_some_and(|log| log.misses_target())),
+    );
     gauge(
         "roost_ring_free_slots",
         "Slots left until the watermark moves.",

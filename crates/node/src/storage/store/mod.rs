@@ -23,7 +23,7 @@ use roost_format::{Damage, is_intact};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::bucket::{LinkState, Priority, Rate};
 use roost_protocol::scheduler::tuning::bucket::{
-    DELETE_BATCH_S, LEAST_DELETE_BATCH, MOST_IN_FLIGHT, SEGMENTS_IN_FLIGHT,
+    DELETE_BATCH_S, LEAST_DELETE_BATCH, MOST_IN_FLIGHT,
 };
 use roost_protocol::seal_progress::SealProgress;
 
@@ -131,10 +131,9 @@ impl Store {
         }
     }
 
-    /// The time between segments.
+    /// The least time between segments that the budget allows.
     pub fn segment_gap(&self) -> Duration {
-        let gap = self.writes.rate.lock().segment_gap(self.tasks.now());
-        gap.max(self.link().round_trip / SEGMENTS_IN_FLIGHT)
+        self.writes.rate.lock().segment_gap(self.tasks.now())
     }
 
     /// How the bucket has been doing lately.

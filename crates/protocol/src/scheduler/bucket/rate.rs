@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::{Priority, first_cost};
 use crate::Instant;
+use crate::log::SLOWEST_GAP;
 use crate::scheduler::tuning::bucket::*;
 use crate::scheduler::{Account, FairQueue, Waiter};
 
@@ -180,7 +181,7 @@ impl<T: Waiter> Rate<T> {
             && self.tokens >= self.most_tokens() / 4.0
     }
 
-    /// The time between the log's segments. The log has a reserve that no tenant can take from it, and
+    /// The least time between the log's segments. The log has a reserve that no tenant can take from it, and
     /// while no client waits, what others leave. When many tenants wait, it counts as one of them.
     ///
     /// It gives up still more only to a failover that is near the bucket's limit. It then waits as long
@@ -191,14 +192,13 @@ impl<T: Waiter> Rate<T> {
             0 => (STEADY_USE - self.others_per_s / self.share()).max(LOG_RESERVE),
             tenants => (1.0 / tenants as f64).clamp(LOG_RESERVE_IN_A_CROWD, LOG_RESERVE),
         };
-        let per_s = (self.share() * part).clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S);
+        let slowest_s = SLOWEST_GAP.as_secs_f64();
         if now < self.cautious_until {
             let of_failover = self.claims_wait_s().min(FAILOVER_GAP_S);
-            let of_restart =
-                (self.restart_wait_s() * RESTART_GAP_OF_WAIT).min(1.0 / SLOWEST_LOG_PER_S);
+            let of_restart = (self.restart_wait_s() * RESTART_GAP_OF_WAIT).min(slowest_s);
             self.failover_gap_s = self.failover_gap_s.max(of_failover).max(of_restart);
         }
-        Duration::from_secs_f64(self.failover_gap_s.max(1.0 / per_s))
+        Duration::from_secs_f64(self.failover_gap_s.max(1.0 / (self.share() * part)).min(slowest_s))
     }
 
     /// The requests in the queue that clients are waiting for.

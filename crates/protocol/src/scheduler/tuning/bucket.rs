@@ -52,7 +52,7 @@ pub const RESTARTING_FOR: Duration = Duration::from_secs(20);
 /// that can still be said not to have run.
 pub const LONGEST_WAIT_OF_PATIENCE: f64 = 0.75;
 
-// The log's pace.
+// The log's budget.
 
 /// The part of a share that is the log's, whatever one tenant does. A fleet at its peak has about this
 /// much left, and more would raise its bill.
@@ -64,16 +64,10 @@ pub const LOG_RESERVE_IN_A_CROWD: f64 = 0.2;
 pub const STEADY_USE: f64 = 0.75;
 /// What others take is averaged over this long, so that their bursts do not show in commits.
 pub const LOG_YIELDS_OVER_S: f64 = 30.0;
-/// A read lease needs renewing about this often.
-pub const SLOWEST_LOG_PER_S: f64 = 2.0;
-/// Beyond this a faster log gains a few milliseconds and costs bytes and CPU in proportion.
-pub const FASTEST_LOG_PER_S: f64 = 50.0;
 /// Commits give up a tenth of a second each, so that databases that are down come back seconds sooner.
 pub const FAILOVER_GAP_S: f64 = 0.25;
 /// In a restart the gap grows further, to this part of the claims' wait. So it is short again for the last of them.
 pub const RESTART_GAP_OF_WAIT: f64 = 0.2;
-/// In a slow round trip. More would add many bytes and little speed.
-pub const SEGMENTS_IN_FLIGHT: u32 = 12;
 
 // Bytes in flight.
 

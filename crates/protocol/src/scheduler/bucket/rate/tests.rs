@@ -85,7 +85,7 @@ fn a_large_fleet_keeps_under_the_limit_and_gives_the_rest_to_the_log() {
     (0..1800).for_each(|n| _ = rate.try_take(Priority::Vital, 1, at(n * 100)));
     let segments_per_s = 1.0 / rate.segment_gap(at(180_000)).as_secs_f64();
     assert!((22.0..24.0).contains(&segments_per_s), "{segments_per_s}");
-    assert_eq!(rate_among(8).segment_gap(at(0)), Duration::from_millis(20));
+    assert_eq!(rate_among(8).segment_gap(at(0)).as_millis(), 3);
 }
 
 #[test]
@@ -138,12 +138,12 @@ fn the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_other
 fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
     let mut rate = Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(24) };
     enqueue(&mut rate, Priority::Failover, 'c', 100);
-    assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(20), "the bucket does not mind yet");
+    assert_eq!(rate.segment_gap(at(0)).as_millis(), 9, "the bucket does not mind yet");
     rate.handle_throttled(at(0));
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(250));
     (0..1000).for_each(|ms| _ = let_go(&mut rate, ms));
     assert_eq!(rate.segment_gap(at(1000)), Duration::from_millis(125));
-    assert_eq!(rate.segment_gap(at(2000)), Duration::from_millis(20));
+    assert!(rate.segment_gap(at(2000)) < Duration::from_millis(10));
 }
 
 #[test]

@@ -1,0 +1,119 @@
+//! How often a busy log sends a segment, and which segments repeat a commit that has not landed.
+//!
+//! Both follow from the latencies of the log's own writes, by the rule in [`crate::hedging`]. Neither
+//! bears on safety: any slot may hold any of the commits that have not landed.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::hedging::{Latencies, Price, Trace};
+
+/// With no target. Each segment is billed, and on a cloud's store a faster log gains few milliseconds.
+/// A store whose round trip is not twice as long gets two segments in each.
+pub(super) const USUAL_GAP: Duration = Duration::from_millis(20);
+/// A read lease needs renewing about this often.
+pub const SLOWEST_GAP: Duration = Duration::from_millis(500);
+/// The log's part of a target. The rest is for a commit's way to its owner, its SQL and its reply.
+const LOG_PART_OF_TARGET: f64 = 0.9;
+/// A target is a p99.
+const LATE_PART: f64 = 0.01;
+
+pub(super) struct Pace {
+    target: Option<Duration>,
+    latencies: Latencies,
+    /// The least time between segments that the node's share of the bucket allows.
+    pub budget_gap: Duration,
+    /// What the log would choose if the budget allowed it.
+    wanted_gap: Duration,
+    /// The gaps from each sending of a commit to the next, in segments that are sent anyway.
+    rides: Vec<u32>,
+    /// The same for copies that are worth a segment of their own.
+    copies: Vec<u32>,
+    misses_target: bool,
+}
+
+impl Pace {
+    pub fn new(target: Option<Duration>) -> Self {
+        Self {
+            target,
+            latencies: Latencies::default(),
+            budget_gap: Duration::ZERO,
+            wanted_gap: USUAL_GAP,
+            rides: vec![1; 3],
+            copies: vec![1; 3],
+            misses_target: false,
+        }
+    }
+
+    /// The time between the segments of a busy log.
+    pub fn gap(&self) -> Duration {
+        self.wanted_gap.max(self.budget_gap)
+    }
+
+    /// The same while no write is in flight. With a target, a commit still waits for others to join it.
+    pub fn gap_when_quiet(&self) -> Duration {
+        if self.target.is_some() { self.gap() } else { self.budget_gap }
+    }
+
+    /// Whether the fastest pace that is allowed would not meet the target.
+    pub fn misses_target(&self) -> bool {
+        self.misses_target
+    }
+
+    /// Whether a commit that has been sent so many times, most recently so long ago, should ride in a
+    /// segment that is sent now.
+    pub fn is_worth_a_ride(&self, sends: u32, since: Duration) -> bool {
+        self.is_due(&self.rides, sends, since) || self.is_worth_a_segment(sends, since)
+    }
+
+    /// Whether a segment should be sent for that commit alone.
+    pub fn is_worth_a_segment(&self, sends: u32, since: Duration) -> bool {
+        self.is_due(&self.copies, sends, since)
+    }
+
+    /// A segment has landed. A commit is sent again, whatever the plan, once its last copy is `overdue`.
+    pub fn record(&mut self, sent: Instant, took: Duration, overdue: Duration) {
+        let Some(trace) = self.latencies.record(sent, took) else { return };
+        let usual = USUAL_GAP.min(trace.median() / 2);
+        self.wanted_gap = match self.target {
+            Some(target) => self.aim_at(target, &trace, usual / 2, overdue),
+            None => usual,
+        };
+        self.rides = trace.replay(self.gap(), overdue, Price::OF_BYTES).pauses;
+        self.copies = match self.target {
+            // The gap meets the target only if every planned copy goes.
+            Some(_) => self.rides.clone(),
+            None => trace.replay(self.gap(), overdue, Price::OF_A_REQUEST).pauses,
+        };
+    }
+
+    /// The longest gap that meets the target, or `least` if none does.
+    fn aim_at(
+        &mut self,
+        target: Duration,
+        trace: &Trace,
+        least: Duration,
+        overdue: Duration,
+    ) -> Duration {
+        let meets = |gap, limit| {
+            trace.replay(gap, overdue, Price::OF_BYTES).part_later_than(limit) <= LATE_PART
+        };
+        self.misses_target = !meets(least.max(self.budget_gap), target);
+        let limit = target.mul_f64(LOG_PART_OF_TARGET);
+        let (mut good, mut bad) = (least, limit.clamp(least, SLOWEST_GAP));
+        for _ in 0..9 {
+            let middle = (good + bad) / 2;
+            *if meets(middle, limit) { &mut good } else { &mut bad } = middle;
+        }
+        good
+    }
+
+    /// Half a gap early is in time, since timers are not exact.
+    fn is_due(&self, pauses: &[u32], sends: u32, since: Duration) -> bool {
+        let pause = pauses.get(sends as usize - 1);
+        pause.is_some_and(|&gaps| since + self.gap() / 2 >= self.gap() * gaps)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,158 @@
+//! The real [`Log`] against drawn latencies.
+
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::hedging::tests::Store;
+use crate::log::tests::record;
+use crate::log::{Log, RING, Step};
+use crate::scheduler::bucket::Link;
+
+#[derive(Clone, Copy)]
+struct Run {
+    store: Store,
+    target_ms: Option<u64>,
+    budget_per_s: f64,
+    /// `None` for one client, who commits again as soon as it has an answer.
+    commits_per_s: Option<f64>,
+    commits: usize,
+}
+
+#[derive(Debug)]
+struct Outcome {
+    p50_ms: f64,
+    p99_ms: f64,
+    writes_per_s: f64,
+    /// How often a commit was sent.
+    sends: f64,
+    misses_target: bool,
+}
+
+fn busy(store: Store) -> Run {
+    Run {
+        store,
+        target_ms: None,
+        budget_per_s: 2000.0,
+        commits_per_s: Some(200.0),
+        commits: 40_000,
+    }
+}
+
+fn lone(store: Store) -> Run {
+    Run { commits_per_s: None, commits: 10_000, ..busy(store) }
+}
+
+impl Run {
+    fn aiming_at(self, target_ms: u64) -> Self {
+        Self { target_ms: Some(target_ms), ..self }
+    }
+
+    fn within(self, budget_per_s: f64) -> Self {
+        Self { budget_per_s, ..self }
+    }
+
+    fn play(mut self) -> Outcome {
+        let (start, commit) = (Instant::default(), record("a", 1, 8));
+        let mut log = Log::new(RING, start).aiming_at(self.target_ms.map(Duration::from_millis));
+        let budget_gap = Duration::from_secs_f64(1.0 / self.budget_per_s);
+        let (mut now, mut arrival, mut link) = (start, Some(start), Link::<()>::default());
+        let (mut landings, mut waits_ms, mut sends) = (BTreeSet::new(), Vec::new(), 0);
+        while waits_ms.len() < self.commits {
+            if arrival.take_if(|at| *at <= now).is_some() {
+                log.append(commit.clone(), now);
+                let pause = |per_s: f64| -(1.0 - self.store.uniform()).ln() / per_s;
+                arrival = self.commits_per_s.map(pause).map(|s| now + Duration::from_secs_f64(s));
+            }
+            while let Some(&(_, slot, sent)) = landings.first().filter(|&&(at, _, _)| at <= now) {
+                landings.pop_first();
+                link.handle_sample(0, now - sent, true);
+                log.set_link(link.state());
+                for (_, appended) in log.handle_landed(slot, now) {
+                    waits_ms.push((now - appended).as_secs_f64() * 1e3);
+                    arrival = arrival.or(Some(now));
+                }
+                if log.has_outrun(log.watermark()) {
+                    log.handle_published(log.landed_to(), now);
+                }
+            }
+            match log.poll(now, budget_gap) {
+                Step::Send(segment) => {
+                    sends += segment.records.len();
+                    landings.insert((now + self.store.latency(now), segment.slot, now));
+                }
+                Step::Pace(due) | Step::Idle(due) => {
+                    let next = arrival.into_iter().chain(landings.first().map(|it| it.0));
+                    now = next.fold(due, Instant::min);
+                }
+            }
+        }
+        waits_ms.sort_by(f64::total_cmp);
+        Outcome {
+            p50_ms: waits_ms[waits_ms.len() / 2],
+            p99_ms: waits_ms[waits_ms.len() * 99 / 100],
+            writes_per_s: log.next_slot().0 as f64 / (now - start).as_secs_f64(),
+            sends: sends as f64 / waits_ms.len() as f64,
+            misses_target: log.misses_target(),
+        }
+    }
+}
+
+/// With a copy in every segment until one lands, the p99 would be 165 ms at 50 a second and 230 at 21.
+#[test]
+fn about_four_sends_of_a_commit_do_nearly_what_any_number_would() {
+    let it = busy(Store::CLOUD).play();
+    assert!(it.p99_ms < 176.0 && it.sends < 4.4 && it.writes_per_s < 50.5, "{it:?}");
+    let it = busy(Store::CLOUD).within(21.0).play();
+    assert!(it.p99_ms < 235.0 && it.writes_per_s < 21.1, "{it:?}");
+}
+
+#[test]
+fn fewer_copies_go_where_neighbouring_writes_are_slow_together() {
+    let it = busy(Store::CLOUD.correlated(1.0)).play();
+    assert!(it.sends < 3.0, "{it:?}");
+}
+
+#[test]
+fn one_client_pays_only_for_the_copies_that_are_worth_a_write() {
+    let it = lone(Store::CLOUD).play();
+    assert!(it.p99_ms < 180.0 && it.writes_per_s < 34.0, "{it:?}");
+    let it = lone(Store::S3).play();
+    assert!(it.p99_ms < 160.0 && it.writes_per_s < 22.0, "{it:?}");
+}
+
+#[test]
+fn a_quick_store_is_quick() {
+    let it = Run { commits_per_s: Some(1000.0), ..busy(Store::EXPRESS) }.play();
+    assert!(it.p99_ms < 14.0 && it.writes_per_s < 360.0, "{it:?}");
+    let it = lone(Store::LOCAL).play();
+    assert!(it.p50_ms < 0.6, "{it:?}");
+}
+
+#[test]
+fn a_target_is_met_with_little_to_spare() {
+    let runs = [
+        (Store::CLOUD, 180, 62.0),
+        (Store::CLOUD, 320, 14.0),
+        (Store::S3, 320, 8.0),
+        (Store::EXPRESS, 50, 32.0),
+    ];
+    for (store, target_ms, most_writes_per_s) in runs {
+        let it = busy(store).aiming_at(target_ms).play();
+        assert!((0.85..0.96).contains(&(it.p99_ms / target_ms as f64)), "{target_ms}: {it:?}");
+        assert!(it.writes_per_s < most_writes_per_s && !it.misses_target, "{target_ms}: {it:?}");
+    }
+}
+
+#[test]
+fn a_target_that_cannot_be_met_is_reported_and_keeps_to_the_budget() {
+    let it = busy(Store::CLOUD).aiming_at(180).within(21.0).play();
+    assert!(it.misses_target && it.writes_per_s < 21.1, "{it:?}");
+    let it = busy(Store::CLOUD).aiming_at(40).play();
+    assert!(it.misses_target && (90.0..101.0).contains(&it.writes_per_s), "{it:?}");
+}
+
+#[test]
+fn a_distant_target_slows_the_log_only_as_far_as_its_read_lease_allows() {
+    let it = busy(Store::S3).aiming_at(3_600_000).play();
+    assert!(it.p99_ms < 750.0 && it.writes_per_s < 2.5, "{it:?}");
+}
