@@ -5,6 +5,8 @@
 //! then deals with all that has come in one go.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Builder;
@@ -12,6 +14,9 @@ use tokio::runtime::Builder;
 /// The most that a rest adds to one hop of a request. Several threads cover for each other.
 const ROUND_ALONE: Duration = Duration::from_millis(2);
 const ROUND_OF_SEVERAL: Duration = Duration::from_millis(4);
+/// A commit meets four rests, which must be small beside its wait for the bucket. So a round is at most
+/// this part of that wait, and on a quick store there are no rests.
+const ROUNDS_IN_A_COMMIT: u32 = 16;
 /// Rests grow only while they gather enough work. On a quiet node they stay short, and so do those
 /// between the small steps of one request, such as its reads from the disk.
 const REST_PER_WORK: u32 = 8;
@@ -22,13 +27,27 @@ thread_local! {
     static WOKE: Cell<Instant> = Cell::new(Instant::now());
 }
 
-pub(crate) fn rest_between_rounds(builder: &mut Builder, threads: usize) {
-    let round = if threads == 1 { ROUND_ALONE } else { ROUND_OF_SEVERAL };
-    builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(move || {
-        if let Some(rest) = rest_after(WOKE.get().elapsed(), round) {
-            std::thread::sleep(rest);
-        }
-    });
+/// The microseconds that a commit usually waits for the bucket. Zero until the node has a log.
+#[derive(Clone, Default)]
+pub(crate) struct Rests(Arc<AtomicU64>);
+
+impl Rests {
+    pub fn fit_to(&self, commit_wait: Duration) {
+        self.0.store(commit_wait.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    pub fn take_between_rounds(self, builder: &mut Builder, threads: usize) {
+        let longest = if threads == 1 { ROUND_ALONE } else { ROUND_OF_SEVERAL };
+        builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(move || {
+            if let Some(rest) = rest_after(WOKE.get().elapsed(), self.round().min(longest)) {
+                std::thread::sleep(rest);
+            }
+        });
+    }
+
+    fn round(&self) -> Duration {
+        Duration::from_micros(self.0.load(Ordering::Relaxed)) / ROUNDS_IN_A_COMMIT
+    }
 }
 
 fn rest_after(work: Duration, round: Duration) -> Option<Duration> {
@@ -48,5 +67,14 @@ mod tests {
         assert_eq!(rest(600), Some(Duration::from_micros(1400)));
         assert_eq!(rest(1900), None);
         assert_eq!(rest(50_000), None);
+    }
+
+    #[test]
+    fn a_thread_rests_on_a_clouds_bucket_and_not_on_a_quick_one() {
+        let rests = Rests::default();
+        rests.fit_to(Duration::from_millis(100));
+        assert!(rests.round() >= ROUND_OF_SEVERAL);
+        rests.fit_to(Duration::from_millis(8));
+        assert_eq!(rest_after(Duration::from_micros(100), rests.round()), None);
     }
 }

@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{self, Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::rest::rest_between_rounds;
+use crate::rest::Rests;
 
 /// Threads for name look-ups, started only when needed.
 const MAX_BLOCKING_THREADS: usize = 16;
@@ -31,6 +31,7 @@ pub struct Runtimes {
     requests: Threads,
     background: Threads,
     offload: Offload,
+    rests: Rests,
 }
 
 /// Threads for slow SQL, started when needed. Some may be stuck, so nobody waits for them to end.
@@ -60,11 +61,13 @@ impl Runtimes {
         // Checkpoints take about a sixth of what requests do, in pieces of many milliseconds. A pack
         // should seldom find every thread in one, since the log's tail grows while it waits.
         let background_threads = (request_threads.get() / 2).max(1);
+        let rests = Rests::default();
         Ok(Self {
-            log: Threads::start(Runtime::Log, 1)?,
-            requests: Threads::start(Runtime::Requests, request_threads.get())?,
-            background: Threads::start(Runtime::Background, background_threads)?,
+            log: Threads::start(Runtime::Log, 1, &rests)?,
+            requests: Threads::start(Runtime::Requests, request_threads.get(), &rests)?,
+            background: Threads::start(Runtime::Background, background_threads, &rests)?,
             offload: Offload::new()?,
+            rests,
         })
     }
 
@@ -74,6 +77,7 @@ impl Runtimes {
             requests: self.requests.handle().clone(),
             background: self.background.handle().clone(),
             offload: self.offload.handle().clone(),
+            rests: self.rests.clone(),
         }
     }
 
@@ -94,7 +98,7 @@ enum Threads {
 }
 
 impl Threads {
-    fn start(runtime: Runtime, count: usize) -> io::Result<Self> {
+    fn start(runtime: Runtime, count: usize, rests: &Rests) -> io::Result<Self> {
         let (name, on_start): (_, fn()) = match runtime {
             Runtime::Log => ("log", || {}),
             Runtime::Requests => ("requests", || {}),
@@ -105,7 +109,7 @@ impl Threads {
             if count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
         builder.thread_name(name).worker_threads(count).on_thread_start(on_start);
         if runtime == Runtime::Requests {
-            rest_between_rounds(&mut builder, count);
+            rests.clone().take_between_rounds(&mut builder, count);
             // Replies are woken by the log's thread, into a queue that tokio by default takes from
             // so seldom that a busy thread would begin requests far faster than it answered them.
             builder.global_queue_interval(2);
@@ -145,13 +149,14 @@ pub struct Handles {
     requests: Handle,
     background: Handle,
     offload: Handle,
+    rests: Rests,
 }
 
 impl Handles {
     /// All runtimes on the caller's runtime, for tests and short-lived commands.
     pub fn shared() -> Self {
         let [log, requests, background, offload] = [(); 4].map(|()| Handle::current());
-        Self { log, requests, background, offload }
+        Self { log, requests, background, offload, rests: Rests::default() }
     }
 
     pub(crate) fn handle(&self, runtime: Runtime) -> &Handle {
@@ -193,6 +198,10 @@ impl Host for Handles {
 
     fn wall_clock(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn expect_commits_to_wait(&self, time: Duration) {
+        self.rests.fit_to(time);
     }
 
     fn usage(&self) -> Usage {

@@ -58,6 +58,9 @@ pub trait Host: Send + Sync {
     }
     /// Unpredictable enough for keys.
     fn random(&self) -> u64;
+    /// Says how long a commit usually waits for the bucket. A host that delays work, in order to do it
+    /// in batches, keeps those delays small beside that.
+    fn expect_commits_to_wait(&self, _time: Duration) {}
     /// For people, and for placement by load. A host that cannot tell says zero.
     fn usage(&self) -> Usage {
         Usage::default()

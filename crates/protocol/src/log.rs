@@ -316,6 +316,11 @@ impl<T> Log<T> {
         self.pace.gap()
     }
 
+    /// About how long a commit waits for a busy log.
+    pub fn usual_wait(&self) -> Duration {
+        self.pace.usual_wait()
+    }
+
     /// Whether the log has a target that it cannot meet, on this bucket and within the budget.
     pub fn misses_target(&self) -> bool {
         self.pace.misses_target()

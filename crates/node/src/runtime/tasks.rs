@@ -70,6 +70,10 @@ impl Tasks {
         self.host.offload(work);
     }
 
+    pub fn expect_commits_to_wait(&self, time: Duration) {
+        self.host.expect_commits_to_wait(time);
+    }
+
     pub fn usage(&self) -> Usage {
         self.host.usage()
     }

@@ -287,6 +287,7 @@ pub(super) async fn ship(wal: Arc<Wal>) {
             state.intake.set_link(link);
             state.log.set_link(link);
             let step = state.log.poll(now, gap);
+            tasks.expect_commits_to_wait(state.log.usual_wait());
             state.idle = matches!(step, Step::Idle(_));
             step
         };

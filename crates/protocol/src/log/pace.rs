@@ -13,14 +13,15 @@ use crate::hedging::{Latencies, Price, Trace};
 pub(super) const USUAL_GAP: Duration = Duration::from_millis(20);
 /// A read lease needs renewing about this often.
 pub const SLOWEST_GAP: Duration = Duration::from_millis(500);
-/// The log's part of a target. The rest is for a commit's way to its owner, its SQL and its reply.
-const LOG_PART_OF_TARGET: f64 = 0.9;
+/// Left of a target for a commit's way to its owner, its SQL and its reply, but never over a quarter.
+const OUTSIDE_THE_LOG: Duration = Duration::from_millis(15);
 /// A target is a p99.
 const LATE_PART: f64 = 0.01;
 
 pub(super) struct Pace {
     target: Option<Duration>,
     latencies: Latencies,
+    median: Duration,
     /// The least time between segments that the node's share of the bucket allows.
     pub budget_gap: Duration,
     /// What the log would choose if the budget allowed it.
@@ -37,6 +38,7 @@ impl Pace {
         Self {
             target,
             latencies: Latencies::default(),
+            median: USUAL_GAP * 5,
             budget_gap: Duration::ZERO,
             wanted_gap: USUAL_GAP,
             rides: vec![1; 3],
@@ -53,6 +55,10 @@ impl Pace {
     /// The same while no write is in flight. With a target, a commit still waits for others to join it.
     pub fn gap_when_quiet(&self) -> Duration {
         if self.target.is_some() { self.gap() } else { self.budget_gap }
+    }
+
+    pub fn usual_wait(&self) -> Duration {
+        self.gap() / 2 + self.median
     }
 
     /// Whether the fastest pace that is allowed would not meet the target.
@@ -74,7 +80,8 @@ impl Pace {
     /// A segment has landed. A commit is sent again, whatever the plan, once its last copy is `overdue`.
     pub fn record(&mut self, sent: Instant, took: Duration, overdue: Duration) {
         let Some(trace) = self.latencies.record(sent, took) else { return };
-        let usual = USUAL_GAP.min(trace.median() / 2);
+        self.median = trace.median();
+        let usual = USUAL_GAP.min(self.median / 2);
         self.wanted_gap = match self.target {
             Some(target) => self.aim_at(target, &trace, usual / 2, overdue),
             None => usual,
@@ -99,7 +106,7 @@ impl Pace {
             trace.replay(gap, overdue, Price::OF_BYTES).part_later_than(limit) <= LATE_PART
         };
         self.misses_target = !meets(least.max(self.budget_gap), target);
-        let limit = target.mul_f64(LOG_PART_OF_TARGET);
+        let limit = target - OUTSIDE_THE_LOG.min(target / 4);
         let (mut good, mut bad) = (least, limit.clamp(least, SLOWEST_GAP));
         for _ in 0..9 {
             let middle = (good + bad) / 2;

@@ -226,7 +226,8 @@ fn a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log() {
             let log = &log_of(&first);
             let term = layout::term_of(&first).unwrap();
             let cell = |cell| keys::cell(term, Cell(cell));
-            let no_watermark = stage.bucket.inject(None, BucketFault::StallUnder(layout::TERMS));
+            let no_watermark =
+                stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::TERMS)));
             while stage.bucket.keys(&cell(length)).is_empty() {
                 stage.write(0, ROW).await;
             }

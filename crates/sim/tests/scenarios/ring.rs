@@ -38,7 +38,7 @@ fn a_spell_of_lost_replies_holds_up_no_commit_when_the_ring_comes_round() {
         stage.sim.sleep(seconds(12)).await;
         stage.bucket.set_climate(Climate::steady(ROUND_TRIP));
         stage.sim.sleep(seconds(5)).await;
-        let longest = stage.keep_writing(1, seconds(100), Manner::DOGGED).await;
+        let longest = stage.keep_writing(1, seconds(200), Manner::DOGGED).await;
         assert!(stage.times(Moment::CellReused) > 64);
         assert!(longest < ROUND_TRIP * 4, "{longest:?}");
     });

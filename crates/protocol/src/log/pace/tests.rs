@@ -133,12 +133,12 @@ fn a_target_is_met_with_little_to_spare() {
     let runs = [
         (Store::CLOUD, 180, 62.0),
         (Store::CLOUD, 320, 14.0),
-        (Store::S3, 320, 8.0),
-        (Store::EXPRESS, 50, 32.0),
+        (Store::S3, 320, 7.0),
+        (Store::EXPRESS, 100, 14.0),
     ];
     for (store, target_ms, most_writes_per_s) in runs {
         let it = busy(store).aiming_at(target_ms).play();
-        assert!((0.85..0.96).contains(&(it.p99_ms / target_ms as f64)), "{target_ms}: {it:?}");
+        assert!((5.0..25.0).contains(&(target_ms as f64 - it.p99_ms)), "{target_ms}: {it:?}");
         assert!(it.writes_per_s < most_writes_per_s && !it.misses_target, "{target_ms}: {it:?}");
     }
 }
