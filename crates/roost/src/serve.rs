@@ -88,7 +88,7 @@ pub struct Args {
     #[arg(long, env = "ROOST_BUCKET_READS_PER_S", value_name = "N", default_value_t = 5500.0, value_parser = rate)]
     bucket_reads_per_s: f64,
     /// The p99 to aim for in commits, such as 250ms. The log makes the fewest writes that meet it
-    /// [default: up to 50 writes a second, or two in a round trip of a quick bucket]
+    /// [default: up to 50 writes a second, and more on a low-latency bucket]
     #[arg(long, env = "ROOST_COMMIT_TARGET", value_name = "TIME", value_parser = commit_target)]
     commit_target: Option<Duration>,
     /// Threads for requests and their SQL [default: the cores, up to 8]

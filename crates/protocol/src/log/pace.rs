@@ -9,8 +9,9 @@ use crate::Instant;
 use crate::hedging::{Latencies, Price, Trace};
 
 /// With no target. Each segment is billed, and on a cloud's store a faster log gains few milliseconds.
-/// A store whose round trip is not twice as long gets two segments in each.
 pub(super) const USUAL_GAP: Duration = Duration::from_millis(20);
+/// That many in a round trip of a cloud's store. A low-latency store gets as many.
+const SEGMENTS_IN_A_ROUND_TRIP: u32 = 5;
 /// A read lease needs renewing about this often.
 pub const SLOWEST_GAP: Duration = Duration::from_millis(500);
 /// Left of a target for a commit's way to its owner, its SQL and its reply, but never over a quarter.
@@ -38,7 +39,7 @@ impl Pace {
         Self {
             target,
             latencies: Latencies::default(),
-            median: USUAL_GAP * 5,
+            median: USUAL_GAP * SEGMENTS_IN_A_ROUND_TRIP,
             budget_gap: Duration::ZERO,
             wanted_gap: USUAL_GAP,
             rides: vec![1; 3],
@@ -81,7 +82,7 @@ impl Pace {
     pub fn record(&mut self, sent: Instant, took: Duration, overdue: Duration) {
         let Some(trace) = self.latencies.record(sent, took) else { return };
         self.median = trace.median();
-        let usual = USUAL_GAP.min(self.median / 2);
+        let usual = usual_gap(self.median);
         self.wanted_gap = match self.target {
             Some(target) => self.aim_at(target, &trace, usual / 2, overdue),
             None => usual,
@@ -120,6 +121,12 @@ impl Pace {
         let pause = pauses.get(sends as usize - 1);
         pause.is_some_and(|&gaps| since + self.gap() / 2 >= self.gap() * gaps)
     }
+}
+
+/// The gap with no target. A store that takes 30 ms or more is billed as a cloud's is, and keeps
+/// [`USUAL_GAP`]. Below that the gap falls steeply, and without a jump.
+fn usual_gap(median: Duration) -> Duration {
+    median.saturating_sub(USUAL_GAP / 2).max(median / SEGMENTS_IN_A_ROUND_TRIP).min(USUAL_GAP)
 }
 
 #[cfg(test)]

@@ -223,7 +223,7 @@ fn nothing_piles_up_on_a_budget_that_the_log_alone_uses_up() {
 #[test]
 fn a_busy_log_stays_within_its_ring_and_deletes_no_segment() {
     play(1, config(), async |stage| {
-        let busy = async { _ = stage.keep_writing(1, seconds(200), Manner::DOGGED).await };
+        let busy = async { _ = stage.keep_writing(1, seconds(300), Manner::DOGGED).await };
         let requests = stage.bucket.requests_during(busy).await;
         assert!(count(&requests, Verb::Put, layout::LOG) > 2 * RING.cells() as usize);
         assert_eq!(count(&requests, Verb::Delete, layout::LOG), 0);
