@@ -408,17 +408,19 @@ impl<T> Log<T> {
         // So with half of it left only every second segment carries any, with a third every third.
         let every = self.link.tail_copy_bytes.checked_div(in_tail).unwrap_or(1) as u64;
         let has_riders = self.next_slot.0.is_multiple_of(every);
+        let unlanded = || self.pending.iter().enumerate().filter(|(_, it)| !it.landed);
+        let is_due = |it: &Pending<T>| it.live_sends == 0 || now >= it.resend_at;
+        let may_ride = |it: &Pending<T>| {
+            has_riders && !is_due(it) && self.pace.is_worth_a_ride(it.sends, now - it.last_sent)
+        };
+        // Where there is no room for all riders, the youngest go, since early copies gain the most.
+        let riders = unlanded().rev().filter(|(_, it)| may_ride(it));
         let (mut chosen, mut bytes, mut copy_bytes) = (Vec::new(), 0, 0);
-        for (index, pending) in self.pending.iter().enumerate() {
+        for (index, pending) in unlanded().filter(|(_, it)| is_due(it)).chain(riders) {
             let size = pending.record.stored_bytes();
-            if pending.landed {
-                continue;
-            }
             if pending.live_sends > 0 {
-                let rides = has_riders
-                    && copy_bytes + size <= CARRIED_BYTES
-                    && self.pace.is_worth_a_ride(pending.sends, now - pending.last_sent);
-                if copy_bytes >= copy_room || !(rides || now >= pending.resend_at) {
+                let fits = is_due(pending) || copy_bytes + size <= CARRIED_BYTES;
+                if copy_bytes >= copy_room || !fits {
                     continue;
                 }
                 copy_bytes += size;
@@ -429,6 +431,7 @@ impl<T> Log<T> {
                 break;
             }
         }
+        chosen.sort_unstable();
         chosen
     }
 
