@@ -10,8 +10,8 @@ use crate::hedging::{Latencies, Price, Trace};
 
 /// With no target. Each segment is billed, and on a cloud's store a faster log gains few milliseconds.
 pub(super) const USUAL_GAP: Duration = Duration::from_millis(20);
-/// That many in a round trip of a cloud's store. A low-latency store gets as many.
-const SEGMENTS_IN_A_ROUND_TRIP: u32 = 5;
+/// For a low-latency store. A cloud's gets two to five, by the budget.
+const SEGMENTS_IN_A_ROUND_TRIP: u32 = 3;
 /// A read lease needs renewing about this often.
 pub const SLOWEST_GAP: Duration = Duration::from_millis(500);
 /// Left of a target for a commit's way to its owner, its SQL and its reply, but never over a quarter.

@@ -123,14 +123,14 @@ fn one_client_pays_only_for_the_copies_that_are_worth_a_write() {
 #[test]
 fn a_quick_store_is_quick() {
     let it = Run { commits_per_s: Some(1000.0), ..busy(Store::EXPRESS) }.play();
-    assert!(it.p99_ms < 12.0 && it.writes_per_s < 850.0, "{it:?}");
+    assert!(it.p99_ms < 13.0 && it.writes_per_s < 550.0, "{it:?}");
     let it = lone(Store::LOCAL).play();
     assert!(it.p50_ms < 0.6, "{it:?}");
 }
 
 #[test]
 fn only_a_low_latency_store_gets_more_than_fifty_segments_a_second() {
-    let gaps = [5, 20, 30, 100, 1000].map(|ms| usual_gap(Duration::from_millis(ms)).as_millis());
+    let gaps = [3, 20, 30, 100, 1000].map(|ms| usual_gap(Duration::from_millis(ms)).as_millis());
     assert_eq!(gaps, [1, 10, 20, 20, 20]);
 }
 
