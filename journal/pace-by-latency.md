@@ -73,6 +73,6 @@ Three in a round trip at every latency would double the bill on a store that tak
 
 ## Left open
 
-- We built an early copy of a client's read by the same replay, at the 70th percentile, and dropped it unmeasured on a fleet. A wake's reads are better sent twice from the start. That decision should use `Trace::replay` too.
+- We built an early copy of a client's read by the same replay, at the 70th percentile, and dropped it unmeasured on a fleet. A wake's reads are sent twice from the start instead (`store/race.rs`), by an estimate of their own. It should use `Trace::replay` too.
 - The replay does not know that copies make a segment slower. A segment carries at most 1 MB of them, now the youngest, which was not measured by itself.
 - Where all of a node's writes are slow together, no copy on the same route helps.
