@@ -172,8 +172,14 @@ pub struct Sieve {
 
 struct Sifting {
     until: Instant,
-    /// The streams that have passed, in order, and their senders until they end.
-    watched: VecDeque<(u32, Option<Sender>)>,
+    /// The streams that have passed, in order. One is watched until it is wasted.
+    watched: VecDeque<(u32, Option<Watched>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Watched {
+    sender: Sender,
+    is_answered: bool,
 }
 
 impl Sieve {
@@ -198,7 +204,7 @@ impl Sieve {
 
     pub fn held_bytes(&self) -> usize {
         let watched = self.sifting.as_ref().map_or(0, |it| it.watched.capacity());
-        watched * size_of::<(u32, Option<Sender>)>()
+        watched * size_of::<(u32, Option<Watched>)>()
             + self.skipped.capacity() * size_of::<(u32, Option<Instant>)>()
     }
 
@@ -291,15 +297,18 @@ impl Sieve {
         if !is_skipped {
             let is_full = watched.len() >= MAX_STREAMS as usize;
             watched.pop_front_if(|_| is_full);
-            watched.push_back((stream, Some(sender)));
+            watched.push_back((stream, Some(Watched { sender, is_answered: false })));
         }
         is_skipped
     }
 
     pub fn handle_wasted(&mut self, stream: u32, now: Instant) {
-        let sender = self.take_sender(stream);
-        let stands_for = sender.map_or(1, |it| 1 << self.flood.halvings(it));
-        sender.inspect(|&it| self.flood.change_score(it, 1));
+        let mut stands_for = 1;
+        if let Some(Watched { sender, is_answered }) = self.watched(stream).and_then(Option::take) {
+            stands_for <<= self.flood.halvings(sender);
+            // A node that reads late answers clients that have gone, and hears of that only afterwards.
+            self.flood.change_score(sender, if is_answered { 2 } else { 1 });
+        }
         if !self.flood.affords_waste(stands_for, now) {
             let new = || Sifting { until: now, watched: VecDeque::new() };
             self.sifting.get_or_insert_with(new).until = now + GRACE;
@@ -307,15 +316,18 @@ impl Sieve {
     }
 
     pub fn handle_answered(&mut self, stream: u32) {
-        self.take_sender(stream).inspect(|&it| self.flood.change_score(it, -1));
+        if let Some(Some(Watched { sender, is_answered })) = self.watched(stream) {
+            *is_answered = true;
+            let sender = *sender;
+            self.flood.change_score(sender, -1);
+        }
     }
 
-    fn take_sender(&mut self, stream: u32) -> Option<Sender> {
+    fn watched(&mut self, stream: u32) -> Option<&mut Option<Watched>> {
         let watched = &mut self.sifting.as_mut()?.watched;
+        while watched.pop_front_if(|(_, it)| it.is_none()).is_some() {}
         let at = watched.binary_search_by_key(&stream, |&(stream, _)| stream).ok()?;
-        let sender = watched[at].1.take();
-        while watched.pop_front_if(|(_, sender)| sender.is_none()).is_some() {}
-        sender
+        Some(&mut watched[at].1)
     }
 
     /// When [`Self::next_frame`] next has a refusal.
@@ -454,6 +466,17 @@ mod tests {
         assert_eq!(passed_of_30_000(), 30_000);
         advance(2 * ONLY_HEADS.1).await;
         assert!(passed_of_30_000() < 5_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_whose_client_had_gone_lets_no_more_pass() {
+        let mut client = Client::flooding();
+        let passes = |_: &usize| {
+            let passed = client.ask(1, HOT, b"{}", true);
+            client.send(&frame(RST_STREAM, 0, client.1, &[0, 0, 0, 8]));
+            passed == 1
+        };
+        assert!((0..1_000).filter(passes).count() < 50);
     }
 
     #[tokio::test(start_paused = true)]
