@@ -12,8 +12,7 @@ use roost_protocol::read_lease;
 use roost_protocol::scheduler::cpu::Feedback;
 use roost_protocol::scheduler::memory::{Cause, Holder, OverShare};
 use roost_protocol::scheduler::tuning::cpu::{
-    LONGEST_WAIT, LONGEST_WAIT_IN_OVERLOAD, PARSED_ON_REQUEST_THREAD_BYTES,
-    PARSED_WITHOUT_A_TURN_BYTES,
+    LONGEST_WAIT, PARSED_ON_REQUEST_THREAD_BYTES, PARSED_WITHOUT_A_TURN_BYTES,
 };
 use roost_protocol::scheduler::{Account, End};
 
@@ -249,10 +248,8 @@ async fn first_turn(
     }
     let wait = async { (Some(running.await), cpu.turn(account, End::Back).await) };
     let began = term.tasks.now();
-    let is_behind = scheduler.is_overloaded() && !cpu.is_free();
-    let longest = if is_behind { LONGEST_WAIT_IN_OVERLOAD } else { LONGEST_WAIT };
     // It goes back in good time, while it can still be said not to have run.
-    let may_begin = term.tasks.within(longest.min((deadline - began) / 2), wait).await;
+    let may_begin = term.tasks.within(LONGEST_WAIT.min((deadline - began) / 2), wait).await;
     let waited = term.tasks.now() - began;
     scheduler.note_wait(waited);
     feedback.waited = if may_begin.is_some() { waited } else { LONGEST_WAIT };

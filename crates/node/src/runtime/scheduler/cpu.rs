@@ -39,10 +39,6 @@ impl Cpu {
         Arc::new(Self { tasks, meter, queue: Mutex::new(CpuQueue::new(threads)) })
     }
 
-    pub fn is_free(&self) -> bool {
-        self.queue.lock().is_free()
-    }
-
     /// Waits for a request's first turn, at that `end` of its account's line.
     pub async fn turn(self: &Arc<Self>, account: &Account, end: End) -> Turn {
         match self.queue_unless_free(account, end) {
@@ -78,7 +74,7 @@ impl Cpu {
         account: &Account,
         end: End,
     ) -> Option<oneshot::Receiver<Turn>> {
-        if self.is_free() {
+        if self.queue.lock().is_free() {
             return None;
         }
         let (expected, (handoff, queued)) = (self.meter.usual_slice(account), Handoff::new());

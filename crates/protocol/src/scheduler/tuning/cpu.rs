@@ -53,9 +53,6 @@ pub const TARGET_WAIT: Duration = Duration::from_millis(100);
 /// Clients give an attempt a few seconds. So a call that has not begun by now is sent back, and a
 /// backlog that is older is served newest first, or each request would get its turn as its client left.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// An owner that is overloaded sends a call back this soon. Its sender must hear of the overload
-/// while its client is still there, and some give an attempt less than a second.
-pub const LONGEST_WAIT_IN_OVERLOAD: Duration = Duration::from_millis(300);
 /// A client that still waits after this long is patient: it is not one that gives an attempt a few seconds.
 pub const PATIENT_AFTER: Duration = Duration::from_secs(6);
 /// Their calls get one in so many of a window's places. No more are wasted if they all leave as their turns come.
