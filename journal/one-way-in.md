@@ -152,14 +152,14 @@ So `api/accept/sieve.rs` drops frames before the library reads them. A node allo
 
 - *The first version* stopped sifting once the streams that passed were few enough to afford, and saw no waste in heads alone. It kept 2,000 to 2,800 commits a second beside 40,000 to 95,000 failed attempts, where there had been none.
   Then the generator fell behind, and the fleet never came back. With half of the nodes' core taken away it did not help at all.
-- *Now* a wasted stream counts for those that were skipped in its place, and a second of heads with no bodies is waste too.
+- *In the second,* a wasted stream counts for those that were skipped in its place, and a second of heads with no bodies is waste too.
 - *Weighed:* decoding the path and token to ask the lanes, which needs a second HPACK decoder; skipping at random, which costs a calm tenant on the same connection its requests; limiting concurrent streams, which moves the queue into the client,
   where it is served oldest first.
 - *Its cost* is a copy of what HTTP/2 reads, and a weaker promise. In a lasting flood, a step of a transaction is refused like its sender's other requests unless its body directly follows its head.
 
 ## On real nodes
 
-One run each, on four quiet cores, with the `quick` profile. Old is `e40cab26`. The new builds also have others' changes of the same day, and were made before the last step of the lanes unless the row says *final*.
+One run for each figure, on four quiet cores, with the `quick` profile. Old is `e40cab26`. The new builds also have others' changes of the same day, and all still sent calls back after 300 ms. Those with the first sieve were made before the last step of the lanes.
 
 | `overload-all`, at its own capacity of 472 | commits a second | in the worst 10 s, of capacity | unanswered | recovery (mark 55 s) |
 |---|---|---|---|---|
@@ -171,13 +171,25 @@ The generator has two threads, which are both full at about 130,000 attempts a s
 
 | | commits a second in the spike | recovery |
 |---|---|---|
-| 6,000 a second for 10 s, attempts of 3 s: old | 3,554 | 11 s |
+| 6,000 a second for 10 s, attempts of 3 s: old | 3,554; 4,341; 3,692 | 11; 5; 8 s |
 | the first step of the lanes | 3,348 | 14 s |
+| lanes and the second sieve | **2,945; 2,943;** 3,803 | none in 17 s, twice; 7 s |
 | 12,000 a second for 20 s, attempts of 1 s: old | 218 | none in 82 s |
 | the first step of the lanes | 528 | none in 82 s |
 | lanes and the first sieve | 1,338 | none in 72 s |
+| lanes and the second sieve | 1,626 | **none in 102 s** |
 
-Counted as [above](#the-baseline), for `api`, `frontend/{mod,router,door}.rs`, both `scheduler` folders and `serve.rs`, the path had 10,471 lines and 225 constants. The lanes make that 10,399 and 223, and the sieve 10,843 and 233.
+**A mild overload got worse** in two runs of three. Goodput fell before any attempt had failed, at about the time that the owners began to send calls back after 300 ms. That probably had them take many calls twice.
+The scenarios pass without it, so it was taken out. Whether that mends the loss has not been measured on quiet cores.
+
+**The severe one did not end** on these cores. The second sieve kept 2,500 to 3,100 commits a second beside 90,000 failed attempts, until the generator was full and the nodes stood idle. When the generator had caught up, the nodes ran SQL and few answers came in time.
+Probably they were answering clients whose resets were still in the socket, and the sieve took that for success. Such an answer now counts as waste, which only a unit test has shown.
+
+**It did end** at half of those rates, with five threads for the generator, on 20 cores that other work kept full. With the second sieve the fleet made 1,793 commits a second in the spike, bore 73,000 failed attempts a second, and recovered in 42 s.
+With the last two changes, and less other work, it made 2,207, recovered in 36 s and left nothing unanswered.
+The old build made 3 a second there and never came back, but it was falling behind just before the spike, so the two runs are not alike.
+
+Counted as [above](#the-baseline), for `api`, `frontend/{mod,router,door}.rs`, both `scheduler` folders and `serve.rs`, the path had 10,471 lines and 225 constants. The lanes made that 10,399 and 223, and the second sieve 10,843 and 233.
 Of the seven mechanisms B, C and D are now one, G is in three files, and the sieve is new. There are two more fair queues for each owner. So the path has not become smaller.
 
 ## The design
