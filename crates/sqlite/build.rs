@@ -67,13 +67,22 @@ const VECTOR_PATCHES: &[&str] = &[
 ];
 
 /// Those that `libsqlite3-sys` gives its own copy, but for the origins of columns, which nobody asks
-/// for and each compiled query would keep. Nor are there extensions, or URIs as file names, by which
-/// `ATTACH` could choose a VFS that has files. Ours follow, from `.cargo/config.toml`.
+/// for and each compiled query would keep, and STAT4, which would compile a statement again whenever
+/// its arguments change. Nor are there extensions, or URIs as file names, by which `ATTACH` could
+/// choose a VFS that has files.
 const BUNDLED_FLAGS: &str = "-DSQLITE_CORE -DSQLITE_DEFAULT_FOREIGN_KEYS=1 \
     -DSQLITE_ENABLE_API_ARMOR -DSQLITE_ENABLE_DBSTAT_VTAB \
     -DSQLITE_ENABLE_FTS3 -DSQLITE_ENABLE_FTS3_PARENTHESIS -DSQLITE_ENABLE_FTS5 \
     -DSQLITE_ENABLE_RTREE -DSQLITE_SOUNDEX -DSQLITE_THREADSAFE=1 -DSQLITE_OMIT_LOAD_EXTENSION \
     -DHAVE_USLEEP=1 -DHAVE_ISNAN -DHAVE_LOCALTIME_R";
+
+/// A node keeps thousands of connections, so each must be small (no lookaside, no pages allocated
+/// in advance) and none may share a lock with another (no memory statistics of either kind).
+/// These are not in `.cargo/config.toml`, which `cargo install --git` does not read.
+const OWN_FLAGS: &str = "-DSQLITE_ENABLE_MATH_FUNCTIONS -DSQLITE_DEFAULT_MEMSTATUS=0 \
+    -DSQLITE_DISABLE_PAGECACHE_OVERFLOW_STATS -DSQLITE_DEFAULT_PCACHE_INITSZ=0 \
+    -DSQLITE_OMIT_LOOKASIDE -DSQLITE_OMIT_SHARED_CACHE -DSQLITE_MAX_WORKER_THREADS=0 \
+    -DSQLITE_TEMP_STORE=3";
 
 fn main() {
     let sqlite = directory("DEP_SQLITE3_INCLUDE");
@@ -82,13 +91,11 @@ fn main() {
     let vectors = ["sqlite-vec-0.1.9", "sqlite-vec"].map(|name| crates.join(name));
     let vectors = vectors.iter().find(|path| path.exists()).expect("sqlite-vec has been fetched");
 
-    println!("cargo::rerun-if-env-changed=LIBSQLITE3_FLAGS");
-    let flags = format!("{BUNDLED_FLAGS} {}", env::var("LIBSQLITE3_FLAGS").unwrap_or_default());
     cc::Build::new()
         .file(patched(&sqlite, "sqlite3.c", PATCHES))
         .file(patched(vectors, "sqlite-vec.c", VECTOR_PATCHES))
         .includes([&sqlite, vectors])
-        .flags(flags.split_whitespace())
+        .flags(BUNDLED_FLAGS.split_whitespace().chain(OWN_FLAGS.split_whitespace()))
         .define("SQLITE_VEC_OMIT_FS", None)
         .warnings(false)
         .link_lib_modifier("+whole-archive")
