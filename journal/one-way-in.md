@@ -180,7 +180,7 @@ The generator has two threads, which are both full at about 130,000 attempts a s
 | lanes and the second sieve | 1,626 | **none in 102 s** |
 
 **A mild overload got worse** in two runs of three. Goodput fell before any attempt had failed, at about the time that the owners began to send calls back after 300 ms. That probably had them take many calls twice.
-The scenarios pass without it, so it was taken out. Whether that mends the loss has not been measured on quiet cores.
+The scenarios pass without it, so it was taken out. One run after that made 3,138 a second and recovered in 9 s, and the old build next to it 3,343 and 11 s. So that is no proof of the cause, nor of a cure.
 
 **The severe one did not end** on these cores. The second sieve kept 2,500 to 3,100 commits a second beside 90,000 failed attempts, until the generator was full and the nodes stood idle. When the generator had caught up, the nodes ran SQL and few answers came in time.
 Probably they were answering clients whose resets were still in the socket, and the sieve took that for success. Such an answer now counts as waste, which only a unit test has shown.
