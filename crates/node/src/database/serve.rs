@@ -95,6 +95,8 @@ pub(super) async fn run(
                 let mut run = admitted.await.ok_or_else(hung_up)??;
                 let running = in_use.begin_running(&account.tenant, sql.caller);
                 let wait = first_turn(term, running, &account, &request, call.deadline, feedback);
+                // Boxed, or every request's task would have room for it to the end.
+                let wait = Box::pin(wait);
                 let Some((running, turn)) = unless(&mut hang_up, wait).await.ok_or_else(hung_up)?
                 else {
                     return Ok(Outcome::SentBack);
