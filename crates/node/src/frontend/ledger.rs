@@ -5,7 +5,7 @@
 //! writes, and it sleeps while the tenant does not grow. [`crate::tenants`] says when it is asked.
 //!
 //! Each row has the version (epoch, then transaction) of the state that it was written for. A raise
-//! is safe at any time, since it can only overcount. A row is lowered only for a durable state
+//! that comes late can only overcount. A row is lowered only for a durable state
 //! that is no older than its version, so news that comes late cannot undo a later raise.
 //!
 //! A deletion or an import first lists its database as *unsettled*, until a measurement shows that its epoch is over.
@@ -50,12 +50,16 @@ const SCHEMA: &str = "
     END;
     COMMIT";
 
-/// Takes a row, and the most databases and bytes. It returns a row if it made the raise.
+/// Takes a row, the most databases and bytes, and whether it is for a commit. It returns a row if it made the raise.
+///
+/// A commit's raise that arrives after its database was deleted charges nothing, since that commit can no
+/// longer be made. It was not held to the limit on databases, and its charge would let the name's next creation past too.
 const RAISE: &str = "
     INSERT INTO charges SELECT ?1, ?2, ?3
     FROM totals, (SELECT coalesce(sum(bytes), 0) AS was FROM charges WHERE name = ?1)
     WHERE ?2 <= was OR (was > 0 OR databases < ?4) AND bytes - was + ?2 <= ?5
-    ON CONFLICT DO UPDATE SET bytes = max(bytes, ?2), version = max(version, ?3)
+    ON CONFLICT DO UPDATE SET version = max(version, ?3),
+        bytes = iif(?6 AND bytes = 0 AND version > ?3, 0, max(bytes, ?2))
     RETURNING 1";
 
 /// It returns a row unless the ledger has heard of a later state.
@@ -121,7 +125,8 @@ impl Ledgers for Frontend {
     ) -> BoxFuture<'static, Result<(), Failure>> {
         Box::pin(async move {
             let limits = [quota.databases, quota.bytes].map(|it| integer(it.unwrap_or(u64::MAX)));
-            let raise = statement(RAISE, row(&entry).into_iter().chain(limits));
+            let is_commit = integer(u64::from(entry.txid != Entry::LAST));
+            let raise = statement(RAISE, row(&entry).into_iter().chain(limits).chain([is_commit]));
             let read = statement(READ, [text(entry.name.as_str())]);
             let most = integer(MEASURED_AT_ONCE as u64);
             let mut statements =
