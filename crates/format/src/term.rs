@@ -64,6 +64,7 @@ pub struct TermRecord {
     pub needless: Vec<(Slot, String)>,
     /// The holder's `--zone`. It only orders watchers, so a build that drops it does no harm.
     #[serde(
+        default,
         deserialize_with = "crate::envelope::appended",
         skip_serializing_if = "Option::is_none"
     )]
