@@ -11,7 +11,7 @@
 | A joiner read every term's record. | With over 32 unknown it reads four, and asks their holders about the rest. An earlier build does not answer that, and then it reads them, sixteen at a time. |
 | It asked every node to ping it, and on failure read every record again, each second. | It asks a jury of fifteen, and reads only theirs again, up to 4 s apart. |
 | Every node read a joiner's record, to see that it shares the bucket. | A listing of `members/` shows that for all of them. A node with over three look-ups under way lists instead. |
-| Every node read each step of each seal, while up to four were under way. | It [believes the sealer](takeover-steps.md#the-sealers-word). |
+| Every node read each step of each seal, while up to four were under way. | It still does. [Believing the sealer](takeover-steps.md#the-sealers-word) ended that, and is in the figures for deaths below, but was taken out again. |
 | Each suspect had its watcher probe the whole fleet at once, and again every 0.4 s. | It first waits 6 ms for each node. Among 300, silence has convicted a dead peer by then, and a slow one has answered. |
 | Each death had every node read `policy` and list `rules/`. | After one such read a node waits 5 ms for each node. |
 | Each round of pings counted every node's rank for every other. | The line is walked from its subject, and only as far as the third. |

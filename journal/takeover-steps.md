@@ -14,21 +14,19 @@ Times are for `cloud`, by the constants: one request takes about 0.1 s, and the 
 | 6 | the tail is read, beside the seals | a wave | 2.6 | |
 | 7 | the last pack is written, and announced | one write | 2.7 | The read lease ran out during step 3, so *fenced* is left out. |
 | 8 | the swap to *sealed*, which is announced | one write | 2.8 | Successors read the last pack's index. |
-| | ~~successors read the term's record~~ | ~~one read~~ | | **Removed.** |
-| 9 | they read their piece of the last pack | one read | 2.9 | It used to overlap the removed read. |
+| 9 | they read the term's record, beside their piece of the last pack | one read | 2.9 | [An attempt to drop the first](#the-sealers-word) failed. |
 | 10 | the claim | one write | 3.0 | |
 | 11 | the first segment | one write, and the pace | 3.2 | Cold pages and a backlog come on top. |
 
-After a kill, a refused connection replaces steps 1 to 4, and the wait for the read lease, 1 or 2 s from the first look, hides steps 6, 7 and 9. There the removed read is a gain in full, as it is whenever the last pack is empty.
+After a kill, a refused connection replaces steps 1 to 4, and the wait for the read lease, 1 or 2 s from the first look, hides steps 6, 7 and 9.
 A drain has neither the detection nor that wait.
 
 ## What was taken out
 
 | | gains |
 |---|---|
-| Successors believe the sealer's announcement | One round trip, as above. The simulator's `successors.rs` now allows 3.5 from the seal to the reply, where it allowed 4.5. |
 | Silence runs from the read that found the segment | The spread of a wave: about 0.2 s on `cloud`, on paper. |
-| A watcher sends segments while silence may decide | Up to 0.8 s in an idle fleet. With the first row, a third of 20 idle nodes that lost power were back after 3.5 s in the simulator, where it was 4.6. |
+| A watcher sends segments while silence may decide | Up to 0.8 s in an idle fleet. With [the sealer's word](#the-sealers-word), a third of 20 idle nodes that lost power were back after 3.5 s in the simulator, where it was 4.6. |
 | A drain reads every slot that it is unsure of | One round trip, when a segment has been overtaken: its slots took 4.7 s and not 6.3, with 2 s added to each request. |
 | A seal of an isolated node looks where its watcher last did | Up to two round trips. |
 | A swap that loses to the holder's renewal uses the record that its loss has read | One of three round trips for each loss. With 1 s added, three were as long as renewals are apart, and four sealers lost for 5.7 s. |
@@ -42,7 +40,12 @@ That showed how little slack the test had: a database that was back after 18.5 s
 [failover.md](failover.md#eighty-nodes-restart) left this read in, as it "would be the first time that safety rested on a peer's word". Since then it has come to rest on one: a node that gives up its term says that it has shut its gate, and its sealer waits for no read lease.
 
 A roster holds only records that the bucket has confirmed, since a swap is learnt after it has won. An announcement is a roster's record, it travels under TLS, and its envelope proves that both nodes have one bucket.
-So it is as true as the receiver's own read would be, and like that read it can only be old. Earlier builds announce the same records, and go on reading for themselves. A node that hears nothing for a second reads the record.
+So it is as true as the receiver's own read would be, and like that read it can only be old. Earlier builds announce the same records, and go on reading for themselves.
+
+That was the argument, and it was built (`49419080`). It saved a round trip after a kill, and took the reads of terms' records, when 20 of 60 nodes lose power, from 1,006 to under 300.
+**It was taken out again.** The fuzzer that garbles messages then left a fleet that did not serve again: a claim rested on a record that the bucket had never held. A read of the bucket has a checksum, and a mistake in one node's memory stays in that node.
+So a fenced or sealed term is read from the bucket, and `no_node_reads_the_record_of_every_term_that_dies` is an expected failure.
+Not tried: take such news only as a hint that the term is no longer open, and read the record when a claim or a sweep needs it.
 
 ## What is next
 

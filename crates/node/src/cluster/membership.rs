@@ -101,11 +101,6 @@ pub(crate) fn open_among(cluster: &Cluster, terms: &[TermId]) -> Vec<OpenTerm> {
 }
 
 /// Tells everyone of a change to a term's record.
-///
-/// Peers take the record as they would from a read of their own, and claims rest on one that is sealed. That is
-/// safe because a roster holds only records that the bucket has confirmed to some member: a swap is learnt once
-/// it has won, and never before. The envelope proves that this bucket is the receiver's too. Records only move
-/// forward, so news that is late or repeated changes nothing.
 pub(crate) fn announce(cluster: &Arc<Cluster>, term: TermId) {
     let Some(record) = cluster.roster.record(term) else { return };
     tell_all(cluster, Message::News(Box::new((*record).clone())), Some(record.member.clone()));
@@ -205,5 +200,18 @@ pub(crate) async fn fleet_record(store: &Store, tasks: &Tasks) -> Result<FleetRe
         store.write(Purpose::Lease, keys::POLICY, no_rules, Condition::Absent).await;
         let fleet = FleetRecord { secret: tasks.random_bytes(), is_upgraded: true };
         store.write(Purpose::Lease, keys::FLEET, fleet.encode(), Condition::Absent).await;
+    }
+}
+
+/// That a term is open, or is being sealed, only steers requests, so a peer's word will do. Claims
+/// rest on what comes after, and that is read from the bucket.
+pub(crate) async fn handle_news(cluster: &Cluster, news: TermRecord) {
+    let (roster, term) = (&cluster.roster, news.member.term);
+    if news.state <= TermState::Sealing {
+        roster.learn(news);
+    } else if roster.record(term).is_none_or(|known| known.state < news.state)
+        && roster.is_pressing(term)
+    {
+        cluster.read_term(term).await;
     }
 }

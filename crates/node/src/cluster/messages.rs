@@ -37,7 +37,7 @@ pub(crate) struct Comparison {
 pub(crate) enum Message {
     /// Answered with an [`Ending`].
     Call(Call),
-    /// The bucket has confirmed that a term's record has changed to this.
+    /// A term's record has changed to this.
     News(Box<TermRecord>),
     /// A sealer has written this pack, and will probably name it.
     LastPack(PackRef),

@@ -24,6 +24,9 @@ use crate::world::Instant;
 /// Sealed terms that are remembered. A forgotten one costs a read of its record.
 const SEALED_KEPT: usize = 1024;
 
+/// While no more terms than this are being sealed, each is followed closely.
+const FOLLOWED: usize = 4;
+
 /// An open term.
 pub(crate) struct Peer {
     pub member: Member,
@@ -235,9 +238,13 @@ impl Roster {
         self.known.lock().records.values().filter_map(seal).collect()
     }
 
-    /// Whether a claim on this node has waited for the term's seal.
-    pub fn is_awaited(&self, term: TermId) -> bool {
-        self.known.lock().awaited.contains(&term)
+    /// Whether each step of a term's seal is worth a read at once. If every node read every step of
+    /// every seal, a fleet that restarts would do little else.
+    pub fn is_pressing(&self, term: TermId) -> bool {
+        let known = self.known.lock();
+        let is_news = known.open.contains_key(&term) || known.awaited.contains(&term);
+        drop(known);
+        is_news || self.sealing_terms().len() <= FOLLOWED
     }
 
     pub fn note_sealer(&self, term: TermId, now: Instant) {

@@ -415,7 +415,7 @@ async fn see_seal_through(watcher: &Watcher, subject: TermId) {
             watcher.tasks.sleep_about(READ_EVERY).await;
         }
         watcher.tasks.sleep_about(READ_EVERY / 5).await;
-        let gap = if roster.is_awaited(subject) { READ_EVERY } else { read_gap(watcher) };
+        let gap = if roster.is_pressing(subject) { READ_EVERY } else { read_gap(watcher) };
         if step() != last_step {
             (last_step, last_news) = (step(), watcher.tasks.now());
         } else if watcher.tasks.now() - last_news >= gap {

@@ -31,13 +31,17 @@ impl Node {
                     server.service.serve(to, call, Origin::Peer(hang_up), &mut feedback).await;
                 Reply::of(&Ending { clock: server.tasks.now(), feedback, outcome })
             }
-            Message::News(news) => Reply::of(&server.cluster.roster.learn(*news)),
+            Message::News(news) => {
+                // The rare cases are boxed, or every request's task would have room for them.
+                let heard = Box::pin(membership::handle_news(&server.cluster, *news));
+                server.tasks.within(server.config.patience, heard).await;
+                Reply::of(&())
+            }
             Message::LastPack(pack) => {
                 server.service.backend.recovery_logs.expect(pack);
                 Reply::of(&())
             }
             Message::Strays { name, parts } => {
-                // The rare cases are boxed, or every request's task would have room for them.
                 let removed =
                     Box::pin(database::orphans::remove_as_owner(&server.service, &name, parts));
                 Reply::of(

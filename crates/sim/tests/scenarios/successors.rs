@@ -7,7 +7,7 @@ use roost_sim::clients::{Effect, Manner};
 use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
 
 #[test]
-fn a_request_that_waited_for_a_seal_needs_only_a_swap_and_a_segment() {
+fn a_request_that_waited_for_a_seal_needs_only_the_news_a_swap_and_a_segment() {
     play(4, config(), async |stage| {
         stage.write(0, Effect::Blob { bytes: 20_000 }).await;
         // One commit is in a pack by then, and the next only in the log's tail.
@@ -21,9 +21,9 @@ fn a_request_that_waited_for_a_seal_needs_only_a_swap_and_a_segment() {
             stage.sim.now()
         };
         let (sealed_at, ()) = join(sealed, stage.write(0, ROW)).await;
-        // The third is for the sealer to hear that its swap has won, and for the log's pace.
+        // The fourth is for the sealer to hear that its swap has won, and for the log's pace.
         let took = stage.sim.now() - sealed_at;
-        assert!(took < ROUND_TRIP * 3 + ROUND_TRIP / 2, "{took:?}");
+        assert!(took < ROUND_TRIP * 4 + ROUND_TRIP / 2, "{took:?}");
     });
 }
 
