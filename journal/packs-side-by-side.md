@@ -56,6 +56,44 @@ So only commits of up to 32 KB go past 64 MB, to what one transfer moves in 3 s.
 
 A busy log's tail is shorter than it was, as it is cut every 12 MB, and a sealer writes it as packs of 16 MB side by side.
 
+## Measured
+
+**`large-nodes`,** with `--stored agents=46000 --warmup-s 55 --duration-s 65`, its data in memory, and the `quick` profile. Three runs each, alternately, on a quiet machine of 32 cores, with the workload's seed.
+`2e74ef2b` also has the new reads, page loading and overload window. No run had a violation.
+
+| | `e40cab26` | `2e74ef2b` | mark |
+|---|---|---|---|
+| commits a second | 830 to 2,058, and about a million requests unanswered | 21,029 to 21,043, all answered | 20,500 |
+| commit p50; p99, ms | no answer | **152 to 154; 321 to 324** | 125; 210 |
+| KB written for a commit | 151 to 373 | 13.7 | |
+| dollars for a million commits | 0.53 to 3.49 | 0.132 | 0.25 |
+| the nodes' cores | 18 | 12 | |
+
+It carries its load and misses both marks on the wait. Reads take 8 ms and every group of plain commits has about the same p99, so we suspect the log's copies, whose allowance a busy log uses up. That was not tested.
+A run this short has only just begun to checkpoint.
+
+**This change by itself,** in its first form, on `e40cab26`. The machine was busy, and each run had cores of its own.
+
+| | before | after |
+|---|---|---|
+| the slice, one run each, on 12 cores before and 8 after | 3,365 commits a second; 52 KB each | 10,463; 12.5 KB; p99 434 ms, with the request threads up to 97% busy |
+| killing a node of three that takes 1,500 commits of 6 KB a second, two seeds: the longest wait | 5.7, 4.9 s | 3.7, 3.1 s |
+| the same, first seed: reading and packing the tail | 1.14 s | 0.58 s |
+
+**As merged** (`25b0e792`, which also has the new reads), against `e40cab26`, on four cores:
+
+| | before | after |
+|---|---|---|
+| a quarter of `steady` for 200 s, one run each, side by side: KB written for a commit (mark 14) | 15.2 | 13.95 |
+| the same: writes and deletions of packs a second | 0.70 | 0.82 |
+| the same: commit p99; p999; longest wait, ms | 318; 526; 1,380 | 326; 854; 6,549 |
+| half of `hot-kill`'s fleet with all of its hot load, three seeds: the longest wait | 14.9, 13.1, 33.5 s | 13.7, 13.6, 31.7 s |
+
+The waits of over 3 s in `steady` were of a few databases in one moment, and the tail never passed 5 MB. We did not trace them. Both builds broke P5 in the third seed of `hot-kill`, for its two hot databases.
+
+**Left open.** A node that inherits a whole log reads its packs in blocks of 512 KB, in the order of its claims, through the small cache of blocks. In half of `cold-start`, before this change, that took 1,200 to 2,200 reads for 1,500 databases,
+probably because the cache thrashes. More packs may make it worse. It should read each piece once, and hand out its runs.
+
 ## Races
 
 [The model of rolls](../crates/model/src/rolls.rs) has rolls and a merge that land in any order, renewals in doubt, and a freeze at any step. The simulator draws the size of a roll from 10 KB up, and the number of packs from two,
