@@ -51,6 +51,9 @@ An unread TEMP table with a name of its own is still allowed there: a program th
 One run of a debug build, on a busy machine, with eight tasks on one socket of `@libsql/client`: of 2,000 lone `BEGIN`s and settings, all used to succeed and all now fail.
 None of 2,000 reads beside them was refused. A read transaction that begins with a lone `BEGIN` took 6.2 ms on loopback, against 3.2 on the older binary, which may have been built with another profile.
 
+A draining node refuses the statements that wait on a socket. A `BEGIN` that was still running then seemed to have only a close behind it, and was failed for that, where its client needed a plain `RETRY`.
+The audit met this in one run of three. A stream now remembers that statements were behind its call.
+
 ## Foreign keys
 
 | option | result |

@@ -95,6 +95,28 @@ fn a_closing_socket_answers_what_has_begun_and_refuses_the_rest() {
 }
 
 #[test]
+fn a_closing_socket_blames_a_begin_only_if_nothing_but_a_close_was_behind_it() {
+    for (behind, expected) in
+        [(Some("COMMIT"), &["RETRY", "execute"][..]), (None, &["STATEMENT_WITHOUT_EFFECT"])]
+    {
+        let mut session = session();
+        execute(&mut session, "BEGIN");
+        let call = session.poll_call().unwrap();
+        behind.into_iter().for_each(|sql| execute(&mut session, sql));
+        send(&mut session, json!({"type": "close_stream", "stream_id": 0})).unwrap();
+        session.abandon();
+        let place = json!({"request": 0, "step": 0});
+        let reply = json!({
+            "baton": "held",
+            "unkept": {"state": "transaction", "place": place, "has_committed": false},
+            "results": [{"type": "ok", "response": {"type": "execute"}}],
+        });
+        session.handle_outcome(call.stream, Ok(reply.to_string().into()), |_| true);
+        assert_eq!(answers(&mut session), expected);
+    }
+}
+
+#[test]
 fn a_stream_that_holds_nothing_closes_without_a_call() {
     let mut session = session();
     execute(&mut session, "SELECT 1");

@@ -80,6 +80,8 @@ pub struct Stream {
     /// Its only request with statements was told that it had left this state, and its client may be
     /// one that closes the stream and relies on the state all the same.
     unused: Option<StreamState>,
+    /// Statements were waiting when it was abandoned, so its close did not directly follow the running call.
+    has_abandoned_statements: bool,
     /// Its client believes that it has this state. So its first request is refused, which breaks it.
     pub lacks: Option<StreamState>,
     waiting: VecDeque<(RequestId, Job)>,
@@ -139,6 +141,7 @@ impl Stream {
 
     fn closes_before_any_statement(&self) -> bool {
         matches!(self.waiting.back(), Some((_, Job::Close)))
+            && !self.has_abandoned_statements
             && !self.waiting.iter().any(|(_, job)| job.has_statements())
     }
 
@@ -227,6 +230,7 @@ impl Stream {
     pub fn abandon(&mut self, refusal: &Refusal, answers: &mut Answers) {
         self.is_broken = true;
         for (request, job) in std::mem::take(&mut self.waiting) {
+            self.has_abandoned_statements |= job.has_statements();
             match job {
                 Job::Run(_) | Job::OpenCursor(_) => answers.refuse(request, refusal),
                 _ => self.waiting.push_back((request, job)),
