@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use indicatif::HumanBytes;
-use roost_format::{DatabaseName, LATEST_VERSION};
+use roost_format::{DatabaseName, Format};
 use roost_host::{Handles, Location};
 use roost_node::Damaged;
 use roost_node::conversion::{Conversion, Event, Stopped, Totals};
@@ -61,8 +61,7 @@ pub async fn run(old: &Place, to: Location, args: &Args, output: Output) -> Resu
         Exit::Interrupted => Error::new(error.exit, "interrupted; run this again to finish"),
         _ => error,
     })?;
-    let result =
-        json!({"format_version": LATEST_VERSION, "to": new.bucket.to_string(), "totals": totals});
+    let result = json!({"format_version": Format::RELEASED as u8, "to": new.bucket.to_string(), "totals": totals});
     output.show(&result, || summary(totals, &old.bucket, &new.bucket))
 }
 
@@ -103,9 +102,9 @@ fn explain(stopped: Stopped, place: &Place, new: &Location) -> Error {
     let old = &place.bucket;
     match stopped {
         Stopped::NoFleet => place.no_fleet(),
-        Stopped::NeedsNoConversion(version) if version > LATEST_VERSION => Error::failed(format!(
-            "{old} has format version {version}, which is newer than this build"
-        )),
+        Stopped::NeedsNoConversion(version) if version > Format::RELEASED as u8 => Error::failed(
+            format!("{old} has format version {version}, which is newer than this build"),
+        ),
         Stopped::NeedsNoConversion(version) => Error::failed(format!(
             "{old} has format version {version}, which this build serves where it is. Only format 1 \
              needs --to"

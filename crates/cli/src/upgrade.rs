@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_format::LATEST_VERSION;
+use roost_format::Format;
 use roost_host::Handles;
 use roost_node::{Upgrade, upgrade_fleet};
 use serde_json::json;
@@ -37,8 +37,8 @@ pub async fn run(Args { place, conversion }: Args, output: Output) -> Result<()>
         return conversion::run(&place, to, &conversion, output).await;
     }
     match upgrade(place.open(true)?).await? {
-        Upgrade::Done => output.show(&json!({"format_version": LATEST_VERSION}), || {
-            format!("The fleet has format version {LATEST_VERSION}.")
+        Upgrade::Done => output.show(&json!({"format_version": Format::RELEASED as u8}), || {
+            format!("The fleet has format version {}.", Format::RELEASED as u8)
         }),
         Upgrade::NoFleet => Err(place.no_fleet()),
         Upgrade::HeldUpBy(nodes) => Err(Error::failed(format!(
@@ -94,7 +94,7 @@ mod tests {
             if self.has_failed.load(Relaxed) {
                 return pending().boxed();
             }
-            let bytes = FleetRecord { secret: [0; 32], is_upgraded: false }.encode();
+            let bytes = FleetRecord { secret: [0; 32], format: Format::V2 }.encode();
             ready(Ok(Some(Object { bytes, version: version() }))).boxed()
         }
 

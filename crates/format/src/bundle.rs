@@ -11,7 +11,7 @@ use std::ops::Range;
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{LATEST_VERSION, unwrap, wrap};
+use crate::envelope::{Format, unwrap, wrap};
 use crate::{Damage, DatabaseName, Epoch, LogRecord, PackId, Slot, Stored, TermId, TxId};
 
 /// No store takes an object this large in one write.
@@ -311,11 +311,11 @@ impl Stored for Displaced {
     const KIND: [u8; 4] = StoredIndex::KIND;
 
     fn encode(&self) -> Bytes {
-        wrap(Self::KIND, LATEST_VERSION, self)
+        wrap(Self::KIND, Format::V3 as u8, self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
-        unwrap(Self::KIND, LATEST_VERSION, bytes)
+        unwrap(Self::KIND, Format::V3 as u8, bytes)
     }
 }
 

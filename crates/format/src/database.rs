@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{LATEST_VERSION, VERSION, unwrap, wrap};
+use crate::envelope::{Format, parse, wrap};
 use crate::{
     Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, PackedPage, PageNo, Stored,
 };
-use crate::{Damage, TermId, TxId, keys};
+use crate::{Damage, Life, TermId, TxId, keys};
 
 /// A record that would hold more than this sends the colder part to a layer.
 pub const MAX_INLINE_BYTES: usize = 160 << 10;
@@ -56,6 +56,9 @@ pub struct DatabaseRecord {
     /// Oldest first. Only a claim's record has any, and only as it is stored: a replay takes them in.
     #[serde(skip)]
     pub borrowed: Vec<Borrowed>,
+    /// `None` before format 4. It is given by a swap that begins or ends an epoch, so an epoch has one format.
+    #[serde(skip)]
+    pub life: Option<Life>,
 }
 
 /// Commits that a claim has left in a sealed term's log, because to write them again would have taken too long.
@@ -87,6 +90,7 @@ impl DatabaseRecord {
             pages: Vec::new(),
             idempotency_records: Vec::new(),
             borrowed: Vec::new(),
+            life: None,
         }
     }
 
@@ -145,22 +149,29 @@ impl Stored for DatabaseRecord {
 
     fn encode(&self) -> Bytes {
         crate::idempotency::assert_whole(&self.idempotency_records);
-        if self.borrowed.is_empty() {
-            return wrap(Self::KIND, VERSION, self);
+        let Self { borrowed, life, owner, .. } = self;
+        assert!(borrowed.is_empty() || owner.is_some(), "a release holds all of its commits");
+        match life {
+            Some(life) => wrap(Self::KIND, Format::V4 as u8, &(self, borrowed, life)),
+            None if borrowed.is_empty() => wrap(Self::KIND, Format::V2 as u8, self),
+            None => wrap(Self::KIND, Format::V3 as u8, &(self, borrowed)),
         }
-        assert!(self.owner.is_some(), "a release holds all of its database's commits");
-        wrap(Self::KIND, LATEST_VERSION, &(self, &self.borrowed))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
-        match unwrap(Self::KIND, VERSION, bytes) {
-            Err(Damage::Newer(LATEST_VERSION)) => {}
-            plain => return plain,
-        }
-        let (record, borrowed): (Self, Vec<Borrowed>) = unwrap(Self::KIND, LATEST_VERSION, bytes)?;
-        let ends = std::iter::once(record.txid).chain(borrowed.iter().map(|it| it.last));
-        let is_sound = record.owner.is_some() && ends.is_sorted_by(|a, b| a < b);
-        is_sound.then_some(Self { borrowed, ..record }).ok_or(Damage::Malformed)
+        let record = match Format::of(Self::KIND, bytes)? {
+            (Format::V2, body) => parse(body),
+            (Format::V3, body) => parse(body).map(|(rest, borrowed)| Self { borrowed, ..rest }),
+            (Format::V4, body) => parse(body).map(|(rest, borrowed, life)| Self {
+                borrowed,
+                life: Some(life),
+                ..rest
+            }),
+        }?;
+        let Self { borrowed, owner, txid, .. } = &record;
+        let ends = std::iter::once(*txid).chain(borrowed.iter().map(|it| it.last));
+        let is_sound = (borrowed.is_empty() || owner.is_some()) && ends.is_sorted_by(|a, b| a < b);
+        is_sound.then_some(record).ok_or(Damage::Malformed)
     }
 }
 

@@ -8,11 +8,58 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-pub(crate) const VERSION: u8 = 2;
-/// Of what a build of [`VERSION`] must leave alone: a database's record that [borrows](crate::Borrowed)
-/// commits, and the index of [a fence's seal](crate::bundle::Displaced). Neither may be written until
-/// [`fleet`](crate::FleetRecord) bears this version too, and so keeps such builds from starting.
-pub const LATEST_VERSION: u8 = 3;
+/// Of every structure that no later format has changed.
+pub(crate) const VERSION: u8 = Format::V2 as u8;
+
+/// A version of the format that nodes serve. Nothing of one may be written until [`fleet`](crate::FleetRecord)
+/// bears it too, and so keeps the builds that do not know it from starting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Format {
+    V2 = 2,
+    /// Adds a record that [borrows](crate::Borrowed) commits, and [a fence's seal](crate::bundle::Displaced).
+    V3 = 3,
+    /// Adds a record that has a [life](crate::Life), and encrypts what such a database keeps elsewhere.
+    V4 = 4,
+}
+
+impl Format {
+    /// The latest that users' fleets are given.
+    pub const RELEASED: Self = Self::V3;
+
+    /// Of an intact envelope of this kind.
+    pub(crate) fn of(kind: [u8; 4], bytes: &[u8]) -> Result<(Self, &[u8]), Damage> {
+        let rest = checked(bytes)?.strip_prefix(&kind).ok_or(Damage::Misplaced)?;
+        let (&version, body) = rest.split_first().ok_or(Damage::Malformed)?;
+        Ok((version.try_into()?, body))
+    }
+}
+
+impl TryFrom<u8> for Format {
+    type Error = Damage;
+
+    fn try_from(version: u8) -> Result<Self, Damage> {
+        match version {
+            ..2 => Err(Damage::Obsolete(version)),
+            2 => Ok(Self::V2),
+            3 => Ok(Self::V3),
+            4 => Ok(Self::V4),
+            _ => Err(Damage::Newer(version)),
+        }
+    }
+}
+
+impl std::str::FromStr for Format {
+    type Err = &'static str;
+
+    /// Only those that a new fleet can have.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "3" => Ok(Self::V3),
+            "4" => Ok(Self::V4),
+            _ => Err("a new fleet has format 3 or 4"),
+        }
+    }
+}
 
 /// Why stored bytes cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,7 +127,11 @@ pub(crate) fn unwrap<T: DeserializeOwned>(
     version: u8,
     bytes: &[u8],
 ) -> Result<T, Damage> {
-    postcard::from_bytes(body(kind, version, bytes)?).map_err(|_| Damage::Malformed)
+    parse(body(kind, version, bytes)?)
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Damage> {
+    postcard::from_bytes(body).map_err(|_| Damage::Malformed)
 }
 
 /// What an intact envelope of this kind and version holds.
@@ -114,8 +165,8 @@ pub fn appended<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
 
 /// The first fields of a structure, unchecked.
 pub(crate) fn peek<T: DeserializeOwned>(kind: [u8; 4], start: &[u8]) -> Option<T> {
-    let [VERSION | LATEST_VERSION, body @ ..] = start.strip_prefix(&kind)? else { return None };
-    postcard::from_bytes(body).ok()
+    let (&version, body) = start.strip_prefix(&kind)?.split_first()?;
+    Format::try_from(version).and_then(|_| parse(body)).ok()
 }
 
 #[cfg(test)]

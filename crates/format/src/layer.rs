@@ -6,8 +6,7 @@
 //!
 //! The index may be followed, within its envelope, by a [key table](crate::key_table).
 //!
-//! A large layer is cut into *parts* at fixed offsets, without regard to what lies there, and each
-//! part is an object. So no object is larger than [`PART_BYTES`], whatever the database's size.
+//! It lies at the start of an [object](crate::object).
 
 use std::ops::Range;
 
@@ -20,9 +19,7 @@ use crate::envelope::{VERSION, unwrap, wrap};
 use crate::idempotency::assert_whole;
 use crate::key_table::KeyTable;
 use crate::{Age, Damage, Epoch, IdempotencyBlock, PAGE_BYTES, PackedPage, PageNo, Stored};
-
-/// An upload shows no progress until it ends, so a larger one that is lost would be missed too late.
-pub const PART_BYTES: u32 = 4 << 20;
+use crate::{NewObject, ObjectRef, PartId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerId {
@@ -36,13 +33,6 @@ impl LayerId {
     pub fn drawn(epoch: Epoch, random: u64) -> Self {
         Self { epoch, number: 1 << 61 | random >> 4 }
     }
-}
-
-/// One of the objects that a layer is stored as. The first is number 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartId {
-    pub layer: LayerId,
-    pub number: u16,
 }
 
 /// What a record knows of a layer: enough to fetch its head in one read, and to recognise it.
@@ -159,25 +149,21 @@ impl LayerRef {
     pub(crate) fn cut(&mut self, layer_bytes: u64, part_bytes: u32) {
         let parity = self.part_bytes % 2;
         let part_bytes = part_bytes - (part_bytes + parity) % 2;
-        let last_part = (layer_bytes - 1) / u64::from(part_bytes);
-        self.last_part = last_part.try_into().expect("a database's size is limited");
-        self.part_bytes = if last_part == 0 { parity } else { part_bytes };
+        self.last_part = ObjectRef::cut(self.id, layer_bytes, part_bytes).last_part;
+        self.part_bytes = if self.last_part == 0 { parity } else { part_bytes };
+    }
+
+    pub fn object(&self) -> ObjectRef {
+        ObjectRef { id: self.id, last_part: self.last_part, part_bytes: self.part_bytes }
     }
 
     pub fn parts(&self) -> impl Iterator<Item = PartId> + use<> {
-        let layer = self.id;
-        (0..=self.last_part).map(move |number| PartId { layer, number })
+        self.object().parts()
     }
 
     /// The parts that hold these bytes of the layer, in order, each with the range within it.
     pub fn locate(&self, place: Range<u64>) -> impl Iterator<Item = (PartId, Range<u64>)> + use<> {
-        let (last, size) = (self.last_part, u64::from(self.part_bytes));
-        self.parts().filter_map(move |part| {
-            let start = u64::from(part.number) * size;
-            let end = if part.number == last { place.end } else { place.end.min(start + size) };
-            let within = place.start.saturating_sub(start)..end.saturating_sub(start);
-            (!within.is_empty()).then_some((part, within))
-        })
+        self.object().locate(place)
     }
 
     /// `head` is the start of the layer.
@@ -275,18 +261,27 @@ impl NewLayer {
         self
     }
 
-    /// The objects to write.
+    /// The object that holds it, unless sections have been put [behind](NewObject::behind) it.
+    pub fn object(&self) -> NewObject {
+        NewObject { reference: self.reference.object(), bytes: self.bytes.clone() }
+    }
+
+    /// That object's parts.
     pub fn parts(&self) -> impl Iterator<Item = (PartId, Bytes)> + use<> {
-        let mut rest = self.bytes.clone();
-        let parts = self.reference.locate(0..rest.len() as u64);
-        parts.map(move |(part, within)| (part, rest.split_to(within.end as usize)))
+        self.object().parts()
+    }
+}
+
+impl From<&LayerRef> for ObjectRef {
+    fn from(layer: &LayerRef) -> Self {
+        layer.object()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{IdempotencyRecord, RequestKey};
+    use crate::{IdempotencyRecord, PART_BYTES, RequestKey};
 
     fn layer(fill: u8) -> NewLayer {
         let page = |n: u8| (PageNo(n.into()), PackedPage::pack(&[n + fill; PAGE_BYTES]));

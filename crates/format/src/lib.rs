@@ -3,6 +3,7 @@
 mod btree;
 pub mod bundle;
 mod changes;
+mod cipher;
 mod commit;
 mod compress;
 mod crash;
@@ -13,7 +14,9 @@ mod ids;
 mod key_table;
 pub mod keys;
 mod layer;
+mod life;
 mod name;
+mod object;
 mod page;
 mod placement;
 mod policy;
@@ -27,20 +30,23 @@ mod term;
 pub mod v1;
 
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
+pub use cipher::{Secret, TAG_BYTES};
 pub use commit::{Commit, LogRecord, Overflow};
 pub use crash::{
     Activity, Crash, CrashId, CrashRecord, CrashState, Evidence, Fingerprint, Sender, SenderSet,
     SqlPrint, TokenId,
 };
 pub use database::{Borrowed, CreationMarker, DatabaseRecord, MAX_INLINE_BYTES, RecordHead};
-pub use envelope::{Damage, LATEST_VERSION, Stored, appended, is_intact};
+pub use envelope::{Damage, Format, Stored, appended, is_intact};
 pub use idempotency::{
     Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey, Step,
 };
 pub use ids::{Epoch, Slot, TermId, TxId};
 pub use key_table::ReplyPlace;
-pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer, PART_BYTES, PartId};
+pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer};
+pub use life::{Life, LifeId};
 pub use name::{BadName, DatabaseName};
+pub use object::{NewObject, NewSection, ObjectRef, PART_BYTES, PartId, SectionRef};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
 pub use placement::{Assignment, PlacementRecord, Unit};
 pub use policy::{EditIntent, OperatorReplies, OperatorReply, PolicyRecord, Quota, Rules};

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{LATEST_VERSION, VERSION, unwrap, wrap};
+use crate::envelope::{Format, parse, wrap};
 use crate::v1::Unfinished;
 use crate::{Cell, Damage, DatabaseName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
 
@@ -162,27 +162,29 @@ impl Stored for TermRecord {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FleetRecord {
     pub secret: [u8; 32],
-    /// Its envelope bears the [`LATEST_VERSION`], so other objects may too.
-    #[serde(skip)]
-    pub is_upgraded: bool,
+    /// Its envelope bears this version, so other objects may too.
+    #[serde(skip, default = "earliest")]
+    pub format: Format,
+}
+
+fn earliest() -> Format {
+    Format::V2
 }
 
 impl Stored for FleetRecord {
     const KIND: [u8; 4] = *b"flet";
 
     fn encode(&self) -> Bytes {
-        wrap(Self::KIND, if self.is_upgraded { LATEST_VERSION } else { VERSION }, self)
+        wrap(Self::KIND, self.format as u8, self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
-        match unwrap(Self::KIND, VERSION, bytes) {
-            Err(Damage::Newer(LATEST_VERSION)) => {
-                Ok(Self { is_upgraded: true, ..unwrap(Self::KIND, LATEST_VERSION, bytes)? })
-            }
+        match Format::of(Self::KIND, bytes) {
+            Ok((format, body)) => Ok(Self { format, ..parse(body)? }),
             Err(Damage::Misplaced) if Unfinished::decode(bytes).is_ok() => {
                 Err(Damage::HalfConverted)
             }
-            earlier => earlier,
+            Err(damage) => Err(damage),
         }
     }
 }

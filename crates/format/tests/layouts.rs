@@ -153,14 +153,14 @@ fn specimens() -> Vec<(String, Bytes)> {
     let (pointer, mut overflow) = log_record().split(5);
     let (part, layer) = layer().parts().next().unwrap();
     vec![
-        (keys::FLEET.into(), FleetRecord { secret: [1; 32], is_upgraded: false }.encode()),
-        (keys::FLEET.into(), FleetRecord { secret: [1; 32], is_upgraded: true }.encode()),
+        (keys::FLEET.into(), FleetRecord { secret: [1; 32], format: Format::V2 }.encode()),
+        (keys::FLEET.into(), FleetRecord { secret: [1; 32], format: Format::V3 }.encode()),
         (keys::POLICY.into(), policy().encode()),
         (keys::OPERATOR_REPLIES.into(), operator_replies().encode()),
         (keys::PLACEMENT.into(), placement().encode()),
         (keys::term(TERM), term().encode()),
         (keys::member(TERM), Bytes::new()),
-        (keys::member(TERM), vec![roost_format::LATEST_VERSION].into()),
+        (keys::member(TERM), vec![Format::V3 as u8].into()),
         (cell(3), segment.encode(TERM)),
         (cell(4), bundle::seal()),
         (cell(5), bundle::Displaced::Nothing.seal()),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_format::Ring;
+use roost_format::{Format, Ring};
 use roost_protocol::packs::PackLimits;
 use roost_protocol::scheduler::tuning;
 
@@ -14,6 +14,8 @@ pub struct Config {
     pub address: String,
     /// Nodes of one zone may all fail at once.
     pub zone: Option<String>,
+    /// The latest format that this node serves, and that of a fleet which it creates.
+    pub format: Format,
     pub lease: Duration,
     pub ring: Ring,
     pub packs: PackLimits,
@@ -56,6 +58,7 @@ impl Config {
             name: name.into(),
             address: address.into(),
             zone: None,
+            format: Format::RELEASED,
             lease: Duration::from_secs(10),
             ring: roost_protocol::log::RING,
             packs: PackLimits::default(),

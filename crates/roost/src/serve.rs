@@ -112,6 +112,11 @@ pub struct Args {
     /// loses data. It is for getting databases out of such a bucket
     #[arg(long, env = "ROOST_ALLOW_EXPIRY", value_parser = BoolishValueParser::new())]
     allow_expiry: bool,
+    // At 4 it gains a deletion that erases at once, and wakes with fewer reads. It is 3 because the
+    // layouts of format 4 may still change, with no upgrade from them. Set it only for tests, on a
+    // bucket that you will throw away. See journal/format-4.md.
+    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "3", hide = true)]
+    test_format: roost_format::Format,
     #[command(flatten)]
     security: security::Args,
 }
@@ -276,6 +281,7 @@ impl Args {
         let name = self.name.clone().unwrap_or_else(|| address.clone());
         let mut config = Config {
             zone: self.zone.clone(),
+            format: self.test_format,
             lease: self.lease,
             commit_target: self.commit_target,
             bucket_writes_per_s: self.bucket_writes_per_s,

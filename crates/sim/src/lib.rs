@@ -30,6 +30,7 @@ pub use cpu::CpuCost;
 pub use differential::run_sql_seed;
 pub use fleet::{Fleet, Unanswered};
 pub use lasting::run_lasting_seed;
+pub use plan::{choose_format, default_config};
 pub use record::{Logs, Report, Violation};
 pub use run::run_seed;
 pub use sim::{Process, Sim};

@@ -61,10 +61,14 @@ struct Kind {
     /// Switches on a deliberate bug, which some seed should catch. Needs the feature `breaks`.
     #[arg(long = "break", value_name = "NAME", value_parser = parse_break)]
     broken: Option<Break>,
+    /// The format of every fleet: 3 or 4. By default, what `ROOST_TEST_FORMAT` says.
+    #[arg(long)]
+    format: Option<roost_format::Format>,
 }
 
 impl Kind {
     fn run(self) -> impl Run {
+        self.format.into_iter().for_each(roost_sim::choose_format);
         move |seed, logs| {
             if let Some(broken) = self.broken {
                 broken.switch_on();

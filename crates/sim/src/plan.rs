@@ -1,8 +1,9 @@
 //! What a seed stands for. Limits are drawn small, so that a minute holds what takes a real fleet hours.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use roost_format::{PART_BYTES, Ring};
+use roost_format::{Format, PART_BYTES, Ring};
 use roost_node::Config;
 use roost_protocol::packs::PackLimits;
 
@@ -13,6 +14,24 @@ use crate::world::Climate;
 
 /// Far below any real store's limit, so that an object whose size has no bound can pass it.
 const MAX_OBJECT_BYTES: usize = 40 << 20;
+
+static FORMAT: OnceLock<Option<Format>> = OnceLock::new();
+
+/// Has every run of this process use one format. Call it before the first.
+pub fn choose_format(format: Format) {
+    FORMAT.set(Some(format)).expect("no run has begun");
+}
+
+/// As was chosen, or as `ROOST_TEST_FORMAT` says.
+fn chosen_format() -> Option<Format> {
+    let parse = |text: String| text.parse().expect("ROOST_TEST_FORMAT names a format");
+    *FORMAT.get_or_init(|| std::env::var("ROOST_TEST_FORMAT").ok().map(parse))
+}
+
+/// A real node's settings, in the format that was chosen.
+pub fn default_config() -> Config {
+    Config { format: chosen_format().unwrap_or(Format::RELEASED), ..Config::new("", "") }
+}
 
 #[derive(Debug)]
 pub(crate) struct Plan {
@@ -90,7 +109,7 @@ impl Plan {
                 bucket_reads_per_s: nodes as f64 * dice.magnitude(50.0..300.0),
                 sleep_after: dice.seconds(0.3..60.0),
                 threads: dice.magnitude(1.0..8.0) as usize,
-                ..Config::new("", "")
+                ..default_config()
             },
             load: Load::draw(dice, faults.clocks_stop),
             hostile: None,

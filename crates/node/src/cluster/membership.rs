@@ -9,8 +9,7 @@ use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use roost_format::{
-    Damage, FleetRecord, LATEST_VERSION, Member, PolicyRecord, Stored, TermId, TermRecord,
-    TermState, keys,
+    Damage, FleetRecord, Format, Member, PolicyRecord, Stored, TermId, TermRecord, TermState, keys,
 };
 
 use super::Cluster;
@@ -140,7 +139,7 @@ pub(crate) async fn next_listing(cluster: &Arc<Cluster>, last_read: &mut TermId)
 
 /// The mark says which version of the format this build knows, for an [upgrade](super::upgrade).
 pub(crate) async fn mark_member(cluster: &Cluster, term: TermId) {
-    let mark = Bytes::from_static(&[LATEST_VERSION]);
+    let mark = Bytes::from(vec![cluster.config.format as u8]);
     cluster.store.write(Purpose::Lease, &keys::member(term), mark, Condition::Absent).await;
 }
 
@@ -177,10 +176,18 @@ impl Reserved {
     }
 }
 
-pub(crate) async fn fleet_record(store: &Store, tasks: &Tasks) -> Result<FleetRecord, Damaged> {
+/// Creates the fleet in `format` if there is none, and refuses one of a later format.
+pub(crate) async fn fleet_record(
+    store: &Store,
+    tasks: &Tasks,
+    format: Format,
+) -> Result<FleetRecord, Damaged> {
     let mut must_exist = false;
     loop {
-        if let Some((fleet, _)) = store.read(Purpose::Lease, keys::FLEET).await? {
+        if let Some((fleet, _)) = store.read::<FleetRecord>(Purpose::Lease, keys::FLEET).await? {
+            if fleet.format > format {
+                return Err(Damaged::at(keys::FLEET)(Damage::Newer(fleet.format as u8)));
+            }
             return Ok(fleet);
         }
         if must_exist {
@@ -198,7 +205,7 @@ pub(crate) async fn fleet_record(store: &Store, tasks: &Tasks) -> Result<FleetRe
         // First, so that a fleet without one is known to have lost it.
         let no_rules = PolicyRecord::default().encode();
         store.write(Purpose::Lease, keys::POLICY, no_rules, Condition::Absent).await;
-        let fleet = FleetRecord { secret: tasks.random_bytes(), is_upgraded: true };
+        let fleet = FleetRecord { secret: tasks.random_bytes(), format };
         store.write(Purpose::Lease, keys::FLEET, fleet.encode(), Condition::Absent).await;
     }
 }

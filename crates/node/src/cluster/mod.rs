@@ -18,10 +18,9 @@ pub(crate) mod upgrade;
 pub(crate) mod witness;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use roost_format::{Damage, TermId, TermRecord, keys};
+use roost_format::{Damage, Format, TermId, TermRecord, keys};
 use roost_protocol::suspicion::Demand;
 
 use self::dialling::Outbound;
@@ -48,8 +47,7 @@ pub(crate) struct Cluster {
     pub identities: Identities,
     pub outbound: Outbound,
     pub demand: Mutex<Demand>,
-    /// `fleet` has been seen to be [upgraded](upgrade).
-    pub has_seen_upgrade: AtomicBool,
+    format: Mutex<Format>,
     known_sealed: KnownSealed,
 }
 
@@ -65,12 +63,22 @@ impl Cluster {
             identities: Identities::default(),
             outbound: Outbound::default(),
             demand: Mutex::default(),
-            has_seen_upgrade: AtomicBool::new(false),
+            format: Mutex::new(Format::V2),
             known_sealed: KnownSealed::default(),
         });
         cluster.store.set_witness(witness::peers_of(&cluster));
         cluster.store.set_carrier(carrier::peers_of(&cluster));
         cluster
+    }
+
+    /// The latest format that `fleet` has been seen to bear. It may have been [upgraded](upgrade) since.
+    pub fn format(&self) -> Format {
+        *self.format.lock()
+    }
+
+    pub fn learn_format(&self, seen: Format) {
+        let mut format = self.format.lock();
+        *format = seen.max(*format);
     }
 
     /// Reads a term's record into the roster.

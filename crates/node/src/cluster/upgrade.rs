@@ -6,10 +6,9 @@
 //! is, since a process that is frozen or cut off has no open term, and joins again without starting.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use roost_format::{FleetRecord, LATEST_VERSION, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{FleetRecord, Format, Stored, TermId, TermRecord, TermState, keys};
 
 use super::Cluster;
 use crate::config::Config;
@@ -22,14 +21,14 @@ use crate::world::{Bucket, Condition, Host};
 
 const WHY: Purpose<'static> = Purpose::InTurn;
 
-/// Whether this node may write objects of the latest version. Until it may, each call reads `fleet`.
+/// Whether this node may write objects of format 3. Until it may, each call reads `fleet`.
 pub(crate) async fn is_upgraded(cluster: &Cluster, why: Purpose<'_>) -> bool {
-    if !cluster.has_seen_upgrade.load(Relaxed)
+    if cluster.format() < Format::V3
         && let Ok(Some((fleet, _))) = cluster.store.read::<FleetRecord>(why, keys::FLEET).await
     {
-        cluster.has_seen_upgrade.fetch_or(fleet.is_upgraded, Relaxed);
+        cluster.learn_format(fleet.format);
     }
-    cluster.has_seen_upgrade.load(Relaxed)
+    cluster.format() >= Format::V3
 }
 
 /// How an attempt to upgrade a fleet ended.
@@ -53,7 +52,7 @@ pub async fn upgrade_fleet(
         let Some((fleet, version)) = store.read::<FleetRecord>(WHY, keys::FLEET).await? else {
             return Ok(Upgrade::NoFleet);
         };
-        if fleet.is_upgraded {
+        if fleet.format >= Format::RELEASED {
             return Ok(Upgrade::Done);
         }
         let members = store.list(WHY, keys::MEMBERS, None).await;
@@ -63,7 +62,7 @@ pub async fn upgrade_fleet(
         if !earlier.is_empty() {
             return Ok(Upgrade::HeldUpBy(earlier));
         }
-        let upgraded = FleetRecord { is_upgraded: true, ..fleet };
+        let upgraded = FleetRecord { format: Format::RELEASED, ..fleet };
         store.write(WHY, keys::FLEET, upgraded.encode(), Condition::Matches(version)).await;
     }
 }
@@ -72,6 +71,6 @@ pub async fn upgrade_fleet(
 async fn earlier_holder(store: &Store, term: TermId) -> Option<String> {
     let mark = store.get(WHY, &keys::member(term), None).await?;
     let (record, _) = store.read::<TermRecord>(WHY, &keys::term(term)).await.ok()??;
-    let is_earlier = mark.bytes.first().is_none_or(|&version| version < LATEST_VERSION);
+    let is_earlier = mark.bytes.first().is_none_or(|&version| version < Format::RELEASED as u8);
     (is_earlier && record.state == TermState::Open).then_some(record.member.name)
 }

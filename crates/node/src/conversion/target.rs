@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use roost_format::v1::Unfinished;
 use roost_format::{
-    Damage, DatabaseName, FleetRecord, PlacementRecord, PolicyRecord, Stored, is_intact, keys,
+    Damage, DatabaseName, FleetRecord, Format, PlacementRecord, PolicyRecord, Stored, is_intact,
+    keys,
 };
 
 use super::original::Terms;
@@ -36,7 +37,7 @@ impl Target {
         let unfinished = Unfinished { original: hash.finalize().into() }.encode();
         hash.update(b"finished");
         terms.readable().for_each(|term| _ = hash.update(&term.revision.to_le_bytes()));
-        let finished = FleetRecord { secret: hash.finalize().into(), is_upgraded: true }.encode();
+        let finished = FleetRecord { secret: hash.finalize().into(), format: Format::V3 }.encode();
         let Conversion { host, target, requests_per_s, .. } = conversion;
         let inspector = Inspector::new(host.clone(), target.clone(), *requests_per_s);
         Self { inspector, unfinished, finished }

@@ -82,6 +82,10 @@ impl Tasks {
         self.host.random()
     }
 
+    pub fn secret(&self) -> roost_format::Secret {
+        roost_format::Secret::drawn(|| self.random())
+    }
+
     pub fn random_bytes<const N: usize>(&self) -> [u8; N] {
         let mut bytes = [0; N];
         for word in bytes.as_chunks_mut::<8>().0 {

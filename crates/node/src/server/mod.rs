@@ -15,8 +15,8 @@ use futures::channel::oneshot;
 use futures::future::join3;
 use roost_engine::{Caller, Engine};
 use roost_format::{
-    Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Reason, Tenant,
-    TxId,
+    Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Format, Reason,
+    Tenant, TxId,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Ledger;
@@ -82,14 +82,14 @@ impl Node {
             let _ = listed.send(());
         });
         let (fleet, policy, (homes, _)) = join3(
-            fleet_record(&store, &tasks),
+            fleet_record(&store, &tasks, config.format),
             FirstRead::attempt(&store, &tasks),
             placement::read_stored(&store),
         )
         .await;
-        let FleetRecord { secret, is_upgraded } = fleet?;
-        cluster.has_seen_upgrade.store(is_upgraded, Ordering::Relaxed);
-        if !is_upgraded {
+        let FleetRecord { secret, format } = fleet?;
+        cluster.learn_format(format);
+        if format < Format::RELEASED {
             tracing::warn!(
                 "this fleet has an earlier format: once every node has this build, run `roost upgrade`"
             );

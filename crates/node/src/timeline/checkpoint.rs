@@ -107,6 +107,7 @@ impl Timeline {
             pages: hottest_first(old, changed, cut.page_count),
             idempotency_records: self.idempotency_blocks(first_inline_block..at_cut.end_block),
             borrowed: Vec::new(),
+            life: old.record.life.clone(),
         };
         record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));
         marker::make_sure(&writer.backend, &mut record).await;

@@ -135,6 +135,7 @@ impl<'a> Claim<'a> {
             self.record.revision = 0;
         }
         let Backend { config, cluster, .. } = &*self.writer.backend;
+        self.writer.backend.give_life(&mut self.record);
         let borrow = |found| borrow(config, found, &self.record, self.replayed.reading);
         let borrower = self.abandoned.take().and_then(borrow);
         if borrower.is_some() && Box::pin(is_upgraded(cluster, self.why)).await {
@@ -219,6 +220,7 @@ fn borrow(
         let (term, epoch) = (found.owner?, found.epoch);
         found.borrowed.push(Borrowed { term, epoch, last: replayed.txid });
     }
+    found.life = found.life.or_else(|| replayed.life.clone());
     let (bytes, time) = config.borrow_from;
     let is_slow =
         replayed.inline_bytes().saturating_sub(found.inline_bytes()) >= bytes && reading >= time;

@@ -6,7 +6,7 @@
 
 use roost_breaks::broken;
 use roost_engine::Cut;
-use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord};
+use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord, Life};
 
 use super::gc::GcIntent;
 use super::key_tables::{BLOCKS_PER_TURN, make_whole};
@@ -100,6 +100,12 @@ impl<'a> NewContents<'a> {
         if self.is_deletion {
             erase_replies(&writer.tasks, &mut last.idempotency_records).await;
             last.idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
+        }
+        writer.backend.give_life(&mut last);
+        match &mut last.life {
+            Some(life) if self.is_deletion => *life = Life::drawn(|| writer.tasks.random()),
+            Some(life) => life.key = writer.tasks.secret(),
+            None => {}
         }
         // The layers are about to go. A salvage carries over no more than their key tables have.
         last.idempotency_records.iter_mut().for_each(|block| block.replies_at = None);

@@ -1,7 +1,7 @@
 //! Objects of a format that is newer than the node. It cannot read them, and must not take that
 //! for damage that it may write over or seal in as a loss.
 
-use roost_format::{FleetRecord, Stored, TermRecord, TermState, keys};
+use roost_format::{FleetRecord, Format, Stored, TermRecord, TermState, keys};
 use roost_layout as layout;
 use roost_node::Config;
 use roost_sim::check::Moment;
@@ -18,7 +18,8 @@ fn shift(stage: &Stage, key: &str, step: i8) -> Vec<u8> {
 
 pub fn set_upgraded(stage: &Stage, is_upgraded: bool) {
     let fleet = FleetRecord::decode(&stage.bucket.bytes(keys::FLEET)).unwrap();
-    stage.bucket.restore(keys::FLEET, FleetRecord { is_upgraded, ..fleet }.encode().into());
+    let format = if is_upgraded { stage.config.format } else { Format::V2 };
+    stage.bucket.restore(keys::FLEET, FleetRecord { format, ..fleet }.encode().into());
 }
 
 /// So many new nodes take the place of those that run, in a fleet that an earlier build created.
@@ -71,8 +72,8 @@ fn a_newer_record_is_written_over_by_neither_its_owner_nor_a_claim_nor_a_sweep()
             if !is_awake {
                 stage.until_asleep(0).await;
             }
-            // A record of the next version is one that has borrowed commits.
-            let newer = shift(&stage, &record, 2);
+            // A record may bear the earliest of three versions.
+            let newer = shift(&stage, &record, 3);
             stage.sim.sleep(seconds(100)).await;
             expect_damage(&stage, "upgrade the node").await;
             assert_eq!(stage.bucket.bytes(&record), newer);

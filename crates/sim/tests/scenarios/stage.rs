@@ -29,7 +29,7 @@ pub fn name(number: usize) -> DatabaseName {
 }
 
 pub fn config() -> Config {
-    Config::new("", "")
+    roost_sim::default_config()
 }
 
 pub fn sleepy() -> Config {

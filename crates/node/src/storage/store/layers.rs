@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use roost_format::{DatabaseName, LayerRef, NewLayer, keys};
+use roost_format::{DatabaseName, LayerRef, NewLayer, NewObject, ObjectRef, SectionRef, keys};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::bucket::Priority;
 
@@ -33,11 +33,11 @@ impl Store {
         &self,
         mut why: Purpose<'_>,
         name: &DatabaseName,
-        layer: &LayerRef,
+        layer: impl Into<ObjectRef>,
         place: Range<u64>,
         check: impl Fn(&Bytes) -> Result<T, Damaged>,
     ) -> Result<T, Damaged> {
-        let mut doubt = self.doubt(why.again());
+        let (layer, mut doubt) = (layer.into(), self.doubt(why.again()));
         loop {
             let pieces = self.pieces(why, name, layer, place.clone()).await?;
             let damaged = match check(&joined(&pieces)) {
@@ -51,6 +51,21 @@ impl Store {
         }
     }
 
+    /// One piece of a section, decrypted. `piece` is its place in the section.
+    #[allow(dead_code, reason = "runs and manifests are about to be read by it")]
+    pub async fn read_piece(
+        &self,
+        why: Purpose<'_>,
+        name: &DatabaseName,
+        section: &SectionRef,
+        piece: Range<u64>,
+    ) -> Result<Bytes, Damaged> {
+        let key = keys::layer(name, section.object.id);
+        let check =
+            |stored: &Bytes| section.decrypt(piece.start, stored).map_err(Damaged::at(&key));
+        self.read_layer(why, name, section.object, section.place(piece.clone()), check).await
+    }
+
     /// Some bytes of a layer that a record names, unchecked.
     pub async fn layer_range(
         &self,
@@ -59,7 +74,7 @@ impl Store {
         layer: &LayerRef,
         place: Range<u64>,
     ) -> Result<Bytes, Damaged> {
-        Ok(joined(&self.pieces(why, name, layer, place).await?))
+        Ok(joined(&self.pieces(why, name, layer.object(), place).await?))
     }
 
     /// Waits for the token of a client's read, so that what to read can be decided when it is sent.
@@ -83,7 +98,7 @@ impl Store {
         &self,
         mut why: Purpose<'_>,
         name: &DatabaseName,
-        layer: &LayerRef,
+        layer: ObjectRef,
         place: Range<u64>,
     ) -> Result<Vec<Piece>, Damaged> {
         let again = why.again();
@@ -93,17 +108,26 @@ impl Store {
         try_join_all(layer.locate(place).map(read)).await
     }
 
-    /// Creates every part. They may land in any order, since no record names the layer until all have.
     pub async fn write_layer(
         &self,
         why: Purpose<'_>,
         name: &DatabaseName,
         layer: &NewLayer,
     ) -> LayerWritten {
+        self.write_object(why, name, &layer.object()).await
+    }
+
+    /// Creates every part. They may land in any order, since no record names the object until all have.
+    pub async fn write_object(
+        &self,
+        why: Purpose<'_>,
+        name: &DatabaseName,
+        object: &NewObject,
+    ) -> LayerWritten {
         let write = |(part, bytes)| async move {
             self.write_noting_copies(why, &keys::part(name, part), bytes, Condition::Absent).await
         };
-        let writes: Vec<_> = layer.parts().map(write).collect();
+        let writes: Vec<_> = object.parts().map(write).collect();
         let ended: Vec<_> = stream::iter(writes).buffer_unordered(PARTS_AT_ONCE).collect().await;
         LayerWritten {
             is_taken: ended.iter().any(|(written, _)| matches!(written, Written::Lost(_))),
