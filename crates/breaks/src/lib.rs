@@ -61,6 +61,16 @@ macro_rules! breaks {
 }
 
 breaks! {
+    /// A claim that borrows commits and gives its database a life writes a record without that.
+    ABorrowerLeavesOutItsKey,
+    /// A database that is upgraded to format 4 is taken never to have had plain data.
+    APlainPastIsForgotten,
+    /// A deletion or an import leaves the key of the earlier commits in the record.
+    AReplacementKeepsTheKey,
+    /// A database of format 4 logs its commits as format 3 does.
+    CommitsAreNotEncrypted,
+    /// A database of format 4 writes its layers as format 3 does.
+    LayersAreNotEncrypted,
     /// A 409 or a 503 is taken to mean that another writer has won.
     AConflictIsALoss,
     /// The watermark goes on past a roll whose packs are slow to land.

@@ -30,15 +30,18 @@ pub struct Args {
     place: Place,
     #[command(flatten)]
     conversion: conversion::Args,
+    // The same switch as that of `roost serve`, which says when to set it. See journal/format-4.md.
+    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "3", hide = true)]
+    test_format: Format,
 }
 
-pub async fn run(Args { place, conversion }: Args, output: Output) -> Result<()> {
+pub async fn run(Args { place, conversion, test_format }: Args, output: Output) -> Result<()> {
     if let Some(to) = conversion.to.clone() {
         return conversion::run(&place, to, &conversion, output).await;
     }
-    match upgrade(place.open(true)?).await? {
-        Upgrade::Done => output.show(&json!({"format_version": Format::RELEASED as u8}), || {
-            format!("The fleet has format version {}.", Format::RELEASED as u8)
+    match upgrade(place.open(true)?, test_format).await? {
+        Upgrade::Done(format) => output.show(&json!({"format_version": format as u8}), || {
+            format!("The fleet has format version {}.", format as u8)
         }),
         Upgrade::NoFleet => Err(place.no_fleet()),
         Upgrade::HeldUpBy(nodes) => Err(Error::failed(format!(
@@ -49,8 +52,9 @@ pub async fn run(Args { place, conversion }: Args, output: Output) -> Result<()>
     }
 }
 
-async fn upgrade(bucket: Arc<Watched>) -> Result<Upgrade> {
-    let work = async { Ok(upgrade_fleet(Arc::new(Handles::shared()), bucket.clone()).await?) };
+async fn upgrade(bucket: Arc<Watched>, format: Format) -> Result<Upgrade> {
+    let work =
+        async { Ok(upgrade_fleet(Arc::new(Handles::shared()), bucket.clone(), format).await?) };
     bucket.unless_failing(work).await.map_err(|error| {
         if error.exit != Exit::Unavailable || !bucket.may_have_written() {
             return error;
@@ -120,7 +124,10 @@ mod tests {
 
     async fn exit_after(put: fn() -> BoxFuture<'static, Put>) -> Exit {
         let bucket = Failing { put, has_failed: false.into() };
-        upgrade(Watched::new(bucket, "s3://b".parse().unwrap(), true)).await.unwrap_err().exit
+        upgrade(Watched::new(bucket, "s3://b".parse().unwrap(), true), Format::V3)
+            .await
+            .unwrap_err()
+            .exit
     }
 
     #[tokio::test(start_paused = true)]

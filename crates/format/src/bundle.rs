@@ -204,6 +204,7 @@ pub fn check(bundle: &Bytes) -> Result<(), Damage> {
 }
 
 /// The bundle with its deleted runs blanked, and the commits that could be read in those. Every run keeps its place.
+/// An intact run that is encrypted needs no blanking, since its key went with its database.
 ///
 /// Damage may be only that of one read, so no byte that fails a checksum is in the result. A damaged label
 /// is taken from the index, and a damaged run is blanked too if it is needless. Any other damage is an error.
@@ -227,7 +228,9 @@ pub fn erase(
         }
         let stored = bundle.slice(within(place.start)..within(place.end));
         match run.records(stored.clone()) {
-            Ok(records) if is_deleted(&run) => erased.extend(records),
+            Ok(records) if is_deleted(&run) && !records.iter().any(LogRecord::is_encrypted) => {
+                erased.extend(records)
+            }
             Ok(_) => {
                 blanked.put_slice(&stored);
                 continue;

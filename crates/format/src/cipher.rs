@@ -22,6 +22,11 @@ impl Secret {
         bytes.as_chunks_mut().0.fill_with(|| random().to_le_bytes());
         Self(bytes)
     }
+
+    /// The piece that lies at `offset` in a section or a layer, from exactly its stored bytes.
+    pub fn decrypt(&self, offset: u64, stored: &[u8]) -> Result<Vec<u8>, Damage> {
+        Cipher::new(self).decrypt(offset, stored)
+    }
 }
 
 impl fmt::Debug for Secret {

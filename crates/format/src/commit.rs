@@ -7,6 +7,13 @@
 //! The checksum also covers the database's name and epoch, so damage to an object that many databases
 //! share stops only those whose commits it touches.
 //!
+//! From format 4 on the body is encrypted, under a [key of its database's](CommitCipher). The checksum is of
+//! the bytes as they are stored, so whoever packs, seals or mends a log needs no key.
+//!
+//! ```text
+//! body: fe ff ff ff | length before compression: u32 | salt: u64 | the compressed `Commit`, encrypted
+//! ```
+//!
 //! A large commit travels as a pointer, with the same header. Its own bytes are in
 //! [overflow objects](Overflow):
 //!
@@ -19,9 +26,11 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::cipher::Cipher;
 use crate::compress::{compress_quickly, decompress_either, stated_len};
 use crate::{
-    Age, Damage, DatabaseName, Epoch, IdempotencyRecord, MAX_CHANGES_BYTES, MAX_REPLY_BYTES, TxId,
+    Age, Damage, DatabaseName, Epoch, IdempotencyRecord, MAX_CHANGES_BYTES, MAX_REPLY_BYTES,
+    Secret, TAG_BYTES, TxId,
 };
 
 const HEADER_BYTES: usize = 16;
@@ -30,6 +39,27 @@ const OVERHEAD_BYTES: usize = 96;
 const MAX_PLAIN_BYTES: usize = MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES;
 /// No compressed commit begins with this.
 const POINTER_MARK: [u8; 4] = [0xff; 4];
+/// Nor with this.
+const ENCRYPTED_MARK: [u8; 4] = [0xfe, 0xff, 0xff, 0xff];
+/// The mark, the length and the salt.
+const PREAMBLE_BYTES: usize = 16;
+
+/// Encrypts the commits of one ownership of a database, each with its `txid` as the nonce.
+///
+/// Its key comes from the life's key, the epoch and a random salt. So no nonce is used twice under it,
+/// even if a record is put back, or a copy of the bucket is served beside the original.
+pub struct CommitCipher {
+    salt: u64,
+    cipher: Cipher,
+}
+
+impl CommitCipher {
+    pub fn new(life_key: &Secret, epoch: Epoch, salt: u64) -> Self {
+        let input = [epoch.0.to_le_bytes(), salt.to_le_bytes()];
+        let key = blake3::keyed_hash(&life_key.0, input.as_flattened());
+        Self { salt, cipher: Cipher::new(&Secret(key.into())) }
+    }
+}
 
 /// All that one request committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,21 +106,52 @@ pub struct LogRecord {
 }
 
 impl LogRecord {
+    /// A plain one.
     pub fn new(name: DatabaseName, epoch: Epoch, txid: TxId, commit: &Commit) -> Self {
+        Self::under(None, name, epoch, txid, commit)
+    }
+
+    /// `cipher` is that of `epoch`, if the database has a life.
+    pub fn under(
+        cipher: Option<&CommitCipher>,
+        name: DatabaseName,
+        epoch: Epoch,
+        txid: TxId,
+        commit: &Commit,
+    ) -> Self {
         assert!(commit.is_within_bounds(), "no successor would read so large a commit");
         let expected =
             commit.changes.len() + commit.idempotency_record.reply.len() + OVERHEAD_BYTES;
         let mut plain = Vec::with_capacity(expected);
         postcard::to_io(commit, &mut plain).expect("writing to memory cannot fail");
-        Self::framed(name, epoch, txid, &compress_quickly(&plain))
+        let compressed = compress_quickly(&plain);
+        let Some(CommitCipher { salt, cipher }) = cipher else {
+            return Self::framed(name, epoch, txid, &compressed);
+        };
+        Self::framing(name, epoch, txid, PREAMBLE_BYTES + compressed.len() + TAG_BYTES, |frame| {
+            frame.put_slice(&ENCRYPTED_MARK);
+            frame.put_u32_le(plain.len() as u32);
+            frame.put_u64_le(*salt);
+            cipher.encrypt(txid.0, &compressed, frame);
+        })
     }
 
     fn framed(name: DatabaseName, epoch: Epoch, txid: TxId, body: &[u8]) -> Self {
-        let mut frame = Vec::with_capacity(HEADER_BYTES + body.len());
+        Self::framing(name, epoch, txid, body.len(), |frame| frame.put_slice(body))
+    }
+
+    fn framing(
+        name: DatabaseName,
+        epoch: Epoch,
+        txid: TxId,
+        body_bytes: usize,
+        put_body: impl FnOnce(&mut Vec<u8>),
+    ) -> Self {
+        let mut frame = Vec::with_capacity(HEADER_BYTES + body_bytes);
         frame.put_u32_le(0);
-        frame.put_u32_le(body.len().try_into().expect("a transaction's size is limited"));
+        frame.put_u32_le(body_bytes.try_into().expect("a transaction's size is limited"));
         frame.put_u64_le(txid.0);
-        frame.put_slice(body);
+        put_body(&mut frame);
         let checksum = checksum(&name, epoch, &frame);
         frame[..4].copy_from_slice(&checksum);
         Self { name, epoch, txid, frame: frame.into() }
@@ -132,10 +193,33 @@ impl LogRecord {
         if whole.txid == self.txid { Ok(whole) } else { Err(Damage::Misplaced) }
     }
 
-    /// A pointer must be [joined](Self::join) with its objects first.
+    /// Of a plain one.
     pub fn commit(&self) -> Result<Commit, Damage> {
-        let plain = self.plain()?;
+        self.commit_under(None)
+    }
+
+    /// A pointer must be [joined](Self::join) with its objects first. A commit of another life is
+    /// misplaced, so a name that has been given up can never be continued from an old log.
+    pub fn commit_under(&self, life_key: Option<&Secret>) -> Result<Commit, Damage> {
+        let plain = match self.encrypted() {
+            None => self.plain()?,
+            Some((_, salt, stored)) => {
+                let cipher = life_key.map(|key| CommitCipher::new(key, self.epoch, salt).cipher);
+                let compressed = cipher.and_then(|it| it.decrypt(self.txid.0, stored).ok());
+                decompress_either(&compressed.ok_or(Damage::Misplaced)?, MAX_PLAIN_BYTES)?
+            }
+        };
         postcard::from_bytes(&plain).ok().filter(Commit::is_within_bounds).ok_or(Damage::Malformed)
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.encrypted().is_some()
+    }
+
+    /// Its length before compression, its salt, and the rest.
+    fn encrypted(&self) -> Option<(usize, u64, &[u8])> {
+        let mut body = self.frame[HEADER_BYTES..].strip_prefix(&ENCRYPTED_MARK)?;
+        Some((body.try_get_u32_le().ok()? as usize, body.try_get_u64_le().ok()?, body))
     }
 
     pub(crate) fn plain(&self) -> Result<Vec<u8>, Damage> {
@@ -160,7 +244,9 @@ impl LogRecord {
 
     /// How large its commit is before compression, if it is intact.
     pub fn plain_bytes(&self) -> usize {
-        stated_len(&self.frame[HEADER_BYTES..]).map_or(0, |bytes| bytes.min(MAX_PLAIN_BYTES))
+        let stated =
+            self.encrypted().map(|it| it.0).or_else(|| stated_len(&self.frame[HEADER_BYTES..]));
+        stated.map_or(0, |bytes| bytes.min(MAX_PLAIN_BYTES))
     }
 
     pub fn stored_bytes(&self) -> usize {
@@ -191,6 +277,19 @@ mod tests {
         let changes = (0..bytes / 8).flat_map(noise).collect();
         let commit = Commit { age: Age::default(), idempotency_record, changes };
         LogRecord::new("a".parse().unwrap(), Epoch(3), TxId(txid), &commit)
+    }
+
+    #[test]
+    fn an_encrypted_commit_is_read_only_with_its_own_lifes_key() {
+        let (plain, [key, other]) = (record(1, 800), [1, 2].map(|fill| Secret([fill; 32])));
+        let (commit, cipher) = (plain.commit().unwrap(), CommitCipher::new(&key, plain.epoch, 5));
+        let record =
+            LogRecord::under(Some(&cipher), plain.name.clone(), plain.epoch, plain.txid, &commit);
+        assert!(!record.frame.windows(8).any(|it| it == &commit.changes[400..408]));
+        assert_eq!((record.plain_bytes(), record.overflow()), (plain.plain_bytes(), None));
+        assert_eq!(record.commit_under(Some(&key)), Ok(commit));
+        assert_eq!(record.commit_under(Some(&other)), Err(Damage::Misplaced));
+        assert_eq!(record.commit(), Err(Damage::Misplaced));
     }
 
     #[test]

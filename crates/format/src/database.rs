@@ -7,14 +7,14 @@ use crate::envelope::{Format, parse, wrap};
 use crate::{
     Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, PackedPage, PageNo, Stored,
 };
-use crate::{Damage, Life, TermId, TxId, keys};
+use crate::{Damage, LayerIndex, Life, Secret, TermId, TxId, keys};
 
 /// A record that would hold more than this sends the colder part to a layer.
 pub const MAX_INLINE_BYTES: usize = 160 << 10;
 /// What stays in the record then.
 const HOT_BYTES: usize = 64 << 10;
 
-/// A record whose revision is a multiple of this announces that its owner may delete the database.
+/// Before format 4, a record whose revision is a multiple of this announces that its owner may delete the database.
 /// The next checkpoint or claim withdraws the announcement, since each changes the revision.
 const ANNOUNCING_REVISIONS: u64 = 100_000;
 
@@ -120,7 +120,26 @@ impl DatabaseRecord {
 
     /// Makes this the next version of the record, which tells listings to ask the owner.
     pub fn announce_deletion(&mut self) {
-        self.revision = (self.revision + 1).next_multiple_of(ANNOUNCING_REVISIONS);
+        self.revision += 1;
+        match &mut self.life {
+            Some(life) => life.announces_deletion = true,
+            None => self.revision = self.revision.next_multiple_of(ANNOUNCING_REVISIONS),
+        }
+    }
+
+    /// What its commits in logs are encrypted under.
+    pub fn life_key(&self) -> Option<&Secret> {
+        self.life.as_ref().map(|life| &life.key)
+    }
+
+    /// Whether the name may have had data that is not erased with any key.
+    pub fn has_plain_past(&self) -> bool {
+        self.life.as_ref().is_none_or(|life| life.has_plain_past)
+    }
+
+    /// The index of one of its layers, if that takes no read.
+    pub fn index_of(&self, layer: &LayerRef) -> Option<LayerIndex> {
+        layer.index(self.life.as_ref()?.map_of(layer.id)?).ok()
     }
 
     pub fn inline_bytes(&self) -> usize {
@@ -152,7 +171,10 @@ impl Stored for DatabaseRecord {
         let Self { borrowed, life, owner, .. } = self;
         assert!(borrowed.is_empty() || owner.is_some(), "a release holds all of its commits");
         match life {
-            Some(life) => wrap(Self::KIND, Format::V4 as u8, &(self, borrowed, life)),
+            // The announcement comes first too, to be in the record's head.
+            Some(life) => {
+                wrap(Self::KIND, Format::V4 as u8, &(life.announces_deletion, self, borrowed, life))
+            }
             None if borrowed.is_empty() => wrap(Self::KIND, Format::V2 as u8, self),
             None => wrap(Self::KIND, Format::V3 as u8, &(self, borrowed)),
         }
@@ -162,10 +184,8 @@ impl Stored for DatabaseRecord {
         let record = match Format::of(Self::KIND, bytes)? {
             (Format::V2, body) => parse(body),
             (Format::V3, body) => parse(body).map(|(rest, borrowed)| Self { borrowed, ..rest }),
-            (Format::V4, body) => parse(body).map(|(rest, borrowed, life)| Self {
-                borrowed,
-                life: Some(life),
-                ..rest
+            (Format::V4, body) => parse(body).map(|(_, rest, borrowed, life): (bool, _, _, _)| {
+                Self { borrowed, life: Some(life), ..rest }
             }),
         }?;
         let Self { borrowed, owner, txid, .. } = &record;
@@ -183,6 +203,13 @@ pub struct CreationMarker {
     /// The keys of its recent deletions and imports, each with its time in seconds since 1970.
     #[serde(deserialize_with = "crate::envelope::appended")]
     pub replacements: Vec<(crate::RequestKey, u64)>,
+    /// The name's first claim created no database. Before format 4 a marker says that by holding
+    /// nothing but defaults, and so only until it is next used.
+    #[serde(
+        deserialize_with = "crate::envelope::appended",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub is_abandoned: bool,
 }
 
 impl Stored for CreationMarker {
@@ -190,9 +217,13 @@ impl Stored for CreationMarker {
 }
 
 impl CreationMarker {
-    /// The bytes of a marker that says that the name's first claim created no database.
-    pub fn abandoned() -> Bytes {
-        Self::default().encode()
+    /// The bytes of a marker that says that the name's first claim, which wrote `record`, created no database.
+    pub fn abandoned(record: &DatabaseRecord) -> Bytes {
+        Self { is_abandoned: record.life.is_some(), ..Self::default() }.encode()
+    }
+
+    pub fn says_abandoned(bytes: &[u8]) -> bool {
+        bytes == Self::default().encode() || Self::of(bytes).is_ok_and(|it| it.is_abandoned)
     }
 
     pub fn of(bytes: &[u8]) -> Result<Self, crate::Damage> {
@@ -214,6 +245,8 @@ pub struct RecordHead {
     _age: Age,
     is_void_if_empty: bool,
     page_count: u32,
+    #[serde(skip)]
+    announces_deletion: bool,
 }
 
 impl RecordHead {
@@ -221,7 +254,14 @@ impl RecordHead {
     pub const BYTES: u64 = 256;
 
     pub fn of(record: &[u8]) -> Option<Self> {
-        crate::envelope::peek(DatabaseRecord::KIND, record)
+        let (format, body) = crate::envelope::peek(DatabaseRecord::KIND, record)?;
+        let (announces_deletion, head) = if format >= Format::V4 {
+            parse(body).ok()?
+        } else {
+            let head: Self = parse(body).ok()?;
+            (head.revision > 0 && head.revision.is_multiple_of(ANNOUNCING_REVISIONS), head)
+        };
+        Some(Self { announces_deletion, ..head })
     }
 
     pub fn is_void(&self) -> bool {
@@ -229,7 +269,7 @@ impl RecordHead {
     }
 
     pub fn announces_deletion(&self) -> bool {
-        self.revision > 0 && self.revision.is_multiple_of(ANNOUNCING_REVISIONS)
+        self.announces_deletion
     }
 
     /// See [`DatabaseRecord::rests_on_marker`].
@@ -257,11 +297,18 @@ mod tests {
                 page_count,
                 ..DatabaseRecord::unused("x".repeat(128).parse().unwrap())
             };
-            let bytes = record.encode();
-            let head =
-                RecordHead::of(&bytes[..bytes.len().min(RecordHead::BYTES as usize)]).unwrap();
-            assert_eq!(head.owner, record.owner);
-            assert_eq!(head.is_void(), !record.exists_with(page_count));
+            let head_of = |record: &DatabaseRecord| {
+                let bytes = record.encode();
+                RecordHead::of(&bytes[..bytes.len().min(RecordHead::BYTES as usize)]).unwrap()
+            };
+            for life in [None, Some(Life::drawn(|| 7))] {
+                let mut record = DatabaseRecord { life, ..record.clone() };
+                let head = head_of(&record);
+                assert_eq!(head.owner, record.owner);
+                assert_eq!(head.is_void(), !record.exists_with(page_count));
+                record.announce_deletion();
+                assert!(!head.announces_deletion() && head_of(&record).announces_deletion());
+            }
         }
     }
 }

@@ -163,10 +163,10 @@ pub fn appended<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
     Ok(T::deserialize(rest).unwrap_or_default())
 }
 
-/// The first fields of a structure, unchecked.
-pub(crate) fn peek<T: DeserializeOwned>(kind: [u8; 4], start: &[u8]) -> Option<T> {
+/// The format and the first fields of a structure, unchecked.
+pub(crate) fn peek(kind: [u8; 4], start: &[u8]) -> Option<(Format, &[u8])> {
     let (&version, body) = start.strip_prefix(&kind)?.split_first()?;
-    Format::try_from(version).and_then(|_| parse(body)).ok()
+    Some((version.try_into().ok()?, body))
 }
 
 #[cfg(test)]

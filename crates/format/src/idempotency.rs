@@ -37,6 +37,11 @@ impl RequestKey {
         Self((u128::from_le_bytes(random) | 1).to_le_bytes())
     }
 
+    /// Of the record whose reply lists the callers that have left foreign keys off.
+    pub fn of_unused_offs() -> Self {
+        Self::of_client(*b"foreign_keys=OFF")
+    }
+
     /// Keeps the refusal of a request that came while another had this key.
     pub fn of_reuse(self, request: u64) -> Self {
         Self::of_client(xxhash_rust::xxh3::xxh3_128_with_seed(&self.0, request).to_le_bytes())

@@ -10,9 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Damage, IdempotencyBlock, LayerId};
 
-/// The CRC-32 that follows the last block in its envelope.
-const TRAILER_BYTES: u64 = 4;
-
 /// Where a block of idempotency records lies whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplyPlace {
@@ -32,10 +29,8 @@ impl ReplyPlace {
         self.bytes as usize
     }
 
-    /// The block, from bytes of its layer that begin at `offset`.
-    pub fn block_in(self, bytes: &[u8], offset: u64) -> Result<IdempotencyBlock, Damage> {
-        let start = self.start.checked_sub(offset).ok_or(Damage::Malformed)? as usize;
-        let stored = bytes.get(start..start + self.bytes()).ok_or(Damage::Malformed)?;
+    /// `stored` is the block's encoding, decrypted if need be.
+    pub(crate) fn decode(self, stored: &[u8]) -> Result<IdempotencyBlock, Damage> {
         if crc32fast::hash(stored) != self.checksum {
             return Err(Damage::Checksum);
         }
@@ -67,15 +62,17 @@ impl KeyTable {
         Self(whole.iter().zip(without_replies).map(row).collect())
     }
 
-    /// The blocks without their replies, each with the place of its whole. `section` is where the
-    /// envelope of whole blocks is in `layer`.
+    /// The blocks without their replies, each with the place of its whole. Those lie at the
+    /// end of `section` in `layer`, and each takes `extra_bytes` more than its encoding.
     pub fn into_blocks(
-        self,
+        mut self,
         layer: LayerId,
         section: Range<u64>,
+        extra_bytes: u32,
     ) -> Result<Vec<IdempotencyBlock>, Damage> {
+        self.0.iter_mut().for_each(|row| row.bytes = row.bytes.saturating_add(extra_bytes));
         let all_bytes: u64 = self.0.iter().map(|row| u64::from(row.bytes)).sum();
-        let first = section.end.checked_sub(all_bytes + TRAILER_BYTES);
+        let first = section.end.checked_sub(all_bytes);
         let mut next = first.filter(|&first| first >= section.start).ok_or(Damage::Malformed)?;
         let block = |Row { mut without_replies, bytes, checksum }| {
             let place = ReplyPlace { layer, start: next, bytes, checksum };

@@ -1,10 +1,12 @@
 //! `layers/<hash>/<name>/<epoch>/<n>`: pages and idempotency records that have outgrown a database's record.
 //!
 //! ```text
-//! index, in an envelope | idempotency records, in an envelope | packed pages, in order of number
+//! plain        index, in an envelope | idempotency records, in an envelope | packed pages, in order of number
+//! encrypted    map | key table | (length: u32 | block of idempotency records) ... | pages, in order of number
 //! ```
 //!
-//! The index may be followed, within its envelope, by a [key table](crate::key_table).
+//! A plain index may be followed, within its envelope, by a [key table](crate::key_table). From format 4 on a
+//! layer is encrypted as a section is, and has a [map](crate::layer_map) for an index.
 //!
 //! It lies at the start of an [object](crate::object).
 
@@ -15,11 +17,20 @@ use roost_breaks::broken;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{VERSION, unwrap, wrap};
+use crate::cipher::Cipher;
+use crate::envelope::{VERSION, parse, unwrap, wrap};
 use crate::idempotency::assert_whole;
 use crate::key_table::KeyTable;
+use crate::layer_map::{DraftMap, LayerMap};
 use crate::{Age, Damage, Epoch, IdempotencyBlock, PAGE_BYTES, PackedPage, PageNo, Stored};
-use crate::{NewObject, ObjectRef, PartId};
+use crate::{NewObject, ObjectRef, PartId, ReplyPlace, Secret, TAG_BYTES};
+
+/// Before each encrypted block of idempotency records.
+const LENGTH_BYTES: usize = 4;
+/// The CRC-32 that follows the last plain block in its envelope.
+const TRAILER_BYTES: u64 = 4;
+/// About what an entry of a plain index takes: at least 6, and 7 unless its page is tiny.
+const ENTRY_BYTES: u64 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerId {
@@ -39,17 +50,38 @@ impl LayerId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerRef {
     pub id: LayerId,
+    /// With the key table, if there is one.
     pub index_bytes: u32,
     pub idempotency_bytes: u32,
     pub newest_idempotency_record: Option<Age>,
-    /// It is one range of a file that was too large to hold in memory. It lies beneath all layers
-    /// that are not, and is merged only once most of its pages have been changed or given back.
-    pub is_slice: bool,
+    pub(crate) kind: Kind,
+    /// Of a plain layer. An encrypted one is known by its secret.
     pub(crate) index_hash: u64,
     /// The number of its last part, and the size of each before that. The size is odd if, and only
-    /// if, the layer has a key table: a reference has no room for a field that earlier builds would keep.
+    /// if, a plain layer has a key table: its reference has no room for a field that earlier builds would keep.
     pub(crate) last_part: u16,
     pub(crate) part_bytes: u32,
+}
+
+/// The first two are encoded as the `bool` that earlier builds have here, in records and in messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Plain,
+    PlainSlice,
+    Encrypted(Encrypted),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Encrypted {
+    secret: Secret,
+    is_slice: bool,
+    /// The rest of the index's bytes are the key table's.
+    map_bytes: u32,
+    #[serde(deserialize_with = "crate::page::page_count")]
+    pages: u32,
+    /// Of the whole layer.
+    #[serde(deserialize_with = "crate::ids::count")]
+    bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -77,15 +109,17 @@ pub struct LayerIndex {
     entries: Vec<Entry>,
     /// One more than there are entries.
     offsets: Vec<u64>,
+    /// Of an encrypted layer, whose entries have no checksums.
+    map: Option<LayerMap>,
 }
 
 impl LayerIndex {
-    fn new(entries: Vec<Entry>, layer: &LayerRef) -> Self {
+    fn new(entries: Vec<Entry>, map: Option<LayerMap>, layer: &LayerRef) -> Self {
         let mut offsets = vec![layer.head_bytes()];
         for entry in &entries {
             offsets.push(offsets[offsets.len() - 1] + u64::from(entry.bytes));
         }
-        Self { entries, offsets }
+        Self { entries, offsets, map }
     }
 
     pub fn page_count(&self) -> usize {
@@ -105,8 +139,28 @@ impl LayerIndex {
         self.offsets[positions.start]..self.offsets[positions.end]
     }
 
-    /// Checks that `bytes` are the page at `position`.
+    /// The start of an encrypted layer, from which [`LayerRef::index`] gives this again.
+    pub fn stored_map(&self) -> Option<&Bytes> {
+        self.map.as_ref().map(|map| &map.stored)
+    }
+
+    /// Whether `bytes` are all that lies at the [place](Self::place) of these pages.
+    pub fn is_intact(&self, mut positions: Range<usize>, bytes: &Bytes) -> bool {
+        let Range { start, end } = self.place(positions.clone());
+        let within = |position: usize| (self.offsets[position] - start) as usize;
+        bytes.len() as u64 == end - start
+            && match self.map.as_ref().and_then(|map| map.checksum(&positions, self.page_count())) {
+                Some(checksum) => crc32fast::hash(bytes) == checksum,
+                None => positions
+                    .all(|at| self.verify(at, bytes.slice(within(at)..within(at + 1))).is_ok()),
+            }
+    }
+
+    /// The page at `position`, if `bytes` are what is stored for it.
     pub fn verify(&self, position: usize, bytes: Bytes) -> Result<PackedPage, Damage> {
+        if let Some(map) = &self.map {
+            return map.page(self.offsets[position], &bytes);
+        }
         let intact =
             crc32fast::hash(&bytes) == self.entries[position].checksum || broken!(TheDiskIsTrusted);
         if intact { Ok(PackedPage(bytes)) } else { Err(Damage::Checksum) }
@@ -114,14 +168,45 @@ impl LayerIndex {
 }
 
 impl LayerRef {
+    fn encrypted(&self) -> Option<&Encrypted> {
+        if let Kind::Encrypted(encrypted) = &self.kind { Some(encrypted) } else { None }
+    }
+
+    /// `None` if it is plain.
+    pub fn secret(&self) -> Option<&Secret> {
+        self.encrypted().map(|it| &it.secret)
+    }
+
+    /// Whether it is one range of a file that was too large to hold in memory. It lies beneath all layers
+    /// that are not, and is merged only once most of its pages have been changed or given back.
+    pub fn is_slice(&self) -> bool {
+        matches!(self.kind, Kind::PlainSlice | Kind::Encrypted(Encrypted { is_slice: true, .. }))
+    }
+
+    pub fn mark_as_slice(&mut self) {
+        match &mut self.kind {
+            Kind::Encrypted(encrypted) => encrypted.is_slice = true,
+            plain => *plain = Kind::PlainSlice,
+        }
+    }
+
+    /// What its index would take if it were plain, which is in proportion to what it takes in memory.
+    pub fn plain_index_bytes(&self) -> u64 {
+        u64::from(self.index_bytes)
+            + self.encrypted().map_or(0, |it| u64::from(it.pages) * ENTRY_BYTES)
+    }
+
     pub fn head_bytes(&self) -> u64 {
         u64::from(self.index_bytes) + u64::from(self.idempotency_bytes)
     }
 
-    /// No less than its size, which only its index tells exactly.
+    /// No less than its size, which for a plain layer only its index tells exactly.
     pub fn most_bytes(&self) -> u64 {
-        // An entry takes at least 6 bytes, and 7 unless its page is tiny. Packing adds under 32 to a page.
-        let of_pages = u64::from(self.index_bytes).div_ceil(7) * (PAGE_BYTES as u64 + 32);
+        if let Some(encrypted) = self.encrypted() {
+            return encrypted.bytes;
+        }
+        // Packing adds under 32 to a page.
+        let of_pages = u64::from(self.index_bytes).div_ceil(ENTRY_BYTES) * (PAGE_BYTES as u64 + 32);
         let of_parts = (u64::from(self.last_part) + 1) * u64::from(self.part_bytes);
         (self.head_bytes() + of_pages).min(if self.last_part == 0 { u64::MAX } else { of_parts })
     }
@@ -132,7 +217,7 @@ impl LayerRef {
     }
 
     pub fn has_key_table(&self) -> bool {
-        self.part_bytes % 2 == 1
+        self.encrypted().map_or(self.part_bytes % 2 == 1, |it| it.map_bytes < self.index_bytes)
     }
 
     /// How much of the layer's start [`Self::kept_blocks`] needs.
@@ -168,16 +253,25 @@ impl LayerRef {
 
     /// `head` is the start of the layer.
     pub fn index(&self, head: &[u8]) -> Result<LayerIndex, Damage> {
-        let Entries(entries) = self.index_envelope(head)?;
+        let (entries, map) = match self.encrypted() {
+            None => (self.index_envelope::<Entries>(head)?.0, None),
+            Some(Encrypted { secret, map_bytes, pages, .. }) => {
+                let stored = bytes_at(head, 0..u64::from(*map_bytes))?;
+                let (map, lengths) =
+                    LayerMap::decode(Cipher::new(secret), *pages as usize, stored)?;
+                let entry = |(page, bytes)| Entry { page, bytes, checksum: 0 };
+                (lengths.into_iter().map(entry).collect(), Some(map))
+            }
+        };
         // A search would miss pages, and older versions from the layers beneath would show instead.
         if !entries.is_sorted_by(|a, b| a.page < b.page) {
             return Err(Damage::Malformed);
         }
-        Ok(LayerIndex::new(entries, self))
+        Ok(LayerIndex::new(entries, map, self))
     }
 
     fn index_envelope<T: DeserializeOwned>(&self, head: &[u8]) -> Result<T, Damage> {
-        let stored = head.get(..self.index_bytes as usize).ok_or(Damage::Malformed)?;
+        let stored = bytes_at(head, 0..self.index_bytes.into())?;
         let contents = unwrap(Entries::KIND, VERSION, stored)?;
         let is_ours = xxhash_rust::xxh3::xxh3_64(stored) == self.index_hash;
         if is_ours { Ok(contents) } else { Err(Damage::Misplaced) }
@@ -188,14 +282,63 @@ impl LayerRef {
         if !self.has_key_table() {
             return self.idempotency_records(head);
         }
-        let (_, table): (Entries, KeyTable) = self.index_envelope(head)?;
-        table.into_blocks(self.id, self.index_bytes.into()..self.head_bytes())
+        let blocks = u64::from(self.index_bytes)..self.head_bytes();
+        let Some(Encrypted { secret, map_bytes, .. }) = self.encrypted() else {
+            let (_, table): (Entries, KeyTable) = self.index_envelope(head)?;
+            return table.into_blocks(
+                self.id,
+                blocks.start..blocks.end.saturating_sub(TRAILER_BYTES),
+                0,
+            );
+        };
+        let start = u64::from(*map_bytes);
+        let table = secret.decrypt(start, bytes_at(head, start..blocks.start)?)?;
+        parse::<KeyTable>(&table)?.into_blocks(self.id, blocks, (LENGTH_BYTES + TAG_BYTES) as u32)
     }
 
     pub fn idempotency_records(&self, head: &[u8]) -> Result<Vec<IdempotencyBlock>, Damage> {
-        let place = self.index_bytes as usize..self.head_bytes() as usize;
-        Stored::decode(head.get(place).ok_or(Damage::Malformed)?)
+        let mut rest = bytes_at(head, self.index_bytes.into()..self.head_bytes())?;
+        let Some(cipher) = self.secret().map(Cipher::new) else { return Stored::decode(rest) };
+        let mut blocks = Vec::new();
+        while !rest.is_empty() {
+            let offset = self.head_bytes() - rest.len() as u64;
+            blocks.push(parse(&take_block(&cipher, offset, &mut rest)?)?);
+        }
+        Ok(blocks)
     }
+
+    /// The block at `place`, from bytes of the layer that begin at `offset`.
+    pub fn block_at(
+        &self,
+        place: ReplyPlace,
+        bytes: &[u8],
+        offset: u64,
+    ) -> Result<IdempotencyBlock, Damage> {
+        let Range { start, end } = place.range();
+        let within = start.checked_sub(offset).ok_or(Damage::Malformed)?..end - offset;
+        let mut stored = bytes_at(bytes, within)?;
+        match self.secret() {
+            None => place.decode(stored),
+            Some(secret) => place.decode(&take_block(&Cipher::new(secret), start, &mut stored)?),
+        }
+    }
+}
+
+fn bytes_at(bytes: &[u8], place: Range<u64>) -> Result<&[u8], Damage> {
+    bytes.get(place.start as usize..place.end as usize).ok_or(Damage::Malformed)
+}
+
+/// Decrypts the block at the front of `stored`, which is at `offset` in its layer, and takes it off.
+fn take_block(cipher: &Cipher, offset: u64, stored: &mut &[u8]) -> Result<Vec<u8>, Damage> {
+    let (length, rest) = stored.split_first_chunk().ok_or(Damage::Malformed)?;
+    let block;
+    (block, *stored) =
+        rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(Damage::Malformed)?;
+    cipher.decrypt(offset, block)
+}
+
+fn encoded(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("writing to memory cannot fail")
 }
 
 /// A layer that is ready to be written.
@@ -206,17 +349,20 @@ pub struct NewLayer {
 }
 
 impl NewLayer {
+    /// It is encrypted if it is given a secret, which must have been drawn for it alone.
     pub fn new(
         id: LayerId,
+        secret: Option<Secret>,
         pages: Vec<(PageNo, PackedPage)>,
         idempotency_records: Vec<IdempotencyBlock>,
     ) -> Self {
-        Self::with_key_table(id, pages, idempotency_records, None)
+        Self::with_key_table(id, secret, pages, idempotency_records, None)
     }
 
     /// The table is the same blocks again, with their large replies erased.
     pub fn with_key_table(
         id: LayerId,
+        secret: Option<Secret>,
         mut pages: Vec<(PageNo, PackedPage)>,
         idempotency_records: Vec<IdempotencyBlock>,
         key_table: Option<Vec<IdempotencyBlock>>,
@@ -224,13 +370,64 @@ impl NewLayer {
         assert_whole(&idempotency_records);
         pages.sort_unstable_by_key(|(number, _)| *number);
         assert!(pages.is_sorted_by(|a, b| a.0 < b.0), "a layer has one version of a page");
+        let key_table = key_table.map(|blocks| KeyTable::new(&idempotency_records, blocks));
+        match secret {
+            Some(secret) => Self::encrypted(id, secret, &pages, &idempotency_records, key_table),
+            None => Self::plain(id, &pages, idempotency_records, key_table),
+        }
+    }
+
+    fn encrypted(
+        id: LayerId,
+        secret: Secret,
+        pages: &[(PageNo, PackedPage)],
+        idempotency_records: &[IdempotencyBlock],
+        key_table: Option<KeyTable>,
+    ) -> Self {
+        let limited = |bytes: usize| u32::try_from(bytes).expect("a layer's head is limited");
+        let (cipher, map) = (Cipher::new(&secret), DraftMap::new(pages));
+        let mut bytes = vec![0; map.map_bytes()];
+        let map_bytes = limited(bytes.len());
+        if let Some(table) = &key_table {
+            cipher.encrypt(map_bytes.into(), &encoded(table), &mut bytes);
+        }
+        let index_bytes = limited(bytes.len());
+        for block in idempotency_records.iter().map(encoded) {
+            let offset = bytes.len() as u64;
+            bytes.extend(limited(block.len() + TAG_BYTES).to_le_bytes());
+            cipher.encrypt(offset, &block, &mut bytes);
+        }
+        let idempotency_bytes = limited(bytes.len()) - index_bytes;
+        bytes.reserve_exact(map.page_bytes());
+        map.finish(&cipher, &mut bytes);
+        let (pages, is_slice) = (limited(pages.len()), false);
+        let encrypted = Encrypted { secret, is_slice, map_bytes, pages, bytes: bytes.len() as u64 };
+        let reference = LayerRef {
+            id,
+            index_bytes,
+            idempotency_bytes,
+            newest_idempotency_record: idempotency_records.last().map(|block| block.newest),
+            kind: Kind::Encrypted(encrypted),
+            index_hash: 0,
+            last_part: 0,
+            part_bytes: 0,
+        };
+        let index = reference.index(&bytes).expect("it has just been encoded");
+        Self { reference, index, bytes: bytes.into() }
+    }
+
+    fn plain(
+        id: LayerId,
+        pages: &[(PageNo, PackedPage)],
+        idempotency_records: Vec<IdempotencyBlock>,
+        key_table: Option<KeyTable>,
+    ) -> Self {
         let entry = |(page, packed): &(PageNo, PackedPage)| Entry {
             page: *page,
             bytes: packed.0.len().try_into().expect("a packed page is about as small as a page"),
             checksum: crc32fast::hash(&packed.0),
         };
         let entries = Entries(pages.iter().map(entry).collect());
-        let key_table = key_table.map(|blocks| KeyTable::new(&idempotency_records, blocks));
         let stored_index = match &key_table {
             Some(key_table) => wrap(Entries::KIND, VERSION, &(&entries, key_table)),
             None => entries.encode(),
@@ -244,14 +441,14 @@ impl NewLayer {
                 .try_into()
                 .expect("idempotency records are limited"),
             newest_idempotency_record: idempotency_records.last().map(|block| block.newest),
-            is_slice: false,
+            kind: Kind::Plain,
             index_hash: xxhash_rust::xxh3::xxh3_64(&stored_index),
             last_part: 0,
             part_bytes: key_table.is_some().into(),
         };
         let mut pieces: Vec<&[u8]> = vec![&stored_index, &stored_idempotency_records];
         pieces.extend(pages.iter().map(|(_, packed)| &packed.0[..]));
-        let index = LayerIndex::new(entries.0, &reference);
+        let index = LayerIndex::new(entries.0, None, &reference);
         Self { reference, index, bytes: pieces.concat().into() }
     }
 
@@ -283,21 +480,41 @@ mod tests {
     use super::*;
     use crate::{IdempotencyRecord, PART_BYTES, RequestKey};
 
+    const SECRETS: [Option<Secret>; 2] = [None, Some(Secret([7; 32]))];
+
     fn layer(fill: u8) -> NewLayer {
+        layer_under(None, fill)
+    }
+
+    fn layer_under(secret: Option<Secret>, fill: u8) -> NewLayer {
         let page = |n: u8| (PageNo(n.into()), PackedPage::pack(&[n + fill; PAGE_BYTES]));
-        NewLayer::new(LayerId { epoch: Epoch(1), number: 0 }, [9, 2, 5].map(page).into(), vec![])
+        NewLayer::new(
+            LayerId { epoch: Epoch(1), number: 0 },
+            secret,
+            [9, 2, 5].map(page).into(),
+            vec![],
+        )
     }
 
     #[test]
     fn one_page_is_read_with_only_the_index() {
-        let NewLayer { reference, bytes, .. } = layer(0);
-        let index = reference.index(&bytes[..reference.index_bytes as usize]).unwrap();
-        assert_eq!(index.position(PageNo(3)), None);
-        let position = index.position(PageNo(5)).unwrap();
-        let place = index.place(position..position + 1);
-        let packed = bytes.slice(place.start as usize..place.end as usize);
-        assert_eq!(*index.verify(position, packed.clone()).unwrap().unpack().unwrap(), [5; 4096]);
-        assert_eq!(index.verify(position + 1, packed), Err(Damage::Checksum));
+        for secret in SECRETS {
+            let NewLayer { reference, bytes, .. } = layer_under(secret, 0);
+            let index = reference.index(&bytes[..reference.index_bytes as usize]).unwrap();
+            assert_eq!(index.position(PageNo(3)), None);
+            let position = index.position(PageNo(5)).unwrap();
+            let place = index.place(position..position + 1);
+            let packed = bytes.slice(place.start as usize..place.end as usize);
+            assert_eq!(
+                *index.verify(position, packed.clone()).unwrap().unpack().unwrap(),
+                [5; 4096]
+            );
+            assert_eq!(index.verify(position + 1, packed), Err(Damage::Checksum));
+            let mut pages = bytes[reference.head_bytes() as usize..].to_vec();
+            assert!(index.is_intact(0..3, &pages.clone().into()));
+            pages[20] ^= 1;
+            assert!(!index.is_intact(0..3, &pages.into()));
+        }
     }
 
     #[test]
@@ -326,7 +543,7 @@ mod tests {
         };
         let id = layer(0).reference.id;
         let NewLayer { reference, bytes, .. } =
-            NewLayer::new(id, (1..128).map(noise).collect(), vec![]);
+            NewLayer::new(id, None, (1..128).map(noise).collect(), vec![]);
         assert!((1.0..1.05).contains(&(reference.most_bytes() as f64 / bytes.len() as f64)));
     }
 
@@ -340,10 +557,12 @@ mod tests {
         let mut table = whole.clone();
         table.iter_mut().for_each(|block| block.erase_replies(|_| false));
         let pages = vec![(PageNo(1), PackedPage::pack(&[1; PAGE_BYTES]))];
-        for part_bytes in [100, 101, PART_BYTES] {
+        for (part_bytes, secret) in
+            [100, 101, PART_BYTES].map(|it| SECRETS.map(|secret| (it, secret))).concat()
+        {
             let (id, table) = (layer(0).reference.id, Some(table.clone()));
             let NewLayer { reference, bytes, .. } =
-                NewLayer::with_key_table(id, pages.clone(), whole.clone(), table)
+                NewLayer::with_key_table(id, secret, pages.clone(), whole.clone(), table)
                     .in_parts_of(part_bytes);
             assert!(reference.has_key_table());
             assert!(!layer(0).in_parts_of(part_bytes).reference.has_key_table());
@@ -353,14 +572,22 @@ mod tests {
             let kept = reference.kept_blocks(&bytes[..reference.index_bytes as usize]).unwrap();
             let places = Vec::from_iter(kept.iter().map(|block| block.replies_at.unwrap()));
             assert!(
-                places.iter().map(|place| place.block_in(&bytes, 0).unwrap()).eq(whole.clone())
+                places
+                    .iter()
+                    .map(|place| reference.block_at(*place, &bytes, 0).unwrap())
+                    .eq(whole.clone())
             );
-            assert_eq!(places[1].block_in(&bytes, 1), Err(Damage::Checksum));
+            let mut harmed = bytes.to_vec();
+            harmed[places[1].range().end as usize - 1] ^= 1;
+            assert_eq!(reference.block_at(places[1], &harmed, 0), Err(Damage::Checksum));
+            assert!(reference.block_at(places[1], &bytes, 1).is_err());
         }
     }
 
     #[test]
     fn another_intact_layer_is_not_taken_for_this_one() {
         assert_eq!(layer(0).reference.index(&layer(1).bytes).unwrap_err(), Damage::Misplaced);
+        let [ours, other] = [1, 2].map(|fill| layer_under(Some(Secret([fill; 32])), 0));
+        assert_eq!(ours.reference.index(&other.bytes).unwrap_err(), Damage::Checksum);
     }
 }

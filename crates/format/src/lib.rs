@@ -14,6 +14,7 @@ mod ids;
 mod key_table;
 pub mod keys;
 mod layer;
+mod layer_map;
 mod life;
 mod name;
 mod object;
@@ -31,7 +32,7 @@ pub mod v1;
 
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
 pub use cipher::{Secret, TAG_BYTES};
-pub use commit::{Commit, LogRecord, Overflow};
+pub use commit::{Commit, CommitCipher, LogRecord, Overflow};
 pub use crash::{
     Activity, Crash, CrashId, CrashRecord, CrashState, Evidence, Fingerprint, Sender, SenderSet,
     SqlPrint, TokenId,

@@ -1,8 +1,12 @@
 //! A *life*: a name's existence from a creation to a deletion. A record has one from format 4 on.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Secret;
+use crate::{IdempotencyRecord, LayerId, LayerIndex, RequestKey, Secret};
+
+/// Every swap writes the maps again. This is enough for a database of about 250 MB.
+const MAX_MAP_BYTES: usize = 32 << 10;
 
 /// Random, so ids have no order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,14 +19,50 @@ pub struct Life {
     pub id: LifeId,
     /// Encrypts its commits in logs. A replacement draws another, since it needs none of them.
     pub key: Secret,
-    /// Some of its data was written in an earlier format, and so is not erased with any key.
+    /// The name may have had data in an earlier format, which is not erased with any key. This is
+    /// handed on to its later lives.
     pub has_plain_past: bool,
+    /// Its owner may delete the database. Only the swap that announces that sets it.
+    pub announces_deletion: bool,
+    /// The last list of the callers that have left foreign keys off. `None` if that may be from an
+    /// earlier format, and so be only among the idempotency records.
+    pub unused_offs: Option<Bytes>,
+    /// Copies of the layers' [maps](crate::layer_map), which only save reads. Any may be missing.
+    maps: Vec<(LayerId, Bytes)>,
 }
 
 impl Life {
     /// `random` must be fit for keys.
     pub fn drawn(mut random: impl FnMut() -> u64) -> Self {
         let (id, key) = (LifeId(random()), Secret::drawn(random));
-        Self { id, key, has_plain_past: false }
+        Self {
+            id,
+            key,
+            has_plain_past: false,
+            announces_deletion: false,
+            unused_offs: Some(Bytes::new()),
+            maps: Vec::new(),
+        }
+    }
+
+    pub fn map_of(&self, layer: LayerId) -> Option<&Bytes> {
+        self.maps.iter().find(|(id, _)| *id == layer).map(|(_, map)| map)
+    }
+
+    /// Keeps as many maps of these layers as there is room for, and no others.
+    pub fn keep_maps<'a>(&mut self, layers: impl IntoIterator<Item = (LayerId, &'a LayerIndex)>) {
+        let with_map = |(id, index): (_, &LayerIndex)| Some((id, index.stored_map()?.clone()));
+        self.maps = layers.into_iter().filter_map(with_map).collect();
+        self.maps.sort_by_key(|(_, map)| map.len());
+        let mut bytes = 0;
+        self.maps.retain(|(_, map)| {
+            bytes += map.len();
+            bytes <= MAX_MAP_BYTES
+        });
+    }
+
+    /// The new value of [`Self::unused_offs`], if a commit with this record sets one.
+    pub fn unused_offs_in(record: &IdempotencyRecord) -> Option<Bytes> {
+        (record.key == RequestKey::of_unused_offs()).then(|| record.reply.clone())
     }
 }

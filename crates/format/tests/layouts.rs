@@ -32,7 +32,7 @@ fn blocks() -> Vec<IdempotencyBlock> {
 }
 
 fn layer() -> NewLayer {
-    NewLayer::new(LayerId { epoch: Epoch(1), number: 2 }, pages(), blocks())
+    NewLayer::new(LayerId { epoch: Epoch(1), number: 2 }, None, pages(), blocks())
 }
 
 fn database() -> DatabaseRecord {
@@ -173,8 +173,12 @@ fn specimens() -> Vec<(String, Bytes)> {
         (keys::creation_marker(&name()), Bytes::new()),
         (
             keys::creation_marker(&name()),
-            CreationMarker { jumped_to: Epoch(7), replacements: vec![(RequestKey([3; 16]), 8)] }
-                .encode(),
+            CreationMarker {
+                jumped_to: Epoch(7),
+                replacements: vec![(RequestKey([3; 16]), 8)],
+                is_abandoned: false,
+            }
+            .encode(),
         ),
         (keys::part(&name(), part), layer),
         search(Subject::Layers(vec![name()])),

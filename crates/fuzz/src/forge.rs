@@ -4,8 +4,8 @@ use bytes::Bytes;
 use rand::RngExt;
 use roost_format::bundle::{self, Index, Run};
 use roost_format::{
-    DatabaseRecord, IdempotencyBlock, LayerRef, LogRecord, NewLayer, PAGE_BYTES, PackedPage, Slot,
-    Stored,
+    CommitCipher, DatabaseRecord, IdempotencyBlock, LayerRef, LogRecord, NewLayer, NewObject,
+    NewSection, PAGE_BYTES, PART_BYTES, PackedPage, Secret, Slot, Stored,
 };
 
 use crate::tree::mutate_fields;
@@ -46,7 +46,12 @@ pub fn database(dice: &mut Dice, stored: &[u8]) -> Bytes {
             *block = IdempotencyBlock::pack(&idempotency_records, block.newest);
             block.fingerprints = fingerprints;
         }
-        _ => return record::<DatabaseRecord>(dice, stored),
+        (3, _) if database.life.is_some() => database.life = mutate_fields(dice, &database.life),
+        _ if dice.random_bool(0.3) => return envelope(dice, stored),
+        _ => {
+            database =
+                DatabaseRecord { life: database.life.clone(), ..mutate_fields(dice, &database) }
+        }
     }
     database.encode()
 }
@@ -59,8 +64,8 @@ impl Stored for BundleIndex {
     const KIND: [u8; 4] = *b"bndl";
 }
 
-/// A segment or a pack, with a wrong index or a wrong commit.
-pub fn bundle(dice: &mut Dice, stored: &Bytes) -> Bytes {
+/// A segment or a pack, with a wrong index or a wrong commit. `secrets` are all that its bucket has.
+pub fn bundle(dice: &mut Dice, stored: &Bytes, secrets: &[Secret]) -> Bytes {
     let index = Index::decode(stored).expect("the original is intact");
     if index.runs.is_empty() || dice.random() {
         let place = bundle::index_place(stored).expect("the original is intact");
@@ -73,7 +78,7 @@ pub fn bundle(dice: &mut Dice, stored: &Bytes) -> Bytes {
         records.extend(run.records(bytes).expect("the original is intact"));
     }
     let victim = dice.random_range(0..records.len());
-    records[victim] = log_record(dice, &records[victim]);
+    records[victim] = log_record(dice, &records[victim], secrets);
     let label = if dice.random_bool(0.2) { mutate_fields(dice, &index.label) } else { index.label };
     bundle::encode(label, records.iter())
 }
@@ -88,6 +93,14 @@ pub fn with_index(stored: &[u8], index: &[u8]) -> Bytes {
 pub fn layer(dice: &mut Dice, reference: &LayerRef, stored: &Bytes) -> (LayerRef, Bytes) {
     if dice.random() {
         let (index, rest) = stored.split_at(reference.index_bytes as usize);
+        if let Some(&secret) = reference.secret() {
+            let map = secret.decrypt(0, index).expect("the original is intact, with no key table");
+            let (mut forged, mut section) = (mutate(dice, &map), NewSection::new(secret));
+            forged.resize(map.len(), 0);
+            section.push(&forged);
+            let (forged, _) = NewObject::of(reference.id, vec![section], PART_BYTES);
+            return (*reference, [&forged.bytes, rest].concat().into());
+        }
         let forged = envelope(dice, index);
         let mut fields = serde_json::to_value(reference).expect("it is plain data");
         fields["index_bytes"] = forged.len().into();
@@ -106,19 +119,23 @@ pub fn layer(dice: &mut Dice, reference: &LayerRef, stored: &Bytes) -> (LayerRef
     pages[victim].1 = page(dice, &pages[victim].1);
     let idempotency_records =
         reference.idempotency_records(stored).expect("the original is intact");
-    let forged = NewLayer::new(reference.id, pages, idempotency_records);
+    let forged =
+        NewLayer::new(reference.id, reference.secret().copied(), pages, idempotency_records);
     (forged.reference, forged.bytes)
 }
 
-fn log_record(dice: &mut Dice, record: &LogRecord) -> LogRecord {
-    let mut commit = record.commit().expect("the original is intact");
+fn log_record(dice: &mut Dice, record: &LogRecord, secrets: &[Secret]) -> LogRecord {
+    let key =
+        secrets.iter().find(|&key| record.is_encrypted() && record.commit_under(Some(key)).is_ok());
+    let mut commit = record.commit_under(key).expect("the original is intact");
     let mut place = (record.name.clone(), record.epoch, record.txid);
     match dice.random_range(0..4) {
         0 => place = mutate_fields(dice, &place),
         1 => commit = mutate_fields(dice, &commit),
         _ => commit.changes = mutate(dice, &commit.changes).into(),
     }
-    LogRecord::new(place.0, place.1, place.2, &commit)
+    let cipher = key.map(|key| CommitCipher::new(key, place.1, dice.random()));
+    LogRecord::under(cipher.as_ref(), place.0, place.1, place.2, &commit)
 }
 
 fn page(dice: &mut Dice, packed: &PackedPage) -> PackedPage {

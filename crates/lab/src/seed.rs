@@ -65,6 +65,15 @@ fn nth_database(workload: &Workload, mut place: u64) -> Option<DatabaseId> {
     None
 }
 
+/// The nodes' hidden switch for a format that is not released. They inherit it, and what is seeded follows it.
+const FORMAT_VARIABLE: &str = "ROOST_TEST_FORMAT";
+
+fn format() -> Result<roost_format::Format> {
+    let chosen =
+        std::env::var(FORMAT_VARIABLE).map(|text| text.parse().map_err(anyhow::Error::msg));
+    chosen.unwrap_or(Ok(roost_format::Format::RELEASED))
+}
+
 async fn seed_one(
     workload: &Workload,
     names: &Names<'_>,
@@ -73,7 +82,7 @@ async fn seed_one(
 ) -> Result<Seeded> {
     let file = database_file(&Recipe::new(workload, id))?;
     let seeded = Seeded { databases: 1, database_bytes: file.len() as u64 };
-    let objects = roost_format::seed::objects(&names.of(id), &file);
+    let objects = roost_format::seed::objects_in(format()?, &names.of(id), &file, rand::random);
     drop(file);
     for (key, bytes) in objects {
         let path = key.as_str().into();

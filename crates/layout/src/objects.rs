@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roost_format::bundle::{self, Displaced, Index};
-use roost_format::{DatabaseName, DatabaseRecord, LogRecord, Stored};
+use roost_format::{DatabaseName, DatabaseRecord, LogRecord, Secret, Stored};
 
 use crate::keys::{LOG, PACKS, RECORDS, kind_of, selects};
 
@@ -55,9 +55,29 @@ pub fn records_in(index: &Index, bundle: &Bytes) -> impl Iterator<Item = LogReco
     })
 }
 
-/// The pages, changes and replies in a database's record, a segment or a pack, unpacked. Any other
+/// Every secret that an object holds.
+pub fn secrets_in(key: &str, stored: &[u8]) -> Vec<Secret> {
+    let record = DatabaseRecord::decode(stored).ok().filter(|_| selects(RECORDS, key));
+    let Some(record) = record else { return Vec::new() };
+    let of_layers = record.layers.iter().filter_map(|layer| layer.secret());
+    of_layers.chain(record.life_key()).copied().collect()
+}
+
+pub fn is_plain_layer(object: &[u8]) -> bool {
+    object.starts_with(b"layr")
+}
+
+/// Whether `secret` decrypts the first piece of an object, whose length no reference is left to tell.
+pub fn decrypts(secret: &Secret, object: &[u8]) -> bool {
+    /// More than the map of any layer in a test.
+    const LONGEST: usize = 4096;
+    (0..=object.len().min(LONGEST)).any(|end| secret.decrypt(0, &object[..end]).is_ok())
+}
+
+/// The pages, changes and replies in a database's record, a segment or a pack, unpacked, less the
+/// commits that none of `secrets` decrypts. Any other
 /// object is returned as it is stored, which for a layer or an overflow object is still compressed.
-pub fn unpacked(key: &str, stored: Bytes) -> Vec<Bytes> {
+pub fn unpacked(key: &str, stored: Bytes, secrets: &[Secret]) -> Vec<Bytes> {
     const INTACT: &str = "the object is intact";
     match kind_of(key) {
         Some(RECORDS) => {
@@ -76,7 +96,10 @@ pub fn unpacked(key: &str, stored: Bytes) -> Vec<Bytes> {
             let index = Index::decode(&stored).expect(INTACT);
             let inline = records_in(&index, &stored)
                 .filter(|record| record.overflow().is_none() && !record.is_blank());
-            let commits = inline.map(|record| record.commit().expect(INTACT));
+            let commits = inline.filter_map(|record| match record.is_encrypted() {
+                true => secrets.iter().find_map(|secret| record.commit_under(Some(secret)).ok()),
+                false => Some(record.commit().expect(INTACT)),
+            });
             commits.flat_map(|commit| [commit.changes, commit.idempotency_record.reply]).collect()
         }
         _ => vec![stored],

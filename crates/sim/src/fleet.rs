@@ -7,8 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use roost_format::{FleetRecord, Format, PolicyRecord, Secret, Stored, keys};
 use roost_node::world::{Runtime, World};
-use roost_node::{Account, Config, Damaged, Failure, Inspector, Node, Request};
+use roost_node::{
+    Account, Config, Damaged, Failure, Inspector, Node, Request, Upgrade, upgrade_fleet,
+};
 use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
 
 use crate::Sim;
@@ -17,6 +20,7 @@ use crate::record::Logs;
 use crate::world::{Bucket, Climate, Disk, Host, Machine, Network};
 
 const JOIN_LIMIT: Duration = Duration::from_secs(60);
+const OPERATOR: Machine = Machine(9999);
 
 pub struct Fleet {
     pub sim: Sim,
@@ -141,6 +145,26 @@ impl Fleet {
         let outcome = self.sim.call(process, Some(Runtime::Requests), work).await;
         self.sim.kill(process);
         outcome.expect("nothing else kills it")
+    }
+
+    /// Leaves the bucket as the first node of a build with that format would.
+    pub fn create_in(&self, format: Format) {
+        let fleet = FleetRecord { secret: Secret::drawn(|| self.sim.dice().bits()).0, format };
+        let policy = PolicyRecord::default();
+        self.bucket.preload(vec![
+            (keys::POLICY.into(), policy.encode()),
+            (keys::FLEET.into(), fleet.encode()),
+        ]);
+    }
+
+    /// Does what `roost upgrade` does, by the route of a machine that runs no node.
+    pub async fn upgrade(&self) -> Upgrade {
+        let process = self.sim.new_process("upgrade");
+        let (host, bucket) = (Arc::new(Host::new(&self.sim, process)), self.bucket.port(OPERATOR));
+        let work = upgrade_fleet(host, bucket, self.config.format);
+        let outcome = self.sim.call(process, Some(Runtime::Requests), work).await;
+        self.sim.kill(process);
+        outcome.expect("nothing else kills it").expect("the fleet's record is intact")
     }
 
     fn world(&self, machine: Machine, host: &Host) -> World {

@@ -61,7 +61,7 @@ struct Kind {
     /// Switches on a deliberate bug, which some seed should catch. Needs the feature `breaks`.
     #[arg(long = "break", value_name = "NAME", value_parser = parse_break)]
     broken: Option<Break>,
-    /// The format of every fleet: 3 or 4. By default, what `ROOST_TEST_FORMAT` says.
+    /// The format of every fleet: 3 or 4. By default `ROOST_TEST_FORMAT` says, or each seed draws one.
     #[arg(long)]
     format: Option<roost_format::Format>,
 }

@@ -42,6 +42,8 @@ pub(crate) struct Plan {
     pub faults: Faults,
     /// How long the faults go on.
     pub storm: Duration,
+    /// The fleet begins in format 3, and is upgraded to that of `config` so far into the storm.
+    pub upgrade_after: Option<Duration>,
     pub calm_climate: Climate,
     pub storm_climate: Climate,
     pub network_trouble: f64,
@@ -61,6 +63,9 @@ impl Plan {
         }
         if dice.chance(0.1) {
             plan.hostile = Some(Hostile::draw(dice, &plan.load.databases, &mut plan.config));
+        }
+        if plan.config.format >= Format::V4 && dice.chance(0.5) {
+            plan.upgrade_after = Some(plan.storm.mul_f64(dice.fraction() * 0.8));
         }
         plan
     }
@@ -88,9 +93,11 @@ impl Plan {
         let cache_bytes = dice.magnitude(4e5..64e6) as u64;
         // With dice of their own, so that the seeds which have failed keep the rest of their plans.
         let packs = draw_pack_limits(&Dice::new(cache_bytes));
+        let format = Dice::new(!cache_bytes).pick(&[Format::V3, Format::V3, Format::V4]);
         Self {
             nodes,
             config: Config {
+                format: chosen_format().unwrap_or(format),
                 lease,
                 ring,
                 packs,
@@ -115,6 +122,7 @@ impl Plan {
             hostile: None,
             faults,
             storm,
+            upgrade_after: None,
             calm_climate,
             storm_climate: Climate {
                 stalls: sometimes(0.001..0.05),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use roost_format::{DatabaseName, TermId};
+use roost_format::{DatabaseName, Format, TermId};
 
 use crate::check::require;
 use crate::clients::{Clients, Effect, Manner, Pair};
@@ -28,6 +28,9 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
         sim.log(Logs::Events, format_args!("{plan:?}"));
         let fleet = Fleet::new(&sim, plan.config.clone(), plan.calm_climate);
         let clients = Clients::new(&fleet);
+        if plan.upgrade_after.is_some() {
+            fleet.create_in(Format::V3);
+        }
         fleet.grow(plan.nodes).await;
         let seals = sim.times_reached("step: SealBegun");
         sim.uphold("a fleet forms with no seal", require(seals == 0, || format!("{seals} seals")));
@@ -41,6 +44,14 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
             let run = pair.clone().run(sim.now() + plan.storm);
             (pair, sim.call(sim.new_process("pair"), None, run))
         });
+        if let Some(wait) = plan.upgrade_after {
+            let fleet = fleet.clone();
+            let upgrade = async move {
+                fleet.sim.sleep(wait).await;
+                fleet.upgrade().await;
+            };
+            sim.spawn(load, None, upgrade.boxed());
+        }
         storm(&plan, &fleet).await;
         sim.kill(load);
         heal(&plan, &fleet);

@@ -75,6 +75,7 @@ const RARE_PATHS: &[&str] = &[
     "step: Settled",
     "step: Shrunk",
     "step: Spilled",
+    "step: Upgraded",
 ];
 
 fn run_all(kind: impl Run, seeds: std::ops::Range<u64>) -> Vec<Report> {

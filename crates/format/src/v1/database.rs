@@ -3,6 +3,7 @@
 use serde::Deserialize;
 
 use super::{Layout, decode, either, replies};
+use crate::layer::Kind;
 use crate::{
     Age, Damage, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, LayerId, LayerRef,
     PackedPage, PageNo, Stored, TermId, TxId,
@@ -66,7 +67,7 @@ impl<Counts, Parts> Record<Counts, Parts> {
                 index_bytes: layer.index_bytes,
                 idempotency_bytes: layer.idempotency_bytes,
                 newest_idempotency_record: layer.newest_idempotency_record,
-                is_slice: layer.is_slice,
+                kind: if layer.is_slice { Kind::PlainSlice } else { Kind::Plain },
                 index_hash: layer.index_hash,
                 last_part,
                 part_bytes,

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use roost_format::Format;
 use roost_hrana::Endpoint;
 use roost_node::world::{Runtime, World};
 use roost_node::{Caller, Config, Damaged, Failure, Node, Request};
@@ -56,6 +57,12 @@ impl Rig {
 
     /// The name is also the node's address.
     pub async fn start(&self, name: &str) -> Result<Node, Damaged> {
+        let is_first = self.bucket.objects().is_empty();
+        self.start_in(if is_first { Format::RELEASED } else { Format::V4 }, name).await
+    }
+
+    /// The same for a node that serves up to `format`, and creates a fleet in that.
+    pub async fn start_in(&self, format: Format, name: &str) -> Result<Node, Damaged> {
         let process = self.sim.new_process(name);
         let world = World {
             host: Arc::new(Host::new(&self.sim, process)),
@@ -63,7 +70,7 @@ impl Rig {
             network: self.network.port(name),
             disk: Arc::new(Disk::new(&self.sim)),
         };
-        let config = Config { sleep_after: SLEEP_AFTER, ..Config::new(name, name) };
+        let config = Config { format, sleep_after: SLEEP_AFTER, ..Config::new(name, name) };
         let started = self.sim.call(process, Some(Runtime::Requests), Node::start(config, world));
         let node = started.await.expect("nothing kills it")?;
         self.network.listen(name, node.clone());

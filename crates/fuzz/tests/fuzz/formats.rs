@@ -18,13 +18,13 @@ use roost_fuzz::{Dice, forge, fuzz, within_memory};
 use roost_layout as layout;
 use serde_json::json;
 
-use crate::specimen::{SPECIMEN, any, any_layer};
+use crate::specimen::{SPECIMEN, any, any_layer, any_specimen, secrets_in};
 
 /// No original is over 300 KB. Serde and zstd each take an input's word for up to 1 MiB.
 const MEMORY_BYTES: usize = 4 << 20;
 
 fn objects(dice: &mut Dice) -> &'static Objects {
-    SPECIMEN.buckets.choose(dice).unwrap()
+    any_specimen(dice).buckets.choose(dice).unwrap()
 }
 
 fn fuzz_record<T: Stored>(cost: u64, kind: &str, read_on: impl Fn(T)) {
@@ -78,14 +78,17 @@ fn segments_seals_and_packs() {
         let (objects, kind) = (objects(dice), [layout::LOG, layout::PACKS].choose(dice).unwrap());
         let (_, stored) = any(dice, objects, kind);
         let (label, records) = read_bundle(stored).unwrap();
-        let (damaged, forged) = (mutate(dice, stored).into(), forge::bundle(dice, stored));
+        let secrets = secrets_in(objects);
+        let (damaged, forged) =
+            (mutate(dice, stored).into(), forge::bundle(dice, stored, &secrets));
         within_memory(MEMORY_BYTES, || {
             if let Ok((found_label, found)) = read_bundle(&damaged) {
                 assert_eq!(found_label, label);
                 assert!(found.iter().all(|record| records.contains(record)));
             }
             let forged = read_bundle(&forged).into_iter().flat_map(|(_, records)| records);
-            forged.for_each(|record| drop(record.commit()));
+            let keys = || secrets.iter().map(Some).chain([None]);
+            forged.for_each(|record| keys().for_each(|key| drop(record.commit_under(key))));
         });
     });
 }

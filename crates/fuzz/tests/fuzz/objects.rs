@@ -11,7 +11,9 @@ use roost_layout as layout;
 use roost_node::Failure;
 use serde_json::{Value, json};
 
-use crate::specimen::{FIRST_WRITE, NAMES, READ, SPECIMEN, any, any_layer};
+use crate::specimen::{
+    FIRST_WRITE, NAMES, READ, SPECIMEN, any, any_layer, any_specimen, secrets_in,
+};
 
 const COST: u64 = 100;
 /// In proportion to how much reads them.
@@ -56,10 +58,11 @@ fn use_everything(dice: &mut Dice, objects: Objects) -> Vec<Answers> {
 #[test]
 fn an_intact_bucket_gives_every_answer() {
     fuzz(COST * 50, |dice| {
-        let objects = SPECIMEN.buckets.choose(dice).unwrap().clone();
+        let specimen = any_specimen(dice);
+        let objects = specimen.buckets.choose(dice).unwrap().clone();
         let answers = use_everything(dice, objects);
         assert_eq!(answers.len(), NAMES.len());
-        for (answers, right) in answers.into_iter().zip(&SPECIMEN.contents) {
+        for (answers, right) in answers.into_iter().zip(&specimen.contents) {
             assert_eq!(answers.contents.as_ref(), Some(right));
             assert_eq!(answers.contents_after_a_sleep.as_ref(), Some(right));
             assert_eq!(answers.repeat, Some(first_reply()));
@@ -74,8 +77,9 @@ fn first_reply() -> Value {
 #[test]
 fn a_damaged_or_misplaced_object_never_gives_a_wrong_answer() {
     fuzz(COST, |dice| {
+        let specimen = any_specimen(dice);
         let (original, kind) =
-            (SPECIMEN.buckets.choose(dice).unwrap(), KINDS.choose(dice).unwrap());
+            (specimen.buckets.choose(dice).unwrap(), KINDS.choose(dice).unwrap());
         let ((key, stored), (_, another)) = (any(dice, original, kind), any(dice, original, kind));
         // Every seal has the same bytes, so one is at home in any slot.
         let misplace = dice.random_bool(0.2) && *another != bundle::seal();
@@ -83,7 +87,7 @@ fn a_damaged_or_misplaced_object_never_gives_a_wrong_answer() {
         let mut objects = original.clone();
         objects.insert(key.clone(), damaged);
 
-        for (answers, right) in use_everything(dice, objects).into_iter().zip(&SPECIMEN.contents) {
+        for (answers, right) in use_everything(dice, objects).into_iter().zip(&specimen.contents) {
             let mut contents = answers.contents.iter().chain(&answers.contents_after_a_sleep);
             assert!(contents.all(|found| found == right), "{key}");
             assert!(answers.repeat.is_none_or(|reply| reply == first_reply()), "{key}");
@@ -106,7 +110,7 @@ fn another_terms_record_is_called_damage_and_not_read_over_and_over() {
 #[test]
 fn a_forged_object_never_harms_the_node() {
     fuzz(COST / 2, |dice| {
-        let mut objects = SPECIMEN.buckets.choose(dice).unwrap().clone();
+        let mut objects = any_specimen(dice).buckets.choose(dice).unwrap().clone();
         forge_one(dice, &mut objects);
         use_everything(dice, objects);
     });
@@ -120,9 +124,9 @@ fn forge_one(dice: &mut Dice, objects: &mut Objects) {
         layout::FLEET => forge::record::<FleetRecord>(dice, &stored),
         layout::TERMS => forge::record::<TermRecord>(dice, &stored),
         layout::RECORDS => forge::database(dice, &stored),
-        layout::LOG => forge::bundle(dice, &stored),
+        layout::LOG => forge::bundle(dice, &stored, &secrets_in(objects)),
         layout::PACKS => {
-            let forged = forge::bundle(dice, &stored);
+            let forged = forge::bundle(dice, &stored, &secrets_in(objects));
             refer_to_pack(objects, &stored, &forged);
             forged
         }

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
-use roost_format::{DatabaseRecord, LayerRef, Stored, keys};
+use roost_format::{DatabaseRecord, Format, LayerRef, Secret, Stored, keys};
 use roost_fuzz::Dice;
 use roost_fuzz::rig::{Objects, Rig, rows};
 use roost_layout as layout;
@@ -23,8 +23,19 @@ pub struct Specimen {
     pub contents: Vec<Value>,
 }
 
-pub static SPECIMEN: LazyLock<Specimen> = LazyLock::new(|| {
-    let (open, contents) = Rig::run(1, Objects::new(), fill);
+pub static SPECIMEN: LazyLock<Specimen> = LazyLock::new(|| specimen(Format::V3));
+static ENCRYPTED: LazyLock<Specimen> = LazyLock::new(|| specimen(Format::V4));
+
+pub fn any_specimen(dice: &mut Dice) -> &'static Specimen {
+    [&SPECIMEN, &ENCRYPTED].into_iter().choose(dice).unwrap()
+}
+
+pub fn secrets_in(objects: &Objects) -> Vec<Secret> {
+    objects.iter().flat_map(|(key, stored)| layout::secrets_in(key, stored)).collect()
+}
+
+fn specimen(format: Format) -> Specimen {
+    let (open, contents) = Rig::run(1, Objects::new(), |rig| fill(rig, format));
     let sealed = Rig::run(2, open.clone(), async |rig| {
         rig.start("n0").await.unwrap();
         rig.sleep_s(8).await;
@@ -36,10 +47,10 @@ pub static SPECIMEN: LazyLock<Specimen> = LazyLock::new(|| {
         assert!(open.keys().any(|key| layout::selects(kind, key)), "no {kind}");
     }
     Specimen { buckets: [open, sealed], contents }
-});
+}
 
-async fn fill(rig: Rig) -> (Objects, Vec<Value>) {
-    let node = rig.start("n0").await.unwrap();
+async fn fill(rig: Rig, format: Format) -> (Objects, Vec<Value>) {
+    let node = rig.start_in(format, "n0").await.unwrap();
     let run = async |name, sql: &str| rows(&node, name, sql).await.unwrap();
     for name in NAMES {
         run(name, "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB)").await;

@@ -127,7 +127,7 @@ impl Pin {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    Snapshot(DatabaseRecord),
+    Snapshot(Box<DatabaseRecord>),
     Ready(Pin),
     Done,
     Missing,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use roost_format::{
@@ -134,7 +134,8 @@ pub(crate) fn tell_all(cluster: &Arc<Cluster>, message: Message, also: Option<Me
 /// Waits for the next round of listing, and makes it. Returns the terms that are listed.
 pub(crate) async fn next_listing(cluster: &Arc<Cluster>, last_read: &mut TermId) -> Vec<TermId> {
     cluster.tasks.sleep_about(LIST_EVERY).await;
-    join(refresh(cluster), read_in_turn(cluster, last_read)).await.0
+    let notice = cluster.tasks.within(LIST_EVERY, super::upgrade::notice(cluster));
+    join3(refresh(cluster), read_in_turn(cluster, last_read), notice).await.0
 }
 
 /// The mark says which version of the format this build knows, for an [upgrade](super::upgrade).

@@ -176,7 +176,7 @@ impl<'a> Converter<'a> {
             && let Some(pages) = record.spill()
         {
             let blocks = std::mem::take(&mut record.idempotency_records);
-            let layer = NewLayer::new(LayerId::drawn(record.epoch, 0), pages, blocks);
+            let layer = NewLayer::new(LayerId::drawn(record.epoch, 0), None, pages, blocks);
             let layer = layer.in_parts_of(PART_BYTES);
             for (part, bytes) in layer.parts() {
                 self.target.create(&keys::part(&record.name, part), bytes).await?;

@@ -51,7 +51,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     };
     let answer = match what {
         AdminOp::Snapshot if !database.exists() => Answer::Missing,
-        AdminOp::Snapshot => Answer::Snapshot(snapshot(term, &database).await?),
+        AdminOp::Snapshot => Answer::Snapshot(snapshot(term, &database).await?.into()),
         AdminOp::Stay(pin) | AdminOp::Announce(pin)
             if !database.timeline.pins().extend(*pin, term.tasks.now()) =>
         {

@@ -6,7 +6,8 @@
 //! engine refuses its statements whose actions would change rows.
 //!
 //! The list is committed as an idempotency record, and so outlasts a failover or a sleep. Such a record
-//! expires once its database has been awake for ten minutes, so the owner [renews](renew) it.
+//! expires once its database has been awake for ten minutes. From format 4 on the database's life keeps
+//! the last list for good. Until it has one, the owner [renews](renew) the record.
 
 use futures::FutureExt;
 use roost_engine::{Caller, KeysNews, Request};
@@ -42,7 +43,7 @@ pub(super) async fn remember(
     let before = read(term, database, holder, UnusedOffs::clone).await?;
     let after = before.after(caller, news)?;
     if after != before {
-        if news.left_off {
+        if news.left_off && !database.timeline.has_life() {
             let record = UnusedOffs::record_for_older_nodes(caller, database.age(term.tasks.now()));
             database.bind_key(term, record, by, deadline).await?;
         }
@@ -53,7 +54,13 @@ pub(super) async fn remember(
 
 /// For the maintenance round, before it lets records expire. If this fails, the next round tries again.
 pub(super) fn renew(term: &Term, database: &OpenDatabase, now: Instant) {
-    let is_due = |offs: &UnusedOffs| offs.needs_renewal(database.age(now));
+    if database.timeline.unused_offs().is_some() {
+        return;
+    }
+    // After an upgrade, one renewal moves the list into the life.
+    let is_due = |offs: &UnusedOffs| {
+        offs.needs_renewal(database.age(now)) || !offs.is_empty() && database.timeline.has_life()
+    };
     let is_recorded = || database.timeline.look_up(UnusedOffs::key()).is_some();
     let known_due = database.unused_offs.lock().as_ref().map(is_due);
     if !known_due.unwrap_or_else(is_recorded) {
@@ -78,6 +85,9 @@ async fn read<T>(
 ) -> Result<T, Failure> {
     if let Some(offs) = &*database.unused_offs.lock() {
         return Ok(ask(offs));
+    }
+    if let Some(list) = database.timeline.unused_offs() {
+        return Ok(ask(database.unused_offs.lock().get_or_insert(UnusedOffs::from_list(&list))));
     }
     let may_be_unread = !database.timeline.unread_layers().is_empty();
     let offs = match repeats::find(term, database, holder, UnusedOffs::key()).await? {

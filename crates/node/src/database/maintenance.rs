@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use roost_engine::Caller;
-use roost_format::{IdempotencyRecord, RequestKey};
+use roost_format::{Format, IdempotencyRecord, RequestKey};
 use roost_protocol::maintenance::{self, Home, Job, Limits};
 
 use super::checkpoint::{checkpoint, has_large_merge_due, room_for};
@@ -88,6 +88,12 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     };
     term.service.storage.warm_layers.expire(now);
     term.glanced.expire(now);
+    if term.service.cluster.format() >= Format::V4
+        && databases.iter().any(|it| !it.timeline.has_life())
+    {
+        // The fleet has been upgraded. Each database takes two writes, a release and a claim.
+        databases.iter().filter(|it| it.outdate()).take(moves_per_home(term, 3)).for_each(drop);
+    }
     let mut uncheckpointed_bytes = 0;
     let take_stock = |database: &Arc<OpenDatabase>| {
         foreign_keys::renew(term, database, now);

@@ -4,6 +4,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -38,6 +39,7 @@ pub(super) struct OpenDatabase {
     pub keys: Arc<KeyLocks>,
     /// `None` until its idempotency record has been looked for.
     pub unused_offs: Mutex<Option<UnusedOffs>>,
+    is_outdated: AtomicBool,
     /// A quota is asked about the next transaction, so no commit without pages may take that number meanwhile.
     pub asking_quota: tokio::sync::Mutex<()>,
     /// Held around each commit, so that none comes between a decision to close and the closing.
@@ -109,6 +111,7 @@ impl OpenDatabase {
             quota,
             keys: Arc::default(),
             unused_offs: Mutex::default(),
+            is_outdated: AtomicBool::new(false),
             asking_quota: tokio::sync::Mutex::new(()),
             state: Mutex::new(State {
                 executing: 0,
@@ -199,7 +202,13 @@ impl OpenDatabase {
 
     /// Whether its epoch should be ended although it is in use.
     pub fn must_end(&self, now: Instant) -> bool {
-        self.quota.has_stale_raise(now) && now >= self.state.lock().standing.stays_until
+        (self.quota.has_stale_raise(now) || self.is_outdated.load(Relaxed))
+            && now >= self.state.lock().standing.stays_until
+    }
+
+    /// Has its epoch ended if that is of an earlier format than 4. False unless this call did that.
+    pub fn outdate(&self) -> bool {
+        !self.timeline.has_life() && !self.is_outdated.swap(true, Relaxed)
     }
 
     pub fn is_over(&self) -> bool {

@@ -4,6 +4,8 @@
 //! the commits of a database that has been deleted or replaced since are blanked where they lie. A pack
 //! keeps its index and every offset, and the commits of the other databases are not touched.
 //!
+//! Commits of format 4 went with their key. They are blanked only if they are damaged, to let the sweep finish.
+//!
 //! The evidence is the database's own record, which shows a replacement after the commit. No record from
 //! then on needs it, and no swap from an earlier record can win. Every write here is conditional on the
 //! version that was read, so none can bring back an object or undo a repair.
@@ -52,7 +54,8 @@ pub(super) async fn erase_deleted(cluster: &Cluster, dead: TermId, sealed: Optio
         }
     }
     // A fence sets the segments aside among the packs, where the next attempt finds them.
-    if is_unsealable && segments.iter().any(|(_, runs)| has_deleted(runs)) {
+    let is_exposed = |run: &Run| records.is_deleted(run) && records.may_be_plain(run);
+    if is_unsealable && segments.iter().any(|(_, runs)| runs.iter().flatten().any(is_exposed)) {
         _ = fence_without_record(cluster, WHY, dead).await;
     }
     let Some(sealed) = sealed else { return };
@@ -168,6 +171,10 @@ impl Records {
         self.by_name
             .get(&run.name)
             .is_some_and(|(it, _)| it.epoch >= run.epoch && it.replaced > run.last)
+    }
+
+    fn may_be_plain(&self, run: &Run) -> bool {
+        self.by_name.get(&run.name).is_none_or(|(record, _)| record.has_plain_past())
     }
 
     /// Not by a record that a later commit contradicts. That comes of an older copy, and a repair may need the run.

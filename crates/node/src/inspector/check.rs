@@ -95,9 +95,10 @@ impl Inspector {
             let check = |bytes: &Bytes| {
                 runs.iter().try_for_each(|(run, place)| {
                     let records = run.records(part(bytes, &span, place)?)?;
-                    // What a pointer points to is read with its database, if that still needs it.
-                    let mut commits =
-                        records.iter().filter(|it| it.overflow().is_none() && !it.is_blank());
+                    // What is encrypted or pointed to is read with its database, if that still needs it.
+                    let mut commits = (records.iter()).filter(|it| {
+                        it.overflow().is_none() && !it.is_blank() && !it.is_encrypted()
+                    });
                     commits.try_for_each(|record| record.commit().map(drop))
                 })
             };

@@ -111,7 +111,7 @@ async fn layer(store: &Store, name: &DatabaseName, layer: LayerRef) -> LayerOutl
     let key = keys::layer(name, layer.id);
     let check = |head: &bytes::Bytes| layer.index(head).map_err(Damaged::at(&key));
     let index = store.read_layer(WHY, name, &layer, 0..layer.index_bytes.into(), check).await;
-    let known = LayerOutline { key, is_slice: layer.is_slice, ..LayerOutline::default() };
+    let known = LayerOutline { key, is_slice: layer.is_slice(), ..LayerOutline::default() };
     match index {
         Ok(index) => {
             let pages = index.page_count();

@@ -159,16 +159,15 @@ impl Remains {
             return Ok(None);
         }
         let (marker, when) = read_marker(backend, account).await?;
-        let CreationMarker { jumped_to: earlier, replacements } =
-            marker.unwrap_or_else(|| lost_keys::marker_with_notice(backend));
+        let marker = marker.unwrap_or_else(|| lost_keys::marker_with_notice(backend));
         let why = Purpose::Client(account);
         let listed = backend.store.list(why, &keys::jumps(&self.record.name), None).await;
         let listed = listed.iter().filter_map(|key| keys::number_of(key)).map(Epoch);
-        let earlier = listed.fold(earlier, Epoch::max);
+        let earlier = listed.fold(marker.jumped_to, Epoch::max);
         let by_the_clock = backend.tasks.wall_clock().as_millis() as u64;
         let past_the_known = earlier.max(self.record.epoch).0.saturating_add(LEAST_JUMP);
         let jumped_to = Epoch(by_the_clock.max(past_the_known));
-        Ok(Some(Jump { marker: CreationMarker { jumped_to, replacements }, when }))
+        Ok(Some(Jump { marker: CreationMarker { jumped_to, ..marker }, when }))
     }
 
     /// `None` unless the swap is known to have won.

@@ -33,13 +33,20 @@ pub(crate) struct UnusedOffs {
 
 impl UnusedOffs {
     pub fn key() -> RequestKey {
-        RequestKey::of_client(*b"foreign_keys=OFF")
+        RequestKey::of_unused_offs()
     }
 
     /// A deletion or an import empties the record's reply, and so the list.
     pub fn from_record(record: &IdempotencyRecord) -> Self {
-        let by_caller = serde_json::from_slice(&record.reply).unwrap_or_default();
-        Self { by_caller, recorded: Age(Duration::from_secs(record.request)) }
+        Self {
+            recorded: Age(Duration::from_secs(record.request)),
+            ..Self::from_list(&record.reply)
+        }
+    }
+
+    /// From the reply of such a record, which is what a life keeps.
+    pub fn from_list(list: &[u8]) -> Self {
+        Self { by_caller: serde_json::from_slice(list).unwrap_or_default(), ..Self::default() }
     }
 
     pub fn record_at(&mut self, now: Age) -> IdempotencyRecord {
@@ -57,6 +64,10 @@ impl UnusedOffs {
 
     pub fn has(&self, caller: Caller) -> bool {
         self.by_caller.contains_key(&hash(caller))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_caller.is_empty()
     }
 
     pub fn needs_renewal(&self, Age(now): Age) -> bool {

@@ -285,7 +285,8 @@ impl Layer {
 
     fn is_intact(&self, span: &Span, chunk: usize) -> bool {
         let end = self.index.page_count().min((chunk + 1) * CHUNK_PAGES);
-        (chunk * CHUNK_PAGES..end).all(|position| self.page_in(span, position).is_ok())
+        let bytes = span.at(self.place(chunk..chunk + 1));
+        bytes.is_some_and(|bytes| self.index.is_intact(chunk * CHUNK_PAGES..end, &bytes))
     }
 
     pub(super) fn page_in(&self, span: &Span, position: usize) -> Result<PackedPage, Damaged> {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, Shared, ready, select};
 use parking_lot::Mutex;
-use roost_format::{Age, LayerRef};
+use roost_format::{Age, LayerIndex, LayerRef};
 use roost_protocol::misses::Urgency;
 use roost_protocol::scheduler::Account;
 use tokio::sync::Notify;
@@ -135,16 +135,40 @@ impl Layer {
             }
         };
         let layer = Self::new(storage, account, reference, index);
-        if let Some((load, allowance)) = load {
-            let is_covered = |&chunk: &usize| layer.place(chunk..chunk + 1).end <= allowance.bytes;
-            let chunks = 0..(0..layer.chunk_count()).take_while(is_covered).count();
-            if let Some(room) = layer.reserve_some(chunks.clone()) {
-                let landing = layer.land(chunks, load, room, Some(allowance));
-                storage.tasks.spawn(Runtime::Background, landing.map(drop));
+        layer.send_for_pages(load);
+        Ok((layer, idempotency_records))
+    }
+
+    /// The same for a layer of whose head nothing is needed. Its pages are then worth a client's read
+    /// only while no client waits for one. Otherwise the first miss takes them along, if there is one.
+    pub(super) fn wake_by_map(
+        storage: &Arc<Storage>,
+        account: &Account,
+        reference: LayerRef,
+        index: LayerIndex,
+    ) -> Arc<Self> {
+        let layer = Self::new(storage, account, reference, index);
+        layer.on_disk.count_reads(1.0);
+        let has_spare_reads = storage.store.wait_for_reads().is_zero();
+        let allowance = has_spare_reads.then(|| first_load(storage, &reference, &layer.on_disk));
+        layer.send_for_pages(allowance.flatten().map(|allowance| {
+            let place = 0..allowance.bytes;
+            (Load::begin(storage, account, reference, place, |it| Purpose::Client(it)), allowance)
+        }));
+        layer
+    }
+
+    /// Lands the `first` load of a wake, and leaves the rest to the prefetcher.
+    fn send_for_pages(self: &Arc<Self>, first: Option<(Load, Allowance)>) {
+        if let Some((load, allowance)) = first {
+            let is_covered = |&chunk: &usize| self.place(chunk..chunk + 1).end <= allowance.bytes;
+            let chunks = 0..(0..self.chunk_count()).take_while(is_covered).count();
+            if let Some(room) = self.reserve_some(chunks.clone()) {
+                let landing = self.land(chunks, load, room, Some(allowance));
+                self.storage.tasks.spawn(Runtime::Background, landing.map(drop));
             }
         }
-        storage.prefetcher.add(&layer, Urgency::Later);
-        Ok((layer, idempotency_records))
+        self.storage.prefetcher.add(self, Urgency::Later);
     }
 
     /// The bytes of a chunk that a request is waiting for.

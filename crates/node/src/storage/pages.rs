@@ -41,7 +41,7 @@ pub struct StoredPages {
 }
 
 impl StoredPages {
-    /// Reads the layers' indexes. A database that has no pages yet is given an empty database's one.
+    /// Reads the indexes that the record lacks. A database that has no pages yet is given an empty database's one.
     pub(crate) async fn open(
         record: &DatabaseRecord,
         store: Arc<Store>,
@@ -51,6 +51,9 @@ impl StoredPages {
         let open = |&layer: &LayerRef| {
             let (key, store) = (keys::layer(&record.name, layer.id), store.clone());
             async move {
+                if let Some(index) = record.index_of(&layer) {
+                    return Ok((layer, index));
+                }
                 let check = |head: &Bytes| layer.index(head).map_err(Damaged::at(&key));
                 let head = 0..layer.index_bytes.into();
                 Ok::<_, Damaged>((

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use roost_breaks::broken;
 use roost_format::{
-    Changes, CreationMarker, Damage, DatabaseName, DatabaseRecord, LogRecord, PackedPage, Page,
-    PageNo, keys,
+    Changes, CreationMarker, Damage, DatabaseName, DatabaseRecord, Life, LogRecord, PackedPage,
+    Page, PageNo, keys,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
 use rustc_hash::FxHashSet;
@@ -34,7 +34,7 @@ pub(crate) enum Creation {
 
 impl Creation {
     pub fn of(marker: &[u8]) -> Self {
-        if marker == CreationMarker::abandoned() { Self::Abandoned } else { Self::Confirmed }
+        if CreationMarker::says_abandoned(marker) { Self::Abandoned } else { Self::Confirmed }
     }
 }
 
@@ -94,7 +94,12 @@ pub(crate) async fn replay(
 ) -> Result<(), Damage> {
     let (mut pages, mut idempotency_records) = (BTreeMap::new(), IdempotencyIndex::default());
     for (count, logged) in (1..).zip(log) {
-        let commit = logged.commit()?;
+        let commit = logged.commit_under(record.life_key())?;
+        if let Some(life) = &mut record.life
+            && let list @ Some(_) = Life::unused_offs_in(&commit.idempotency_record)
+        {
+            life.unused_offs = list;
+        }
         let applied = Changes::from_bytes(commit.changes).apply(&mut pages);
         record.page_count = applied.map_err(|_| Damage::Malformed)?;
         (record.txid, record.age) = (logged.txid, commit.age);

@@ -23,7 +23,9 @@ pub(crate) async fn fetch_replies(
     let check = |bytes: &Bytes| {
         let read = |place: &ReplyPlace| {
             let key = || keys::layer_at(name, layer, place.range().start);
-            place.block_in(bytes, span.start).map_err(|damage| Damaged { key: key(), damage })
+            layer
+                .block_at(*place, bytes, span.start)
+                .map_err(|damage| Damaged { key: key(), damage })
         };
         places.iter().map(read).collect::<Result<Vec<_>, _>>()
     };

@@ -58,7 +58,7 @@ impl WarmLayers {
 
 impl Storage {
     /// Opens the layers of a record, with no read for those that are warm. Idempotency records that have
-    /// expired by `age` are not read.
+    /// expired by `age` are not read, and nor is a map that the record has.
     pub fn open_layers(
         self: &Arc<Self>,
         account: &Account,
@@ -70,7 +70,15 @@ impl Storage {
             let found = warm.iter().position(|(layer, _)| layer.reference == reference);
             let (found, storage, account) =
                 (found.map(|at| warm.swap_remove(at)), self.clone(), account.clone());
+            let needs_no_head = found.is_none() && !has_live_idempotency_records(&reference, age);
+            let index = needs_no_head.then(|| record.index_of(&reference)).flatten();
             async move {
+                if let Some(index) = index {
+                    return Ok((
+                        Layer::wake_by_map(&storage, &account, reference, index),
+                        Vec::new(),
+                    ));
+                }
                 match found {
                     Some(opened) if has_live_idempotency_records(&reference, age) => Ok(opened),
                     Some((layer, _)) => Ok((layer, Vec::new())),

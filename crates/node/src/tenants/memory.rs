@@ -170,7 +170,7 @@ pub(crate) fn image_bytes(record: &DatabaseRecord) -> usize {
     let index = |layer: &LayerRef| {
         // A key table is charged with the idempotency records.
         let most = record.page_count as usize * INDEX_BYTES_PER_PAGE;
-        let bytes = layer.index_bytes as usize;
+        let bytes = layer.plain_index_bytes() as usize;
         INDEX_GROWTH * if layer.has_key_table() { bytes.min(most) } else { bytes }
     };
     DATABASE_BYTES + pages.chain(record.layers.iter().map(index)).sum::<usize>()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{DatabaseRecord, Format, Life, TermId, keys};
+use roost_format::{TermId, keys};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Ledger;
 use tokio::sync::Mutex;
@@ -46,14 +46,6 @@ impl Backend {
             recovery_logs: RecoveryLogs::default(),
             fleet_sighting: Mutex::default(),
         })
-    }
-
-    /// Brings a record to format 4 if the fleet has that. Only for a swap that begins or ends an epoch.
-    pub(super) fn give_life(&self, record: &mut DatabaseRecord) {
-        if record.life.is_none() && self.cluster.format() >= Format::V4 {
-            let has_plain_past = record.last_txid().0 > 0;
-            record.life = Some(Life { has_plain_past, ..Life::drawn(|| self.tasks.random()) });
-        }
     }
 
     /// Returns once an attempt has lately been made to read the lost segments of a sealed term.

@@ -107,7 +107,7 @@ impl Timeline {
             pages: hottest_first(old, changed, cut.page_count),
             idempotency_records: self.idempotency_blocks(first_inline_block..at_cut.end_block),
             borrowed: Vec::new(),
-            life: old.record.life.clone(),
+            life: at_cut.life(),
         };
         record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));
         marker::make_sure(&writer.backend, &mut record).await;
@@ -156,6 +156,9 @@ impl<'a> Checkpoint<'a> {
             self.gc_intent = Some(gc_intent);
         }
         self.record.layers = self.layers.iter().map(|stock| stock.layer.reference).collect();
+        if let Some(life) = &mut self.record.life {
+            life.keep_maps(self.layers.iter().map(|it| (it.layer.reference.id, &it.layer.index)));
+        }
         let hoard_at =
             |age| self.record.layers.iter().map(|it| hoarded_bytes(it, age)).sum::<u64>();
         let at_wake = self.timeline.age_at_wake();
@@ -287,7 +290,8 @@ impl<'a> Checkpoint<'a> {
             && key_tables::is_worthwhile(&backend.config, &whole);
         let table = if has_table { Some(key_tables::build(tasks, held).await) } else { None };
         let id = LayerId { epoch: record.epoch, number: record.revision };
-        let layer = NewLayer::with_key_table(id, pages, whole.clone(), table)
+        let secret = backend.secret_for_layer(record);
+        let layer = NewLayer::with_key_table(id, secret, pages, whole.clone(), table)
             .in_parts_of(backend.config.part_bytes);
         self.written_blocks = match has_table {
             true => layer.reference.kept_blocks(&layer.bytes).expect("it has just been encoded"),

@@ -220,7 +220,9 @@ fn borrow(
         let (term, epoch) = (found.owner?, found.epoch);
         found.borrowed.push(Borrowed { term, epoch, last: replayed.txid });
     }
-    found.life = found.life.or_else(|| replayed.life.clone());
+    if found.life.is_none() && !broken!(ABorrowerLeavesOutItsKey) {
+        found.life = replayed.life.clone();
+    }
     let (bytes, time) = config.borrow_from;
     let is_slow =
         replayed.inline_bytes().saturating_sub(found.inline_bytes()) >= bytes && reading >= time;

@@ -144,7 +144,7 @@ pub(super) fn mergeable(layers: &[Stock], age: Age, expired: ExpiredReplies) -> 
         has_idempotency_records: has_live_idempotency_records(&stock.layer.reference, age),
     };
     let may_merge = |stock: &&Stock| {
-        !stock.layer.reference.is_slice || stock.layer.stored_bytes() > 2 * stock.live_bytes(age)
+        !stock.layer.reference.is_slice() || stock.layer.stored_bytes() > 2 * stock.live_bytes(age)
     };
     layers.iter().take_while(may_merge).map(size).collect()
 }

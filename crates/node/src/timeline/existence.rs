@@ -8,7 +8,7 @@
 //!
 //! | change | first write | second write |
 //! |---|---|---|
-//! | a deletion | the same record, with a revision that announces it | the void record |
+//! | a deletion | the same record, with an announcement | the void record |
 //! | a name's first use | the first claim | the creation marker |
 //! | a fork, an import, or a use after a deletion | a claim of a void record | the new record, or a commit |
 //!
@@ -64,7 +64,7 @@ pub(super) async fn settle_creation(
     let key = keys::creation_marker(&record.name);
     let mut creation = read_creation(store, why, &record.name).await;
     if creation == Creation::Undecided {
-        let marker = if is_wanted { Bytes::new() } else { CreationMarker::abandoned() };
+        let marker = if is_wanted { Bytes::new() } else { CreationMarker::abandoned(record) };
         creation = match store.write(why, &key, marker.clone(), Condition::Absent).await {
             Written::Lost(Some(first)) => Creation::of(&first.bytes),
             _ => Creation::of(&marker),

@@ -31,6 +31,7 @@ pub(crate) mod deferred;
 mod existence;
 mod gc;
 mod key_tables;
+mod life;
 pub(crate) mod marker;
 pub(crate) mod orphans;
 mod pins;

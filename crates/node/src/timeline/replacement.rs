@@ -6,7 +6,7 @@
 
 use roost_breaks::broken;
 use roost_engine::Cut;
-use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord, Life};
+use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord};
 
 use super::gc::GcIntent;
 use super::key_tables::{BLOCKS_PER_TURN, make_whole};
@@ -94,19 +94,14 @@ impl<'a> NewContents<'a> {
     /// The release that puts these contents in the place of a database's `last` state.
     pub async fn record_after(&self, writer: &Writer, mut last: DatabaseRecord) -> DatabaseRecord {
         let Self { contents, idempotency_record: own, .. } = self;
-        if !last.layers.is_empty() || self.is_deletion && self.existed {
+        if last.has_plain_past() && (!last.layers.is_empty() || self.is_deletion && self.existed) {
             writer.gc.note_replacement(&last.name);
         }
         if self.is_deletion {
             erase_replies(&writer.tasks, &mut last.idempotency_records).await;
             last.idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
         }
-        writer.backend.give_life(&mut last);
-        match &mut last.life {
-            Some(life) if self.is_deletion => *life = Life::drawn(|| writer.tasks.random()),
-            Some(life) => life.key = writer.tasks.secret(),
-            None => {}
-        }
+        writer.backend.renew_life(&mut last, &contents.layers, self.is_deletion);
         // The layers are about to go. A salvage carries over no more than their key tables have.
         last.idempotency_records.iter_mut().for_each(|block| block.replies_at = None);
         last.idempotency_records.push(IdempotencyBlock::pack(std::slice::from_ref(own), last.age));

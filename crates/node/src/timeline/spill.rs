@@ -67,9 +67,9 @@ impl Spill {
             (record.spill()?, std::mem::take(&mut record.idempotency_records));
         let gc_intent = gc.begin(&record.name).await;
         let unnamed = Unnamed { gc_intent: Some(gc_intent.clone()), tasks: tasks.clone() };
-        let mut layer =
-            NewLayer::new(LayerId::drawn(record.epoch, 0), pages, idempotency_records.clone())
-                .in_parts_of(backend.config.part_bytes);
+        let (id, secret) = (LayerId::drawn(record.epoch, 0), backend.secret_for_layer(record));
+        let mut layer = NewLayer::new(id, secret, pages, idempotency_records.clone())
+            .in_parts_of(backend.config.part_bytes);
         loop {
             layer.reference.id = LayerId::drawn(record.epoch, tasks.random());
             if writer.write_layer(&gc_intent, why, &layer).await {

@@ -12,11 +12,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use roost_breaks::broken;
 use roost_engine::Cut;
 use roost_format::{
-    Age, Commit, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, LayerId, LogRecord,
-    MAX_INLINE_BYTES, RequestKey, TxId,
+    Age, Commit, CommitCipher, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, LayerId,
+    Life, LogRecord, MAX_INLINE_BYTES, RequestKey, TxId,
 };
 use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::scheduler::Account;
@@ -41,6 +43,8 @@ pub(crate) struct Timeline {
     pub marked: CancellationToken,
     /// The expired replies in its layers when a sleep was last put off to merge them away.
     pub(super) hoard_at_last_merge: AtomicU64,
+    /// From format 4 on.
+    cipher: Option<CommitCipher>,
     state: Mutex<State>,
     woke: Instant,
     age_at_wake: Age,
@@ -55,6 +59,8 @@ struct State {
     backlog: Backlog,
     /// As of the last time that replies were expired.
     stored_reply_bytes: u64,
+    /// What [`Life::unused_offs`] would be after the last commit.
+    unused_offs: Option<Bytes>,
 }
 
 /// The database's record as this term last wrote it.
@@ -107,6 +113,16 @@ pub(super) struct AtCut {
     /// The first block of idempotency records that came after the cut.
     pub end_block: u32,
     pub footprint: Footprint,
+    unused_offs: Option<Bytes>,
+}
+
+impl AtCut {
+    /// The base's, with what the commits since have changed in it.
+    pub fn life(&self) -> Option<Life> {
+        let mut life = self.base.image.record.life.clone()?;
+        life.unused_offs = self.unused_offs.clone();
+        Some(life)
+    }
 }
 
 /// A checkpoint that is in the bucket, and that the timeline has yet to be [rebased](Timeline::rebase) on.
@@ -157,6 +173,9 @@ impl Timeline {
 
         let DatabaseRecord { epoch, txid, age, .. } = record;
         let stored_reply_bytes = stored_reply_bytes(&record, age);
+        let cipher = (record.life_key().filter(|_| !broken!(CommitsAreNotEncrypted)))
+            .map(|key| CommitCipher::new(key, epoch, storage.tasks.random()));
+        let unused_offs = record.life.as_ref().and_then(|life| life.unused_offs.clone());
         let image = Image::new(storage, record, layers, Vec::new());
         Self {
             account,
@@ -164,6 +183,7 @@ impl Timeline {
             gate: Arc::new(Gate::new(txid)),
             marked: CancellationToken::new(),
             hoard_at_last_merge: AtomicU64::new(0),
+            cipher,
             state: Mutex::new(State {
                 base: Base {
                     revision: image.record.revision,
@@ -182,6 +202,7 @@ impl Timeline {
                     has_borrowed,
                 },
                 stored_reply_bytes,
+                unused_offs,
             }),
             woke: now,
             age_at_wake: age,
@@ -215,6 +236,15 @@ impl Timeline {
         self.age_at_wake
     }
 
+    pub fn has_life(&self) -> bool {
+        self.state.lock().base.image.record.life.is_some()
+    }
+
+    /// The list of the callers that have left foreign keys off, if the database's life keeps that.
+    pub fn unused_offs(&self) -> Option<Bytes> {
+        self.state.lock().unused_offs.clone()
+    }
+
     pub fn backlog(&self) -> Backlog {
         self.state.lock().backlog
     }
@@ -236,7 +266,8 @@ impl Timeline {
     pub(super) fn cut(&self, cut: impl FnOnce() -> Cut) -> (Cut, AtCut) {
         let mut state = self.state.lock();
         let (cut, end_block) = (cut(), state.replies.close_block());
-        (cut, AtCut { base: state.base.clone(), end_block, footprint: state.footprint() })
+        let (base, unused_offs) = (state.base.clone(), state.unused_offs.clone());
+        (cut, AtCut { base, end_block, footprint: state.footprint(), unused_offs })
     }
 
     pub fn rebase(&self, next: NextBase, now: Instant) {
@@ -326,12 +357,18 @@ impl Append<'_> {
 
     /// Hands a commit to the log. The timeline's gate opens for `txid` once that is durable.
     pub fn push(&mut self, writer: &Writer, txid: TxId, commit: &Commit) {
-        let Self { timeline: Timeline { account, epoch, gate, .. }, state } = self;
+        let Self { timeline: Timeline { account, epoch, gate, cipher, .. }, state } = self;
         let Commit { age, idempotency_record, changes } = commit;
         state.backlog.uncheckpointed_bytes +=
             (changes.len() + idempotency_record.reply.len()) as u64;
         state.replies.insert(idempotency_record.clone(), *age);
-        let record = LogRecord::new(account.database.clone(), *epoch, txid, commit);
+        if state.base.image.record.life.is_some()
+            && let list @ Some(_) = Life::unused_offs_in(idempotency_record)
+        {
+            state.unused_offs = list;
+        }
+        let record =
+            LogRecord::under(cipher.as_ref(), account.database.clone(), *epoch, txid, commit);
         state.backlog.logged_bytes += record.stored_bytes() as u64;
         writer.wal.append(account, record, gate.clone());
     }

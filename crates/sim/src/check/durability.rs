@@ -8,6 +8,7 @@ use roost_format::{DatabaseName, Epoch, TxId};
 use roost_layout as layout;
 
 use super::ledger::{Change, Ledger};
+use super::lives::Lives;
 use super::{Finding, require};
 use crate::clients::sql::{Reply, State};
 
@@ -23,6 +24,7 @@ impl Durability {
     pub fn note(
         &mut self,
         ledger: &Ledger,
+        lives: &Lives,
         key: &str,
         change: &Change<'_>,
         bytes: &Bytes,
@@ -41,7 +43,7 @@ impl Durability {
                     None => return Err(format!("{key} has a pointer to nothing: {record:?}")),
                 }
             }
-            let commit = record.commit().expect("a node writes intact commits");
+            let commit = lives.read(&record)?;
             if commit.idempotency_record.refusal().is_none()
                 && let Reply { state: Some((state, _)), error: None, .. } =
                     Reply::parse(&commit.idempotency_record.reply)

@@ -5,6 +5,7 @@ mod fencing;
 mod garbage;
 pub(crate) mod history;
 mod ledger;
+mod lives;
 mod moments;
 pub(crate) mod orders;
 mod rules;
@@ -22,6 +23,7 @@ use roost_layout as layout;
 use self::durability::Durability;
 use self::fencing::Fencing;
 use self::ledger::{Change, Ledger};
+use self::lives::Lives;
 pub use self::moments::Moment;
 use crate::Sim;
 use crate::clients::State;
@@ -46,6 +48,7 @@ struct Books {
     is_stopped: bool,
     ledger: Ledger,
     durability: Durability,
+    lives: Lives,
     fencing: Fencing,
     awaited: Vec<(Moment, oneshot::Sender<Machine>)>,
 }
@@ -147,8 +150,10 @@ impl Audit {
         for (rule, check) in rules::RULES {
             sim.uphold(rule, check(&books.ledger, &change));
         }
-        let finding = books.durability.note(&books.ledger, key, &change, bytes);
-        sim.uphold("a pointer comes after what it points to", finding);
+        let finding = books.lives.note(&books.ledger, &change);
+        sim.uphold("a life's keys cover all of its data, and go with a replacement", finding);
+        let finding = books.durability.note(&books.ledger, &books.lives, key, &change, bytes);
+        sim.uphold("a commit comes after what it points to, and is under its epoch's key", finding);
         books.fencing.note(&books.ledger, &change, sim.now());
         let may_lose = matches!(change, Change::Database(_) | Change::Term(_))
             || matches!(change, Change::Deletion(key) if layout::selects(layout::OVERFLOW, key));

@@ -30,6 +30,8 @@ pub enum Moment {
     Borrowed,
     /// And if its predecessor had done so too, and had made commits of its own.
     BorrowedTwice,
+    /// A claim gives a life to a database that has data of an earlier format.
+    Upgraded,
     /// A claim by a sweep.
     Settled,
     /// A claim or a replacement whose record would have been too large, and names a new layer.
@@ -117,6 +119,7 @@ fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
         (Moment::Inherited, is_claim && is_held && new.last_txid() > old.txid),
         (Moment::Borrowed, is_claim && !new.borrowed.is_empty()),
         (Moment::BorrowedTwice, is_claim && new.borrowed.len() > 1),
+        (Moment::Upgraded, old.life.is_none() && new.life.is_some() && new.last_txid().0 > 0),
         (Moment::Settled, is_claim && !is_held),
         (Moment::Spilled, is_claim && top.is_some()),
         (Moment::LayerInParts, top.is_some_and(|layer| layer.parts().count() > 1)),

@@ -7,6 +7,7 @@ use roost_sim::clients::Effect;
 use roost_sim::world::{Machine, Verb};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, play, seconds};
+use crate::upgrade::of_format_4;
 
 const NODE: Machine = Machine(0);
 const COLD_PAGES: &str = "roost_cold_pages_total";
@@ -67,6 +68,20 @@ fn the_disk_keeps_what_a_sleep_wrote_for_the_next_wake_and_the_next_process() {
             stage.sim.sleep(seconds(10)).await;
             restart(&stage).await;
         }
+    });
+}
+
+#[test]
+fn with_its_map_in_the_record_a_layer_that_is_on_the_disk_costs_a_wake_no_read() {
+    play(1, of_format_4(small()), async |stage| {
+        put_to_sleep(&stage, 1).await;
+        // Until the idempotency records beside its pages have expired.
+        for _ in 0..180 {
+            stage.run(0, &["CREATE TABLE passing(x)", "DROP TABLE passing"]).await;
+            stage.sim.sleep(seconds(4)).await;
+        }
+        stage.until_asleep(0).await;
+        assert_eq!(layer_reads(&stage, stage.run(0, &[SCAN])).await, 0);
     });
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::bundle::Index;
-use roost_format::{DatabaseRecord, Epoch, LayerId, Stored, keys};
+use roost_format::{DatabaseRecord, Epoch, Format, LayerId, Secret, Stored, keys};
 use roost_layout as layout;
 use roost_node::{Account, Config, Inspector};
 use roost_sim::check::Moment;
@@ -15,6 +15,7 @@ use serde_json::json;
 
 use crate::damage::{FLIP_FIRST, FLIP_LABEL_AND_INDEX, REMOVE, flip_commit_of};
 use crate::stage::{Stage, config, name, pipeline, play, play_seeds, seconds};
+use crate::upgrade::of_format_4;
 
 const GONE_WITHIN: Duration = Duration::from_secs(15 * 60);
 const SECRET: &str = "a-secret-of-the-deleted";
@@ -41,26 +42,44 @@ async fn delete(stage: &Stage) {
     stage.call(stage.running()[0], delete).await.unwrap();
 }
 
-/// All that an object holds, unpacked.
-fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
+/// Every key of encryption that is in the bucket.
+fn secrets(stage: &Stage) -> Vec<Secret> {
+    let secrets_in = |key: &String| layout::secrets_in(key, &stage.bucket.bytes(key));
+    stage.bucket.keys(layout::RECORDS).iter().flat_map(secrets_in).collect()
+}
+
+/// All that an object holds, unpacked, as far as any of `secrets` decrypts it.
+fn contents(stage: &Stage, key: &str, secrets: &[Secret]) -> Vec<Bytes> {
+    let stored = stage.bucket.bytes(key);
+    if layout::selects(layout::LAYERS, key)
+        && !layout::is_plain_layer(&stored)
+        && !secrets.iter().any(|secret| layout::decrypts(secret, &stored))
+        && stage.config.format >= Format::V4
+    {
+        return Vec::new();
+    }
     // A layer belongs to one database, and cannot be read without the record that named it.
     // Only the doomed database makes commits that overflow.
     if layout::selects(&keys::layers(&name(DOOMED)), key) || layout::selects(layout::OVERFLOW, key)
     {
         return vec![SECRET.into()];
     }
-    layout::unpacked(key, stage.bucket.bytes(key).into())
+    layout::unpacked(key, stored.into(), secrets)
 }
 
 fn has_the_secret(stage: &Stage, key: &str) -> bool {
+    tells_with(stage, key, &secrets(stage))
+}
+
+fn tells_with(stage: &Stage, key: &str, secrets: &[Secret]) -> bool {
     let tells = |bytes: &Bytes| bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
-    contents(stage, key).iter().any(tells)
+    contents(stage, key, secrets).iter().any(tells)
 }
 
 /// The kinds of object in which the secret can be found.
 fn hiding_places(stage: &Stage) -> Vec<String> {
-    let mut keys = stage.bucket.keys("");
-    keys.retain(|key| has_the_secret(stage, key));
+    let (mut keys, secrets) = (stage.bucket.keys(""), secrets(stage));
+    keys.retain(|key| tells_with(stage, key, &secrets));
     let mut kinds: Vec<_> =
         keys.iter().map(|key| layout::kind_of(key).unwrap_or(key).into()).collect();
     kinds.dedup();
@@ -84,6 +103,43 @@ async fn expect_it_to_go(stage: &Stage) {
 
 fn wakeful() -> Config {
     Config { sleep_after: Duration::MAX, cache_bytes: 32 << 20, slice_bytes: 1 << 20, ..config() }
+}
+
+/// For the stories of data that has no key, and goes only when its bytes do.
+fn plain() -> Config {
+    Config { format: Format::V3, ..wakeful() }
+}
+
+#[test]
+fn in_format_4_no_key_in_the_bucket_decrypts_anything_once_a_deletion_is_answered() {
+    play(1, of_format_4(wakeful()), async |stage| {
+        spread_the_secret(&stage).await;
+        let _no_deletes =
+            stage.bucket.inject(None, BucketFault::Errors(Requests::Deletes, Refuser::Policy));
+        delete(&stage).await;
+        assert_eq!(hiding_places(&stage), [""; 0]);
+        stage.sim.sleep(seconds(30)).await;
+        assert_eq!(stage.bucket.keys(layout::SEARCHES), [""; 0]);
+        stage.read_back(DATABASES).await;
+    });
+}
+
+#[test]
+fn what_a_database_wrote_before_an_upgrade_is_still_searched_for_after_its_deletion() {
+    play_seeds(1, 0, of_format_4(wakeful()), async |stage| {
+        stage.begin_in_format_3(1).await;
+        spread_the_secret(&stage).await;
+        let layer = stage.bucket.keys(&keys::layers(&name(DOOMED))).remove(0);
+        let (bytes, others) = (stage.bucket.bytes(&layer), crowd_the_bucket(&stage));
+        stage.upgrade().await;
+        stage.until_asleep(DOOMED).await;
+        delete(&stage).await;
+        assert!(stage.has_life(DOOMED));
+        stage.sim.sleep(seconds(500)).await;
+        stage.bucket.land_late(&layer, bytes);
+        stage.sim.sleep(GONE_WITHIN - seconds(500)).await;
+        assert!(stage.bucket.keys(layout::LAYERS) == others, "the late layer stays");
+    });
 }
 
 #[test]
@@ -128,6 +184,7 @@ async fn delete_before_a_late_copy(stage: &Stage, late: Duration) {
     stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
     let layer = stage.bucket.keys(layout::LAYERS).remove(0);
     let bytes = stage.bucket.bytes(&layer);
+    assert!(has_the_secret(stage, &layer));
     delete(stage).await;
     stage.sim.sleep(late).await;
     stage.bucket.land_late(&layer, bytes);
@@ -159,7 +216,7 @@ fn a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended() {
 #[test]
 #[should_panic(expected = "the late layer outlasts")]
 fn a_layer_that_lands_just_after_a_search_still_goes_in_time() {
-    play_seeds(1, 1, wakeful(), async |stage| {
+    play_seeds(1, 1, plain(), async |stage| {
         let (others, late) = (crowd_the_bucket(&stage), seconds(14 * 60));
         tell(&stage, 300).await;
         stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
@@ -170,6 +227,15 @@ fn a_layer_that_lands_just_after_a_search_still_goes_in_time() {
         stage.bucket.land_late(&layer, bytes);
         stage.sim.sleep(GONE_WITHIN - late).await;
         assert!(stage.bucket.keys(layout::LAYERS) == others, "the late layer outlasts its time");
+    });
+}
+
+#[test]
+fn in_format_4_no_key_in_the_bucket_decrypts_a_layer_that_lands_late() {
+    play_seeds(1, 1, of_format_4(wakeful()), async |stage| {
+        delete_before_a_late_copy(&stage, seconds(14 * 60)).await;
+        assert_eq!(stage.bucket.keys(layout::LAYERS).len(), 1);
+        assert_eq!(hiding_places(&stage), [""; 0]);
     });
 }
 
@@ -220,7 +286,7 @@ fn refused_deletes_are_made_up_for_as_soon_in_a_large_bucket() {
 #[test]
 fn a_late_layer_goes_as_soon_from_a_large_bucket_whenever_the_node_that_deleted_it_ends() {
     for lives in [0, 60] {
-        play(1, wakeful(), move |stage| async move {
+        play(1, plain(), move |stage| async move {
             tell(&stage, 300).await;
             stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
             let layer = stage.bucket.keys(layout::LAYERS).remove(0);
@@ -300,13 +366,15 @@ fn deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged() {
     });
 }
 
-/// Ends the node that has deleted the database. Returns the first object under `prefix` that has the secret.
+/// Ends the node that has deleted the database. Returns the first object under `prefix` that has the
+/// secret, if only under a key that is gone.
 async fn delete_and_crash(stage: &Stage, prefix: &str) -> String {
     spread_the_secret(stage).await;
+    let secrets = secrets(stage);
     delete(stage).await;
     stage.crash(stage.running()[0]);
     stage.sim.sleep(seconds(1)).await;
-    stage.bucket.keys(prefix).into_iter().find(|key| has_the_secret(stage, key)).unwrap()
+    stage.bucket.keys(prefix).into_iter().find(|key| tells_with(stage, key, &secrets)).unwrap()
 }
 
 #[test]
@@ -328,7 +396,7 @@ fn deleted_data_leaves_a_pack_whose_label_is_damaged() {
 #[test]
 #[should_panic(expected = "the deleted rows stay in a damaged pack")]
 fn deleted_data_leaves_a_pack_that_is_damaged() {
-    play_seeds(1, 1, wakeful(), async |stage| {
+    play_seeds(1, 1, plain(), async |stage| {
         let key = delete_and_crash(&stage, layout::PACKS).await;
         stage.bucket.tamper(&key, FLIP_LABEL_AND_INDEX);
         let damaged = stage.bucket.bytes(&key);
@@ -336,6 +404,20 @@ fn deleted_data_leaves_a_pack_that_is_damaged() {
         stage.sim.sleep(GONE_WITHIN).await;
         let stays = !stage.bucket.keys(&key).is_empty() && stage.bucket.bytes(&key) == damaged;
         assert!(!stays, "the deleted rows stay in a damaged pack");
+    });
+}
+
+#[test]
+fn in_format_4_no_key_in_the_bucket_decrypts_what_stays_in_a_damaged_pack() {
+    play_seeds(1, 1, of_format_4(wakeful()), async |stage| {
+        let key = delete_and_crash(&stage, layout::PACKS).await;
+        let intact = stage.bucket.bytes(&key);
+        stage.bucket.tamper(&key, FLIP_LABEL_AND_INDEX);
+        stage.grow(1).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        stage.bucket.restore(&key, intact);
+        assert_eq!(hiding_places(&stage), [""; 0]);
+        stage.read_back(DATABASES).await;
     });
 }
 
@@ -349,7 +431,8 @@ fn deleted_data_leaves_the_segments_beside_a_pack_that_is_lost() {
             stage.grow(1).await;
             stage.sim.sleep(GONE_WITHIN).await;
             stage.bucket.restore(&key, intact);
-            assert_eq!(hiding_places(&stage), [layout::PACKS]);
+            let left = Vec::from_iter((stage.config.format < Format::V4).then_some(layout::PACKS));
+            assert_eq!(hiding_places(&stage), left);
             stage.read_back(DATABASES).await;
         });
     }
@@ -514,12 +597,13 @@ fn a_reader_whose_commits_are_erased_under_it_reads_the_record_again() {
 }
 
 /// An idle log comes round only twice in that time.
-fn refuse_a_cell_in_each_round(time: Duration) {
-    play_seeds(1, 1, wakeful(), move |stage| async move {
+fn refuse_a_cell_in_each_round(config: Config, time: Duration) {
+    play_seeds(1, 1, config, move |stage| async move {
         tell(&stage, 1).await;
+        let secrets = secrets(&stage);
         delete(&stage).await;
         let mut cells = stage.bucket.keys(layout::LOG);
-        cells.retain(|key| has_the_secret(&stage, key));
+        cells.retain(|key| tells_with(&stage, key, &secrets));
         let cell = &*cells.swap_remove(0).leak();
         let log = stage.bucket.keys(layout::LOG);
         let before = &log[log.iter().position(|key| key == cell).unwrap() - 1];
@@ -543,12 +627,17 @@ fn refuse_a_cell_in_each_round(time: Duration) {
 
 #[test]
 fn deleted_data_leaves_a_cell_whose_next_segments_are_refused() {
-    refuse_a_cell_in_each_round(seconds(3));
+    refuse_a_cell_in_each_round(wakeful(), seconds(3));
 }
 
 /// A known issue.
 #[test]
 #[should_panic(expected = "deleted data stays")]
 fn deleted_data_leaves_a_cell_that_is_refused_for_a_minute_in_each_round() {
-    refuse_a_cell_in_each_round(seconds(60));
+    refuse_a_cell_in_each_round(plain(), seconds(60));
+}
+
+#[test]
+fn in_format_4_no_key_in_the_bucket_decrypts_a_cell_that_is_refused_for_a_minute_in_each_round() {
+    refuse_a_cell_in_each_round(of_format_4(wakeful()), seconds(60));
 }

@@ -4,6 +4,7 @@ use roost_node::{Caller, Config, Request, Subject};
 
 use crate::repeats::{NEW, batch, told};
 use crate::stage::{Stage, config, name, play, seconds, sleepy};
+use crate::upgrade::of_format_4;
 
 const OFF: &str = "PRAGMA foreign_keys = OFF";
 const ON: &str = "PRAGMA foreign_keys = ON";
@@ -136,6 +137,28 @@ fn an_unused_off_costs_few_commits_and_outlasts_its_record() {
             stage.sim.sleep(seconds(20)).await;
             stage.must(&["SELECT * FROM parent"]).await;
         }
+        assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
+    });
+}
+
+#[test]
+fn an_unused_off_outlasts_an_upgrade_and_is_then_kept_with_no_renewals() {
+    play(0, of_format_4(config()), async |stage| {
+        stage.begin_in_format_3(2).await;
+        stage.make_family("CASCADE").await;
+        stage.must(&[OFF]).await;
+        stage.upgrade().await;
+        stage.until_asleep(0).await;
+        assert_eq!(stage.tells("another", &[NEW_PARENT]).await, "ok");
+        stage.sim.sleep(seconds(2)).await;
+        let before = stage.txid().await;
+        for _ in 0..40 {
+            stage.sim.sleep(seconds(20)).await;
+            assert_eq!(stage.tells("another", &[NEW_PARENT]).await, "ok");
+        }
+        assert_eq!(stage.txid().await, before + 40);
+        stage.replace_the_owner(0).await;
+        stage.until_asleep(0).await;
         assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
     });
 }

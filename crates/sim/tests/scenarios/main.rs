@@ -49,4 +49,5 @@ mod successors;
 mod sweeps;
 mod tenants;
 mod transfers;
+mod upgrade;
 mod zones;

@@ -122,7 +122,7 @@ impl Snapshot {
     ) -> Result<Self, Failure> {
         let name = &account.database;
         let record = match ask(frontend, account, AdminOp::Snapshot).await? {
-            Answer::Snapshot(record) => record,
+            Answer::Snapshot(record) => *record,
             other => return Err(refused(name, &other)),
         };
         let file_bytes = record.page_count as usize * PAGE_BYTES;

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use futures::future::{Either, select};
 use futures::stream::BoxStream;
 use roost_format::{
-    DatabaseRecord, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
+    DatabaseRecord, Format, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
 };
 use roost_protocol::scheduler::Account;
 
@@ -132,7 +132,7 @@ impl<'a> Stage<'a> {
             for (page, number) in stretch.into_iter().zip(&mut numbers) {
                 if bytes >= slice_bytes {
                     let mut layer = self.write_layer(std::mem::take(&mut slice)).await?;
-                    layer.is_slice = true;
+                    layer.mark_as_slice();
                     record.layers.insert(0, layer);
                     bytes = 0;
                 }
@@ -162,7 +162,9 @@ impl<'a> Stage<'a> {
         }
         let Frontend { store, tasks, config, .. } = &**self.frontend;
         self.next.number += 1;
-        let layer = NewLayer::new(self.next, pages, Vec::new()).in_parts_of(config.part_bytes);
+        let secret = (self.frontend.service.cluster.format() >= Format::V4).then(|| tasks.secret());
+        let layer =
+            NewLayer::new(self.next, secret, pages, Vec::new()).in_parts_of(config.part_bytes);
         let limit = config.patience + TIME_PER_MIB * (layer.bytes.len() >> 20) as u32;
         let earlier = self.unoffered.len();
         self.unoffered

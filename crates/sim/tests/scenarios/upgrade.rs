@@ -1,0 +1,120 @@
+//! A fleet of format 3 moves to format 4 under load.
+
+use futures::future::join;
+use roost_format::{Damage, Format, keys};
+use roost_layout as layout;
+use roost_node::{Config, Upgrade};
+use roost_sim::check::Moment;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::{BucketFault, Machine, Requests};
+
+use crate::stage::{ROW, Stage, config, name, play, seconds};
+
+const BUSY: usize = 12;
+const SLEEPER: usize = BUSY;
+const LARGE: Effect = Effect::Blob { bytes: 300_000 };
+
+pub fn of_format_4(config: Config) -> Config {
+    Config { format: Format::V4, ..config }
+}
+
+impl Stage {
+    /// For a stage with no nodes yet. They could serve format 4, and their fleet has not been upgraded.
+    pub async fn begin_in_format_3(&self, nodes: usize) {
+        self.create_in(Format::V3);
+        self.grow(nodes).await;
+    }
+
+    pub fn has_life(&self, database: usize) -> bool {
+        self.audit.record(&name(database)).unwrap().life.is_some()
+    }
+}
+
+#[test]
+fn nodes_are_replaced_one_at_a_time_and_then_every_busy_database_changes_and_no_sleeper() {
+    play(0, of_format_4(Config { sleep_after: seconds(20), ..config() }), async |stage| {
+        let machines = [0, 1, 2].map(Machine);
+        for machine in machines {
+            stage.start_with(machine, Config { format: Format::V3, ..stage.config.clone() });
+        }
+        stage.until(|| stage.has_settled()).await;
+        for database in [0, SLEEPER] {
+            stage.write(database, LARGE).await;
+            stage.until_asleep(database).await;
+        }
+        let sleeper = || stage.bucket.bytes(&keys::database(&name(SLEEPER)));
+        let asleep = sleeper();
+
+        let deploy = async {
+            for machine in machines {
+                assert!(matches!(stage.upgrade().await, Upgrade::HeldUpBy(_)));
+                stage.drain(machine).await;
+                stage.crash(machine);
+                stage.start(machine);
+                stage.until(|| stage.has_settled()).await;
+            }
+            assert!(!(0..BUSY).any(|database| stage.has_life(database)));
+            assert_eq!(stage.upgrade().await, Upgrade::Done(Format::V4));
+        };
+        let (longest, ()) =
+            join(stage.keep_writing(BUSY, seconds(90), Manner::DOGGED), deploy).await;
+        assert!(longest < seconds(3), "a write waited for {longest:?}");
+        assert!((0..BUSY).all(|database| stage.has_life(database)));
+        assert!(sleeper() == asleep, "a sleeper was rewritten");
+
+        stage.write(SLEEPER, ROW).await;
+        assert!(stage.has_life(SLEEPER));
+        machines.into_iter().for_each(|machine| stage.crash(machine));
+        stage.grow(1).await;
+        stage.read_back(BUSY + 1).await;
+    });
+}
+
+#[test]
+fn a_node_without_the_switch_refuses_a_fleet_of_format_4() {
+    play(0, Config { format: Format::V3, ..config() }, async |stage| {
+        stage.create_in(Format::V4);
+        let refusal = stage.refusal_to_start().await.unwrap();
+        assert_eq!((refusal.key.as_str(), refusal.damage), (keys::FLEET, Damage::Newer(4)));
+    });
+}
+
+#[test]
+fn a_node_that_has_not_noticed_the_upgrade_takes_over_from_one_that_has() {
+    play(0, of_format_4(config()), async |stage| {
+        stage.begin_in_format_3(2).await;
+        stage.write(0, ROW).await;
+        let (owner, unaware) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
+        let _blind =
+            stage.bucket.inject(Some(unaware), BucketFault::Hang(Requests::Under(layout::FLEET)));
+        stage.upgrade().await;
+        stage.keep_writing(1, seconds(20), Manner::DOGGED).await;
+        assert!(stage.has_life(0));
+        stage.crash(owner);
+        stage.write(0, LARGE).await;
+        stage.until_asleep(0).await;
+        assert!(stage.audit.record(&name(0)).unwrap().layers[0].secret().is_some());
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn a_claim_borrows_plain_commits_and_the_next_replays_those_and_encrypted_ones() {
+    let borrowing = Config { borrow_from: Default::default(), ..config() };
+    play(0, of_format_4(borrowing), async |stage| {
+        stage.begin_in_format_3(1).await;
+        let no_layers =
+            stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::LAYERS)));
+        stage.write(0, LARGE).await;
+        for _ in 0..2 {
+            stage.crash(stage.owner(0));
+            stage.upgrade().await;
+            stage.grow(1).await;
+            stage.write(0, ROW).await;
+        }
+        assert_eq!([Moment::Upgraded, Moment::BorrowedTwice].map(|it| stage.times(it)), [1, 1]);
+        drop(no_layers);
+        stage.until_asleep(0).await;
+        stage.read_back(1).await;
+    });
+}
