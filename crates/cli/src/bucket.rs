@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use roost_host::{CloudBucket, Handles, Location};
 use roost_node::Inspector;
 use roost_node::world::{
-    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime,
+    BoxFuture, Bucket, BucketError, Condition, Listed, Object, Progress, Put, Runtime,
 };
 use tokio::time::{Instant, sleep};
 
@@ -203,14 +203,16 @@ impl Bucket for Watched {
         })
     }
 
-    fn list_page(
+    fn list_objects(
         &self,
         runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
-    ) -> Answer<Vec<String>> {
-        self.watch(self.inner.list_page(runtime, prefix, after, limit), |keys| keys.as_ref().err())
+    ) -> Answer<Vec<Listed>> {
+        self.watch(self.inner.list_objects(runtime, prefix, after, limit), |keys| {
+            keys.as_ref().err()
+        })
     }
 
     fn bypass_caches(&self) {

@@ -74,7 +74,7 @@ mod tests {
     use futures::future::{pending, ready};
     use roost_format::{FleetRecord, Stored};
     use roost_node::world::{
-        BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
+        BoxFuture, Bucket, BucketError, Condition, Listed, Object, Progress, Put, Runtime, Version,
     };
 
     use super::*;
@@ -99,7 +99,7 @@ mod tests {
                 return pending().boxed();
             }
             let bytes = FleetRecord { secret: [0; 32], format: Format::V2 }.encode();
-            ready(Ok(Some(Object { bytes, version: version() }))).boxed()
+            ready(Ok(Some(Object::undated(bytes, version())))).boxed()
         }
 
         fn put(&self, _: Runtime, _: &str, _: Bytes, _: Condition) -> BoxFuture<'static, Put> {
@@ -107,7 +107,13 @@ mod tests {
             (self.put)()
         }
 
-        fn list_page(&self, _: Runtime, _: &str, _: Option<&str>, _: usize) -> Answer<Vec<String>> {
+        fn list_objects(
+            &self,
+            _: Runtime,
+            _: &str,
+            _: Option<&str>,
+            _: usize,
+        ) -> Answer<Vec<Listed>> {
             ready(Ok(Vec::new())).boxed()
         }
 

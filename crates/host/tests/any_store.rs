@@ -148,6 +148,19 @@ async fn fleets_under_different_prefixes_list_and_delete_only_their_own_keys() {
 }
 
 #[tokio::test]
+async fn a_listing_gives_the_same_size_date_and_version_as_a_read() {
+    let store = Store::new().await;
+    let bucket = store.under("");
+    create(&bucket, "terms/a", "seven b").await;
+    let read = bucket.get(LANE, "terms/a", Some(0..1)).await.unwrap().unwrap();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap();
+    assert!(read.date.unwrap().abs_diff(now) < Duration::from_secs(900), "{read:?}");
+    let listed = bucket.list_objects(LANE, "terms/", None, 1).await.unwrap().remove(0);
+    assert_eq!((listed.key.as_str(), listed.size, listed.date), ("terms/a", 7, read.date));
+    assert_eq!(listed.version, Some(read.version).filter(|_| !store.url.starts_with("gs:")));
+}
+
+#[tokio::test]
 async fn a_listing_of_several_pages_is_whole_and_a_thousand_keys_go_at_once() {
     let store = Store::new().await;
     let bucket = store.under("");

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roost_host::{ProbeError, probe};
 use roost_node::world::{
-    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
+    BoxFuture, Bucket, BucketError, Condition, Listed, Object, Progress, Put, Runtime, Version,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,7 +60,7 @@ impl Store {
             return Put::Lost;
         }
         let version = Version(format!("{bytes:?}"));
-        state.objects.insert(key.to_owned(), Object { bytes, version: version.clone() });
+        state.objects.insert(key.to_owned(), Object::undated(bytes, version.clone()));
         Put::Won(version)
     }
 }
@@ -110,7 +110,7 @@ impl Bucket for Store {
         Box::pin(ready(Ok(())))
     }
 
-    fn list_page(&self, _: Runtime, _: &str, _: Option<&str>, _: usize) -> Answer<Vec<String>> {
+    fn list_objects(&self, _: Runtime, _: &str, _: Option<&str>, _: usize) -> Answer<Vec<Listed>> {
         unreachable!("the probe lists nothing")
     }
 }

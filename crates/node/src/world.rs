@@ -111,14 +111,26 @@ pub trait Bucket: Send + Sync {
         when: Condition,
     ) -> BoxFuture<'static, Put>;
 
-    /// The first `limit` keys under `prefix` (which ends in `/`) that sort after `after`, in order.
+    /// The first `limit` objects under `prefix` (which ends in `/`) whose keys sort after `after`, in order.
+    fn list_objects(
+        &self,
+        runtime: Runtime,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>>;
+
+    /// The same, with only their keys.
     fn list_page(
         &self,
         runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
-    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>>;
+    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
+        let listing = self.list_objects(runtime, prefix, after, limit);
+        Box::pin(async { listing.await.map(Listed::keys) })
+    }
 
     /// All such keys. It is not for a prefix that may hold millions.
     fn list(
@@ -178,14 +190,44 @@ impl Progress {
 pub struct Object {
     pub bytes: Bytes,
     pub version: Version,
+    /// When it was written, since 1970, by the store's own clock and to the second. `None` if the store
+    /// does not say, or if the object was not read from it.
+    pub date: Option<Duration>,
 }
 
 impl Object {
+    /// One that is known without a read, such as by having written it.
+    pub fn undated(bytes: Bytes, version: Version) -> Self {
+        Self { bytes, version, date: None }
+    }
+
     /// What [`Bucket::get`] gives for this object and `range`.
     pub fn cut(&self, range: Option<Range<u64>>) -> Self {
         let Range { start, end } = range.unwrap_or(0..u64::MAX);
         let [start, end] = [start, end].map(|offset| offset.min(self.bytes.len() as u64) as usize);
-        Self { bytes: self.bytes.slice(start..end), version: self.version.clone() }
+        Self { bytes: self.bytes.slice(start..end), version: self.version.clone(), date: self.date }
+    }
+}
+
+/// What a listing says of one object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub key: String,
+    pub size: u64,
+    /// The same as [`Object::date`].
+    pub date: Option<Duration>,
+    /// The same as [`Object::version`]. Google's listings have none.
+    pub version: Option<Version>,
+}
+
+impl Listed {
+    pub fn of(key: &str, object: &Object) -> Self {
+        let (size, version) = (object.bytes.len() as u64, Some(object.version.clone()));
+        Self { key: key.to_owned(), size, date: object.date, version }
+    }
+
+    pub fn keys(listing: Vec<Self>) -> Vec<String> {
+        listing.into_iter().map(|listed| listed.key).collect()
     }
 }
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_node::world::{self, BoxFuture, BucketError, Condition, Object, Put, Runtime, Version};
+use roost_node::world::{
+    self, BoxFuture, BucketError, Condition, Listed, Object, Put, Runtime, Version,
+};
 use roost_sim::Sim;
 
 const LATENCY: Duration = Duration::from_millis(50);
@@ -40,7 +42,7 @@ impl Bucket {
 }
 
 fn object(bytes: &Bytes) -> Object {
-    Object { bytes: bytes.clone(), version: Version(xxhash_rust::xxh3::xxh3_64(bytes).to_string()) }
+    Object::undated(bytes.clone(), Version(xxhash_rust::xxh3::xxh3_64(bytes).to_string()))
 }
 
 impl world::Bucket for Bucket {
@@ -64,15 +66,18 @@ impl world::Bucket for Bucket {
         })
     }
 
-    fn list_page(
+    fn list_objects(
         &self,
         _: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
-    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
+    ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
         let is_listed = |key: &&String| key.starts_with(prefix) && Some(key.as_str()) > after;
-        self.answer(|objects| Ok(objects.keys().filter(is_listed).take(limit).cloned().collect()))
+        self.answer(|objects| {
+            let keys = objects.keys().filter(is_listed).take(limit);
+            Ok(keys.map(|key| Listed::of(key, &object(&objects[key]))).collect())
+        })
     }
 
     fn delete(&self, _: Runtime, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {

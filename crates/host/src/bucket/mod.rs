@@ -15,6 +15,7 @@ mod vetting;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -24,7 +25,7 @@ use object_store::{
     collect_bytes,
 };
 use roost_node::world::{
-    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
+    BoxFuture, Bucket, BucketError, Condition, Listed, Object, Progress, Put, Runtime, Version,
 };
 
 use self::cache_busting::CacheBusting;
@@ -85,7 +86,8 @@ impl Bucket for CloudBucket {
             let Some((meta, bytes)) = read(&*store, &path, range, &progress).await? else {
                 return Ok(None);
             };
-            Ok(Some(Object { bytes, version: version(cloud, meta.e_tag, meta.version)? }))
+            let date = date(&meta);
+            Ok(Some(Object { bytes, version: version(cloud, meta.e_tag, meta.version)?, date }))
         })
     }
 
@@ -118,40 +120,41 @@ impl Bucket for CloudBucket {
         })
     }
 
-    fn list_page(
+    fn list_objects(
         &self,
         runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
-    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
+    ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
         let (store, prefix) = (self.store(runtime), self.path(prefix));
         let after = after.map(|key| self.path(key));
-        let fleet_prefix_bytes = self.location.prefix.len();
+        let (fleet_prefix_bytes, cloud) = (self.location.prefix.len(), self.location.cloud);
         self.handles.within(runtime, async move {
             let listing = match &after {
                 Some(after) => store.list_with_offset(Some(&prefix), after),
                 None => store.list(Some(&prefix)),
             };
             let mut listing = listing.map(|entry| match entry {
-                Ok(ObjectMeta { location, .. }) if location.prefix_matches(&prefix) => {
-                    Ok(location.as_ref().get(fleet_prefix_bytes..).unwrap_or_default().to_owned())
+                Ok(meta) if meta.location.prefix_matches(&prefix) => {
+                    Ok(listed(cloud, fleet_prefix_bytes, meta))
                 }
                 Ok(_) => Err(BucketError::Failed("the listing is of another prefix".into())),
                 Err(error) => Err(failure(Request::List, &error)),
             });
-            let mut keys: Vec<String> = listing.by_ref().take(limit).try_collect().await?;
+            let by_key = |a: &Listed, b: &Listed| a.key.cmp(&b.key);
+            let mut keys: Vec<Listed> = listing.by_ref().take(limit).try_collect().await?;
             // Not every store lists in order, and then the first keys may come anywhere.
-            if keys.len() == limit && !keys.is_sorted() {
+            if keys.len() == limit && !keys.is_sorted_by_key(|it| &it.key) {
                 while let Some(key) = listing.try_next().await? {
                     keys.push(key);
                     if keys.len() / 2 == limit {
-                        keys.select_nth_unstable(limit);
+                        keys.select_nth_unstable_by(limit, by_key);
                         keys.truncate(limit);
                     }
                 }
             }
-            keys.sort_unstable();
+            keys.sort_unstable_by(by_key);
             keys.truncate(limit);
             Ok(keys)
         })
@@ -246,6 +249,21 @@ async fn read(
             .map_err(|error| BucketError::Failed(error.to_string()))?,
     }
     Ok(Some((meta, bytes)))
+}
+
+fn listed(cloud: Cloud, fleet_prefix_bytes: usize, meta: ObjectMeta) -> Listed {
+    let key = meta.location.as_ref().get(fleet_prefix_bytes..).unwrap_or_default().to_owned();
+    let (size, date) = (meta.size, date(&meta));
+    // Azure puts an ETag in quotes in a header, and not in a listing.
+    let needs_quotes = |tag: &str| cloud == Cloud::Azure && !tag.starts_with('"');
+    let e_tag = meta.e_tag.map(|tag| if needs_quotes(&tag) { format!("\"{tag}\"") } else { tag });
+    Listed { key, size, date, version: version(cloud, e_tag, meta.version).ok() }
+}
+
+/// `object_store` gives the start of 1970 for a reply that has no date. A header has whole seconds.
+fn date(meta: &ObjectMeta) -> Option<Duration> {
+    let seconds = u64::try_from(meta.last_modified.timestamp()).ok();
+    seconds.filter(|&seconds| seconds > 0).map(Duration::from_secs)
 }
 
 /// Google compares generations in a conditional write, and the others ETags.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_node::world::{
-    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
+    BoxFuture, Bucket, BucketError, Condition, Listed, Object, Progress, Put, Runtime, Version,
 };
 use tokio::sync::SetOnce;
 
@@ -54,14 +54,14 @@ impl Bucket for OnProbation {
         self.bucket.download(runtime, key, range, progress)
     }
 
-    fn list_page(
+    fn list_objects(
         &self,
         runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
-    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
-        self.bucket.list_page(runtime, prefix, after, limit)
+    ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
+        self.bucket.list_objects(runtime, prefix, after, limit)
     }
 
     fn put(

@@ -143,7 +143,7 @@ pub(super) async fn behind_fence_noting(
         note(&version);
         let aside = keys::set_aside(record.member.term, record.ring.cell(slot), number);
         let found = store.get_checked(why, &aside, None, bundle::check).await;
-        content = Object { bytes: found.map_or(Bytes::new(), |(it, _)| it.bytes), version };
+        content = Object::undated(found.map_or(Bytes::new(), |(it, _)| it.bytes), version);
         if is_free(record.member.term, slot, Some(&content))
             || record.announced(slot) == Some(&content.version.0)
         {

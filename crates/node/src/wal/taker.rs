@@ -117,13 +117,13 @@ impl Taker<'_> {
                     _ => return content,
                 },
                 Held::Nothing(_) if broken!(NoSeal) => {
-                    return Object { bytes: bundle::seal(), version: Version(String::new()) };
+                    return Object::undated(bundle::seal(), Version(String::new()));
                 }
                 Held::Nothing(when) => when,
             };
             let bytes = seal_for(self.sealing, slot, &when);
             held = match store.write(Purpose::Seal, &key, bytes.clone(), when).await {
-                Written::Won(version) => return Object { bytes, version },
+                Written::Won(version) => return Object::undated(bytes, version),
                 // The write of an earlier round may land first, and then the slot is still free.
                 Written::Lost(instead) => self.judge(slot, instead),
             };

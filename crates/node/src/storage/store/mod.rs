@@ -42,7 +42,7 @@ use crate::runtime::metrics::{Metrics, Trip, Verb};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::world::{
-    Bucket, BucketError, Condition, Instant, Object, Progress, Put, Runtime, Version,
+    Bucket, BucketError, Condition, Instant, Listed, Object, Progress, Put, Runtime, Version,
 };
 
 /// A write is expected to land within this long of being sent, or never. One that is later may leave
@@ -207,8 +207,20 @@ impl Store {
     }
 
     pub async fn list(&self, why: Purpose<'_>, prefix: &str, after: Option<&str>) -> Vec<String> {
+        Listed::keys(self.list_objects(why, prefix, after, usize::MAX).await)
+    }
+
+    /// The first `limit` objects, with their sizes, dates and versions; fewer only at the end.
+    pub async fn list_objects(
+        &self,
+        why: Purpose<'_>,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Vec<Listed> {
         let cost = Cost::new(Trip::For(why, Verb::List), 1, 0);
-        self.persist(why, prefix, cost, |_| self.bucket.list(why.runtime(), prefix, after)).await
+        let send = |_| self.bucket.list_objects(why.runtime(), prefix, after, limit);
+        self.persist(why, prefix, cost, send).await
     }
 
     /// A second opinion on an object that a read did not find. Stores list by directory.
@@ -224,11 +236,7 @@ impl Store {
         prefix: &str,
         after: Option<&str>,
     ) -> Vec<String> {
-        let cost = Cost::new(Trip::For(why, Verb::List), 1, 0);
-        self.persist(why, prefix, cost, |_| {
-            self.bucket.list_page(why.runtime(), prefix, after, PAGE_KEYS)
-        })
-        .await
+        Listed::keys(self.list_objects(why, prefix, after, PAGE_KEYS).await)
     }
 
     pub async fn delete(&self, why: Purpose<'_>, mut keys: &[String]) {

@@ -15,11 +15,12 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_format::bundle::Label;
 use roost_layout as layout;
-use roost_node::world::{self, Condition, HangUp, Object, Progress, Version};
+use roost_node::world::{self, Condition, HangUp, Listed, Object, Progress, Version};
 
 pub use self::fault::{BucketFault, Refuser, Requests};
 use self::links::{Direction, Limits, Links};
 use self::port::{Mishap, Port};
+use super::host::WALL_CLOCK_S;
 use super::{Faults, InForce, Machine};
 use crate::check::Audit;
 use crate::sim::{Process, Sim};
@@ -136,7 +137,7 @@ impl Bucket {
 
     /// The keys that a [selector](roost_layout::selects) picks out.
     pub fn keys(&self, selector: &str) -> Vec<String> {
-        let mut keys = self.0.list(layout::prefix_of(selector), None, usize::MAX);
+        let mut keys = Listed::keys(self.0.list(layout::prefix_of(selector), None, usize::MAX));
         keys.retain(|key| layout::selects(selector, key));
         keys
     }
@@ -149,7 +150,7 @@ impl Bucket {
     pub(crate) fn preload(&self, objects: Vec<(String, Bytes)>) {
         for (key, bytes) in objects {
             self.0.audit.handle_preload(&key, &bytes);
-            self.0.objects.lock().insert(key, object(bytes));
+            self.0.objects.lock().insert(key, self.0.written_now(bytes));
         }
     }
 
@@ -167,18 +168,24 @@ impl Bucket {
         self.0.sim.expect_damage();
         let mut objects = self.0.objects.lock();
         let old = objects.remove(key).expect("only what is there is tampered with");
-        objects.extend(change(old.bytes.into()).map(|new| (key.to_owned(), object(new.into()))));
+        objects.extend(
+            change(old.bytes.into()).map(|new| (key.to_owned(), self.0.written_now(new.into()))),
+        );
     }
 
     /// Puts back an object that was [tampered](Self::tamper) with, or removed.
     pub fn restore(&self, key: &str, bytes: Vec<u8>) {
-        self.0.objects.lock().insert(key.to_owned(), object(bytes.into()));
+        self.0.objects.lock().insert(key.to_owned(), self.0.written_now(bytes.into()));
     }
 
     /// A copy of an earlier write that creates an object lands now.
     pub fn land_late(&self, key: &str, bytes: Vec<u8>) {
         self.0.audit.stop();
-        self.0.objects.lock().entry(key.to_owned()).or_insert_with(|| object(bytes.into()));
+        self.0
+            .objects
+            .lock()
+            .entry(key.to_owned())
+            .or_insert_with(|| self.0.written_now(bytes.into()));
     }
 
     pub(crate) fn port(&self, machine: Machine) -> Arc<dyn world::Bucket> {
@@ -187,16 +194,22 @@ impl Bucket {
 }
 
 /// As on S3, the same bytes always have the same version.
-fn object(bytes: Bytes) -> Object {
-    Object { version: Version(format!("{:x}", xxhash_rust::xxh3::xxh3_64(&bytes))), bytes }
+fn object(bytes: Bytes, date: Option<Duration>) -> Object {
+    Object { version: Version(format!("{:x}", xxhash_rust::xxh3::xxh3_64(&bytes))), bytes, date }
 }
 
 impl Shared {
-    fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Vec<String> {
+    /// The store's clock is right, and never jumps as a machine's may.
+    fn written_now(&self, bytes: Bytes) -> Object {
+        object(bytes, Some(Duration::from_secs(WALL_CLOCK_S as u64 + self.sim.now().as_secs())))
+    }
+
+    fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Vec<Listed> {
         let start = after.map_or(Bound::Included(prefix), Bound::Excluded);
         let objects = self.objects.lock();
-        let keys = objects.range::<str, _>((start, Bound::Unbounded)).map(|(key, _)| key);
-        keys.take_while(|key| key.starts_with(prefix)).take(limit).cloned().collect()
+        let rest = objects.range::<str, _>((start, Bound::Unbounded));
+        let under = rest.take_while(|(key, _)| key.starts_with(prefix));
+        under.take(limit).map(|(key, object)| Listed::of(key, object)).collect()
     }
 
     fn list_for(
@@ -205,7 +218,7 @@ impl Shared {
         prefix: &str,
         after: Option<&str>,
         limit: usize,
-    ) -> Vec<String> {
+    ) -> Vec<Listed> {
         let (mut keys, dice) = (self.list(prefix, after, limit), self.sim.dice());
         if self.has_fault(from, |fault| fault == BucketFault::ShortListings) {
             self.sim.reach("bucket: a listing was short");
@@ -235,7 +248,7 @@ impl Shared {
             self.sim.reach("bucket: an object was too large");
             return Err(Mishap::Store(400, "EntityTooLarge"));
         }
-        let (new, mut objects) = (object(bytes), self.objects.lock());
+        let (new, mut objects) = (self.written_now(bytes), self.objects.lock());
         let found = objects.get(&key);
         if !when.holds_for(found) {
             let is_own = found.is_some_and(|found| found.version == new.version);

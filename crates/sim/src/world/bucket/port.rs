@@ -10,7 +10,7 @@ use futures::FutureExt;
 use roost_host::outcome::{self, Origin, Request, Verdict};
 use roost_layout as layout;
 use roost_node::world::{
-    self, BoxFuture, BucketError, Condition, Line, Object, Progress, Put, Runtime, Version,
+    self, BoxFuture, BucketError, Condition, Line, Listed, Object, Progress, Put, Runtime, Version,
 };
 
 use super::{BucketFault, BucketRequest, Refuser, Shared, Verb, object};
@@ -143,7 +143,7 @@ impl world::Bucket for Port {
             Ok((found.clone(), found.bytes.len()))
         });
         let judge = |mishap: Mishap| match mishap.verdict(Request::Read) {
-            Verdict::Done => Ok(Some(object(STRANGERS_PAGE.into()))),
+            Verdict::Done => Ok(Some(object(STRANGERS_PAGE.into(), None))),
             Verdict::NoSuchKey => Ok(None),
             verdict => Err(verdict.failure(mishap.reason())),
         };
@@ -162,13 +162,13 @@ impl world::Bucket for Port {
         sent.map(|answer| answer.map_or_else(judge, Put::Won)).boxed()
     }
 
-    fn list_page(
+    fn list_objects(
         &self,
         _: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
-    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
+    ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
         let (from, under, after) = (self.machine, prefix.to_owned(), after.map(str::to_owned));
         let sent = self.send(Verb::List, prefix, 0, Progress::default(), move |bucket| {
             Ok((bucket.list_for(from, &under, after.as_deref(), limit), 0))
