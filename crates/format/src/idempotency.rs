@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::compress::{compress, decompress, stated_len};
-use crate::{Damage, ReplyPlace};
+use crate::{Damage, ReplyPlace, TxId};
 
 /// The longest reply that an idempotency record holds.
 pub const MAX_REPLY_BYTES: usize = 40 << 20;
@@ -101,11 +101,20 @@ pub struct IdempotencyRecord {
     /// Empty once the database has been deleted, or if the key was made up and nobody can still want it.
     pub reply: Bytes,
     pub step: Option<Step>,
+    /// The commit that it is in. A [block](IdempotencyBlock) keeps these after its records, where earlier
+    /// builds do not look, so it is `None` if such a build packed the block.
+    #[serde(skip)]
+    pub txid: Option<TxId>,
 }
 
 impl IdempotencyRecord {
     pub fn new(key: RequestKey, request: u64, reply: Bytes) -> Self {
-        Self { key, request, reply, step: None }
+        Self { key, request, reply, step: None, txid: None }
+    }
+
+    #[must_use]
+    pub fn of_commit(self, txid: TxId) -> Self {
+        Self { txid: Some(txid), ..self }
     }
 
     /// Of a request that was refused for good, with an error's code and message.
@@ -143,8 +152,12 @@ pub struct IdempotencyBlock {
 
 impl IdempotencyBlock {
     pub fn pack(idempotency_records: &[IdempotencyRecord], newest: Age) -> Self {
-        let plain =
-            postcard::to_stdvec(idempotency_records).expect("writing to memory cannot fail");
+        let txids = Vec::from_iter(idempotency_records.iter().map(|record| record.txid));
+        let plain = match txids.iter().any(Option::is_some) {
+            true => postcard::to_stdvec(&(idempotency_records, txids)),
+            false => postcard::to_stdvec(idempotency_records),
+        };
+        let plain = plain.expect("writing to memory cannot fail");
         assert!(plain.len() <= MAX_BLOCK_BYTES, "no successor would read so large a block");
         let keys = idempotency_records.iter().flat_map(IdempotencyRecord::keys);
         let fingerprints = keys.map(RequestKey::fingerprint).collect();
@@ -153,7 +166,12 @@ impl IdempotencyBlock {
     }
 
     pub fn unpack(&self) -> Result<Vec<IdempotencyRecord>, Damage> {
-        postcard::from_bytes(&self.plain()?).map_err(|_| Damage::Malformed)
+        let plain = self.plain()?;
+        let (mut records, rest): (Vec<IdempotencyRecord>, _) =
+            postcard::take_from_bytes(&plain).map_err(|_| Damage::Malformed)?;
+        let txids: Vec<Option<TxId>> = postcard::from_bytes(rest).unwrap_or_default();
+        records.iter_mut().zip(txids).for_each(|(record, txid)| record.txid = txid);
+        Ok(records)
     }
 
     pub(crate) fn plain(&self) -> Result<Vec<u8>, Damage> {

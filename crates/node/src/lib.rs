@@ -51,7 +51,7 @@ pub use inspector::{
     Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState,
     TermVerdict, Verdict,
 };
-pub use request::{Damaged, Description, Failure, KeyStamp, Request};
+pub use request::{Damaged, Description, Failure, KeyStamp, Request, Response};
 pub use roost_engine::{
     Admitted, Caller, Eraser, PURGE_PLAN, PURGE_SETTINGS, Signer, Subject, baton_holds_connection,
     continues_a_stream, initialize_sqlite, needs_purge,

@@ -25,6 +25,13 @@ pub struct Request {
     pub strict: bool,
 }
 
+#[derive(Clone, Debug)]
+pub struct Response {
+    pub body: Bytes,
+    /// The last transaction that the request made or saw. `None` if its owner is of an earlier build.
+    pub txid: Option<TxId>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
     /// The name of the node that the database's record names, or `None` while it sleeps.

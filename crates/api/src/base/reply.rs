@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use http::header::CONTENT_TYPE;
-use http::{HeaderValue, Response};
+use http::{HeaderName, HeaderValue, Response};
 use http_body_util::{Either, Full, StreamBody};
 use hyper::body::Frame;
 use roost_node::Failure;
@@ -11,6 +11,9 @@ use serde::Serialize;
 
 /// Exactly this, with no charset, or the JavaScript client drops an error's code.
 pub const JSON: &str = "application/json";
+
+/// The last transaction that a reply rests on, or that a file holds.
+pub static ROOST_TXID: HeaderName = HeaderName::from_static("roost-txid");
 
 /// Only a file or a long reply is sent in pieces.
 pub type Reply = Response<Either<Full<Bytes>, StreamBody<Frames>>>;

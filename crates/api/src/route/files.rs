@@ -23,12 +23,11 @@ use crate::base::body::{self, RequestBody};
 use crate::base::connections::Connection;
 use crate::base::job::{Operation, Pass};
 use crate::base::problem::Problem;
-use crate::base::reply::{Reply, json_reply};
+use crate::base::reply::{ROOST_TXID, Reply, json_reply};
 
 const SQLITE_FILE: HeaderValue = HeaderValue::from_static("application/vnd.sqlite3");
 /// A proxy may drop `Content-Length`, and then a file that it has cut short seems whole.
 static ROOST_SIZE: HeaderName = HeaderName::from_static("roost-size");
-static ROOST_TXID: HeaderName = HeaderName::from_static("roost-txid");
 
 /// An upload must bring [`UPLOAD_STEP_BYTES`] in each such time.
 const UPLOAD_STEP: Duration = Duration::from_secs(60);

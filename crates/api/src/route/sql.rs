@@ -2,7 +2,7 @@
 
 use http::{HeaderValue, StatusCode};
 use roost_hrana::{Endpoint, with_finite_floats};
-use roost_node::{Account, Failure, Request};
+use roost_node::{Account, Failure, Request, Response};
 use serde_json::json;
 
 use super::routes::Routes;
@@ -10,7 +10,7 @@ use crate::base::body::{self, RequestBody, drop_rest};
 use crate::base::connections::Connection;
 use crate::base::job::{Pass, ROOST_ROUTE, SqlHead};
 use crate::base::problem::Problem;
-use crate::base::reply::{JSON, Reply, json_reply, reply};
+use crate::base::reply::{JSON, ROOST_TXID, Reply, json_reply, reply};
 
 const JSON_LINES: &str = "application/x-ndjson";
 
@@ -50,9 +50,13 @@ impl Routes {
         let (tenant, caller) = (tenant.clone(), access.caller());
         let request =
             Request { name: name.clone(), tenant, caller, endpoint, body, idempotency_key, strict };
-        let answer = self.node.request(request).await;
+        let answer = self.node.respond(request).await;
         attempt.end();
-        let mut reply = reply(content_type, body::hold(&holder, answer?)?);
+        let Response { body, txid } = answer?;
+        let mut reply = reply(content_type, body::hold(&holder, body)?);
+        if let Some(txid) = txid {
+            reply.headers_mut().insert(&ROOST_TXID, txid.0.into());
+        }
         if wants_route && let Some(nodes) = self.node.way_to(name) {
             reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
         }

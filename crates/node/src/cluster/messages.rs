@@ -7,7 +7,7 @@ use roost_engine::Caller;
 use roost_format::v1::FormerKey;
 use roost_format::{
     Crash, DatabaseName, DatabaseRecord, Member, PackRef, PartId, PlacementRecord, RequestKey,
-    Ring, Rules, Slot, Stored, Tenant, TermId, TermRecord,
+    Ring, Rules, Slot, Stored, Tenant, TermId, TermRecord, TxId,
 };
 use roost_hrana::Endpoint;
 use roost_protocol::rebalance::Loads;
@@ -214,7 +214,8 @@ pub(crate) struct Ending {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
-    Reply(Bytes),
+    /// With the last transaction that the request made or saw, which an owner of an earlier build leaves out.
+    Reply(Bytes, #[serde(deserialize_with = "roost_format::appended")] Option<TxId>),
     Described(Description),
     Admin(Box<Answer>),
     Failed(Failure),

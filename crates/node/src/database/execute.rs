@@ -93,6 +93,12 @@ impl OpenDatabase {
         let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;
         drop(asking);
         self.quota.give_back(change);
-        Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true, passable })
+        Ok(Ungated {
+            reply: executed.reply,
+            needs: Some(txid),
+            first_made: None,
+            committed: true,
+            passable,
+        })
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use roost_engine::{ExecuteError, PageReader, PageSource, Request, SourceError};
-use roost_format::{Age, DatabaseRecord, Page, PageNo};
+use roost_format::{Age, DatabaseRecord, Page, PageNo, TxId};
 use roost_protocol::idempotency::IdempotencyIndex;
 use roost_protocol::scheduler::End;
 use roost_protocol::scheduler::cpu::Feedback;
@@ -39,14 +39,14 @@ pub(super) fn is_worth_trying(term: &Term, call: &Call, request: &Request) -> bo
         && !term.databases.has_seat(&call.name)
 }
 
-/// `None` if the request needs the database awake.
+/// The reply, and the transaction that it saw. `None` if the request needs the database awake.
 pub(super) async fn read(
     term: &Arc<Term>,
     (call, sql): (&Call, &Sql),
     request: &Request,
     if_unused: IfUnused,
     feedback: &mut Feedback,
-) -> Result<Option<Bytes>, Absent> {
+) -> Result<Option<(Bytes, TxId)>, Absent> {
     let account = request.holder().account();
     let record = match term.enter_or_glance(account, call.addressee, if_unused, true).await {
         Err(Absent::Asleep(record)) => record,
@@ -73,7 +73,7 @@ pub(super) async fn read(
         }
         reply => reply,
     };
-    Ok(reply.ok().inspect(|_| term.service.metrics.glances.inc()))
+    Ok(reply.ok().map(|reply| (reply, record.txid)).inspect(|_| term.service.metrics.glances.inc()))
 }
 
 /// If so, only the database's owner can tell what the request is to be told.

@@ -28,6 +28,8 @@ use crate::world::{Instant, Runtime};
 pub(super) struct Ungated {
     pub reply: Bytes,
     pub needs: Option<TxId>,
+    /// For a repeat, the transaction that its first copy made.
+    pub first_made: Option<TxId>,
     pub committed: bool,
     /// Reads pass over its commit for as long as this is kept.
     pub passable: Option<Passable>,
@@ -36,7 +38,7 @@ pub(super) struct Ungated {
 impl Ungated {
     /// For a request that has committed nothing.
     pub fn of_read(reply: Bytes, needs: Option<TxId>) -> Self {
-        Self { reply, needs, committed: false, passable: None }
+        Self { reply, needs, first_made: None, committed: false, passable: None }
     }
 }
 
@@ -63,7 +65,7 @@ impl FirstCopy {
     }
 
     pub fn record(&self, reply: Bytes) -> IdempotencyRecord {
-        IdempotencyRecord { key: self.key, request: self.hash, reply, step: self.step }
+        IdempotencyRecord { key: self.key, request: self.hash, reply, step: self.step, txid: None }
     }
 
     /// Binds the key if `failure` is final. Returns what the client is to be told.
@@ -246,7 +248,10 @@ fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled
         return Err(Failure::reply_deleted());
     }
     let needs = Some(database.engine.txid());
-    Ok(Recalled::Repeat(Ungated::of_read(record.reply, needs)))
+    Ok(Recalled::Repeat(Ungated {
+        first_made: record.txid,
+        ..Ungated::of_read(record.reply, needs)
+    }))
 }
 
 /// The latest record that `key` finds, with only such a reply as a key table keeps.

@@ -74,9 +74,9 @@ pub(super) async fn run(
         let mut hang_up = Either::Right(hang_up);
         if glance::is_worth_trying(term, call, &request) {
             let read = Box::pin(glance::read(term, (call, sql), &request, if_unused, feedback));
-            if let Some(reply) = unless(&mut hang_up, read).await.ok_or_else(hung_up)?? {
+            if let Some((reply, txid)) = unless(&mut hang_up, read).await.ok_or_else(hung_up)?? {
                 count_answer(term, &account, false, arrived);
-                return Ok(Outcome::Reply(reply));
+                return Ok(Outcome::Reply(reply, Some(txid)));
             }
         }
         // A failover outlasts several attempts of each request, and only the last is worth running.
@@ -140,11 +140,12 @@ pub(super) async fn run(
     drop(request);
     let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
     let (outcome, needs, _passable) = match ungated {
-        Ok(Ungated { reply, needs, passable, .. }) => {
+        Ok(Ungated { reply, needs, first_made, passable, .. }) => {
             // The SQL that built them has just given back as much.
             let kept_bytes = reply.len() + passable.as_ref().map_or(0, Passable::bytes);
             inside.memory.resize(inside.memory.bytes() + kept_bytes);
-            (Outcome::Reply(reply), needs, passable)
+            let txid = first_made.or(needs).unwrap_or_else(|| database.timeline.gate.durable());
+            (Outcome::Reply(reply, Some(txid)), needs, passable)
         }
         // That a key is bound, or a baton has been used before, is news of a commit too.
         Err(bad @ Failure::BadRequest { .. }) => {

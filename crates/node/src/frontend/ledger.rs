@@ -349,7 +349,7 @@ async fn send(
         _ => unusable("it did not answer"),
     })?;
     let mut reply: Value =
-        serde_json::from_slice(&reply).map_err(|it| unusable(&it.to_string()))?;
+        serde_json::from_slice(&reply.body).map_err(|it| unusable(&it.to_string()))?;
     let result = |index| match reply["results"][index].take() {
         mut ok if ok["type"] == "ok" => Ok(ok["response"]["result"].take()),
         failed => Err(failed["error"]["message"].to_string()),

@@ -7,7 +7,6 @@ mod router;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_engine::Caller;
 use roost_format::RequestKey;
@@ -24,7 +23,7 @@ use crate::cluster::messages::{Outcome, Sql, Work};
 use crate::cluster::policy::Policy;
 use crate::config::Config;
 use crate::database::Service;
-use crate::request::{Description, Failure, KeyStamp, Request};
+use crate::request::{Description, Failure, KeyStamp, Request, Response};
 use crate::runtime::scheduler::Admission;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
@@ -70,11 +69,11 @@ impl Frontend {
         self.door.begin_attempt()
     }
 
-    /// Runs a request wherever its database is, and returns the body of the response.
+    /// Runs a request wherever its database is.
     pub fn request(
         self: &Arc<Self>,
         request: Request,
-    ) -> impl Future<Output = Result<Bytes, Failure>> {
+    ) -> impl Future<Output = Result<Response, Failure>> {
         let arrived = self.tasks.now();
         // The task of an `async fn` would have room for the request twice.
         async move {
@@ -117,9 +116,9 @@ impl Frontend {
         &self,
         routed: Result<Outcome, Failure>,
         arrived: Instant,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Response, Failure> {
         match routed {
-            Ok(Outcome::Reply(reply)) => Ok(reply),
+            Ok(Outcome::Reply(body, txid)) => Ok(Response { body, txid }),
             Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
             Err(refusal @ Failure::Overloaded(_)) => {
                 // A fifth either way, so that a crowd does not come back together.

@@ -209,7 +209,7 @@ impl Journey<'_> {
                     | Outcome::TermOver
                     | Outcome::Late
                     | Outcome::SentBack => {}
-                    done @ (Outcome::Reply(_) | Outcome::Described(_) | Outcome::Admin(_)) => {
+                    done @ (Outcome::Reply(..) | Outcome::Described(_) | Outcome::Admin(_)) => {
                         return Ok(done);
                     }
                 }
@@ -265,7 +265,7 @@ impl Journey<'_> {
         let outcome = Place::keep_for(&mut place, pin!(self.call(peer, &mut feedback))).await;
         self.attempt_under_way = None;
         // Any other call has not been in the owner's queue, and says nothing of that.
-        if matches!(outcome, Outcome::Reply(_)) || !feedback.waited.max(feedback.used).is_zero() {
+        if matches!(outcome, Outcome::Reply(..)) || !feedback.waited.max(feedback.used).is_zero() {
             peer.throttle.note(&self.frontend.tasks, &self.account, feedback, lane);
         }
         if let Outcome::TermOver = outcome {

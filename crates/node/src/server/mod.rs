@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::Stream;
 use futures::channel::oneshot;
 use futures::future::join3;
+use futures::{Stream, TryFutureExt};
 use roost_engine::{Caller, Engine};
 use roost_format::{
     Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Format, Reason,
@@ -35,7 +35,7 @@ use crate::frontend::door::Attempt;
 use crate::frontend::files::Export;
 use crate::inspector;
 use crate::inspector::{Listing, ListingQuery, Outline};
-use crate::request::{Damaged, Description, Failure, Request};
+use crate::request::{Damaged, Description, Failure, Request, Response};
 use crate::runtime::metrics::Metrics;
 use crate::runtime::scheduler::watch_load;
 use crate::runtime::tasks::Tasks;
@@ -130,9 +130,14 @@ impl Node {
         self.0.frontend.begin_attempt()
     }
 
-    /// Runs a request wherever its database is, and returns the body of the response.
-    pub fn request(&self, request: Request) -> impl Future<Output = Result<Bytes, Failure>> {
+    /// Runs a request wherever its database is.
+    pub fn respond(&self, request: Request) -> impl Future<Output = Result<Response, Failure>> {
         self.0.frontend.request(request)
+    }
+
+    /// The same, for a caller that wants only the body.
+    pub fn request(&self, request: Request) -> impl Future<Output = Result<Bytes, Failure>> {
+        self.respond(request).map_ok(|response| response.body)
     }
 
     /// `None` if the database has never been used, or is deleted. One that is asleep stays so.

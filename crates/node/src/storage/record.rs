@@ -104,7 +104,8 @@ pub(crate) async fn replay(
         record.page_count = applied.map_err(|_| Damage::Malformed)?;
         (record.txid, record.age) = (logged.txid, commit.age);
         if !broken!(KeysDroppedAtAFailover) {
-            idempotency_records.insert(commit.idempotency_record, commit.age);
+            idempotency_records
+                .insert(commit.idempotency_record.of_commit(logged.txid), commit.age);
         }
         if count % COMMITS_PER_TURN == 0 {
             tasks.yield_now().await;

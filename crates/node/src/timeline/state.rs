@@ -361,7 +361,7 @@ impl Append<'_> {
         let Commit { age, idempotency_record, changes } = commit;
         state.backlog.uncheckpointed_bytes +=
             (changes.len() + idempotency_record.reply.len()) as u64;
-        state.replies.insert(idempotency_record.clone(), *age);
+        state.replies.insert(idempotency_record.clone().of_commit(txid), *age);
         if state.base.image.record.life.is_some()
             && let list @ Some(_) = Life::unused_offs_in(idempotency_record)
         {

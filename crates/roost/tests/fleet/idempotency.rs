@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use roost_bucket::{Callers, Fault};
 
-use crate::harness::Fleet;
+use crate::harness::{Fleet, Reply};
 
 const INSERT: &[&str] = &["INSERT INTO notes VALUES (hex(randomblob(8))) RETURNING body"];
 
@@ -27,6 +27,24 @@ async fn a_key_outlives_the_owner_and_its_disk() {
     let second = fleet.db(other, "a").call(INSERT).key("k").executed().await;
     assert_eq!(second.text, first.text);
     assert_eq!(fleet.db(other, "a").notes().await, first.column());
+}
+
+#[tokio::test]
+async fn a_reply_names_the_transaction_that_it_made_or_saw_and_so_does_its_repeat() {
+    let txid = |reply: Reply| reply.headers["roost-txid"].to_str().unwrap().parse::<u64>().unwrap();
+    let mut fleet = Fleet::start(3).await;
+    fleet.db(0, "a").create_notes().await;
+    let (owner, other) = fleet.owner_and_other("a").await;
+    let (db, before) = (fleet.db(other, "a"), fleet.get(0, "/db/a").await.json()["txid"].clone());
+    let first = txid(fleet.db(owner, "a").call(INSERT).key("k").executed().await);
+    assert_eq!(before, first - 1);
+    assert_eq!(txid(db.call(INSERT).executed().await), first + 1);
+    for read in ["SELECT * FROM notes", "SELECT 1"] {
+        assert_eq!(txid(db.call(&[read]).executed().await), first + 1);
+    }
+    assert_eq!(txid(db.call(INSERT).key("k").executed().await), first);
+    fleet.kill_and_wipe(owner).await;
+    assert_eq!(txid(db.call(INSERT).key("k").executed().await), first);
 }
 
 #[tokio::test]
