@@ -17,3 +17,4 @@ mod paths;
 mod request;
 pub mod socket;
 pub mod verifier;
+mod waiting;

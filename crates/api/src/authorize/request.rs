@@ -19,6 +19,7 @@ use super::headers::{check_in_time, idempotency_key, is_rust_client, is_strict};
 use super::origins::{self, Origin};
 use super::paths::Route;
 use super::socket;
+use super::waiting::wait_in;
 use crate::admit::admission::Received;
 use crate::base::access::{Access, Denied};
 use crate::base::connections::{Connection, OpenRequest};
@@ -101,7 +102,10 @@ impl Authorizer {
             Route::Describe(name) if socket::is_asked_for(&head) => {
                 Job::Answered(socket::accept(name, head, &connection)?)
             }
-            Route::Describe(name) => Job::Describe(pass(name, Access::read)?),
+            Route::Describe(name) => {
+                let pass = pass(name, Access::read)?;
+                Job::Describe(pass, wait_in(head.uri.query().unwrap_or_default())?)
+            }
             Route::Whole(operation, name) => {
                 let pass = match operation {
                     Operation::Export | Operation::Fork => pass(name, Access::read),

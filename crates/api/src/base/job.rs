@@ -1,5 +1,7 @@
 //! What is kept of a request's head. `authorize` makes a [`Job`], `admit` holds it and `route` does it.
 
+use std::time::Duration;
+
 use http::{HeaderName, Method};
 use roost_format::{DatabaseName, Tenant, TokenId, TxId};
 use roost_hrana::Endpoint;
@@ -17,7 +19,7 @@ pub static ROOST_ROUTE: HeaderName = HeaderName::from_static("roost-route");
 pub enum Job {
     Answered(Reply),
     Sql(Pass, SqlHead),
-    Describe(Pass),
+    Describe(Pass, Option<Wait>),
     /// With its idempotency key.
     Whole(Pass, Operation, Option<String>),
     Fleet(Access, FleetRoute, FleetHead),
@@ -27,6 +29,12 @@ pub enum Job {
 pub struct Pass {
     pub access: Access,
     pub holder: Holder,
+}
+
+/// A description is wanted once a transaction after `after` is durable, or when `limit` has passed.
+pub struct Wait {
+    pub after: TxId,
+    pub limit: Duration,
 }
 
 pub struct SqlHead {

@@ -8,7 +8,7 @@ use roost_node::Failure;
 use serde_json::json;
 
 use super::access::Denied;
-use super::limits::{MAX_BODY_BYTES, MAX_KEY_BYTES};
+use super::limits::{MAX_BODY_BYTES, MAX_KEY_BYTES, MAX_WAIT};
 use super::reply::{Reply, json_reply};
 
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +40,11 @@ pub enum Problem {
     BadFork,
     #[error("a txid is a whole number, as GET /db/NAME gives it")]
     BadTxId,
+    #[error(
+        "a wait takes after_txid=N, and wait=TIME with a unit, of at most {}s",
+        MAX_WAIT.as_secs()
+    )]
+    BadWait,
     #[error("/fleet takes only the parameters load and history=SECONDS")]
     BadSurvey,
     #[error("that is no rule: {0}")]
@@ -88,6 +93,7 @@ impl Problem {
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
             Self::BadFork
             | Self::BadTxId
+            | Self::BadWait
             | Self::BadListing
             | Self::BadSurvey
             | Self::BadRule(_) => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),

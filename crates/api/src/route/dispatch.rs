@@ -20,7 +20,7 @@ impl Routes {
             Job::Answered(reply) => Ok(reply),
             Job::Sql(pass, head) => self.hrana(pass, head, body, connection).await,
             // Boxed, so that its size is not added to that of every request's task.
-            Job::Describe(pass) => Box::pin(self.describe(pass)).await,
+            Job::Describe(pass, wait) => Box::pin(self.describe(pass, wait)).await,
             Job::Whole(pass, operation, key) => {
                 Box::pin(self.whole(pass, operation, key.as_deref(), body, connection)).await
             }

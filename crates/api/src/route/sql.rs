@@ -8,7 +8,7 @@ use serde_json::json;
 use super::routes::Routes;
 use crate::base::body::{self, RequestBody, drop_rest};
 use crate::base::connections::Connection;
-use crate::base::job::{Pass, ROOST_ROUTE, SqlHead};
+use crate::base::job::{Pass, ROOST_ROUTE, SqlHead, Wait};
 use crate::base::problem::Problem;
 use crate::base::reply::{JSON, ROOST_TXID, Reply, json_reply, reply};
 
@@ -63,11 +63,19 @@ impl Routes {
         Ok(body::in_pieces(holder, reply))
     }
 
-    pub async fn describe(&self, Pass { access, holder }: Pass) -> Result<Reply, Problem> {
+    pub async fn describe(&self, pass: Pass, wait: Option<Wait>) -> Result<Reply, Problem> {
+        let Pass { access, holder } = pass;
         let account @ Account { database: name, .. } = holder.account();
         self.node.count_request(account).await?;
         self.confirm(&access, Some(name)).await?;
-        let found = self.node.describe(account).await?;
+        let found = match wait {
+            None => self.node.describe(account).await?,
+            Some(Wait { after, limit }) => {
+                let found = self.node.wait_for_change(account, after, limit).await?;
+                self.confirm(&access, Some(name)).await?;
+                found
+            }
+        };
         let Some(found) = found else { return Err(Failure::no_database(name).into()) };
         Ok(json_reply(&json!({
             "name": name,

@@ -151,6 +151,9 @@ pub(crate) struct Call {
     /// Finds the reply to an earlier copy that a fleet of format 1 answered.
     #[serde(deserialize_with = "roost_format::appended")]
     pub former_key: Option<Box<FormerKey>>,
+    /// A description is wanted only once a later transaction is durable, or after some seconds.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub waits_after: Option<Box<TxId>>,
 }
 
 /// For a field that an older sender leaves out, and whose safe value is true.
@@ -167,16 +170,24 @@ impl Call {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     Sql(Sql),
-    Describe,
+    Describe {
+        /// It travels as [`Call::waits_after`], where an earlier build ignores it.
+        #[serde(skip)]
+        after: Option<TxId>,
+    },
     Admin(Box<AdminOp>),
 }
 
 impl Work {
+    pub fn waits_after(&self) -> Option<TxId> {
+        if let Self::Describe { after } = self { *after } else { None }
+    }
+
     /// Whose it is, if it could change anything.
     pub fn caller(&self) -> Option<Caller> {
         match self {
             Self::Sql(sql) => Some(sql.caller),
-            Self::Describe => None,
+            Self::Describe { .. } => None,
             Self::Admin(what) => what.caller(),
         }
     }

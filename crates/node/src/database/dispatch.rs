@@ -5,6 +5,7 @@ use std::sync::Arc;
 use roost_format::TermId;
 use roost_protocol::scheduler::cpu::Feedback;
 
+use super::describe::describe;
 use super::serve::Origin;
 use super::table::Absent;
 use super::{Service, Term, admin, serve};
@@ -48,7 +49,7 @@ async fn dispatch(
     }
     let served = match &call.work {
         Work::Sql(sql) => serve::run(term, call, sql, origin, feedback).await,
-        Work::Describe => Box::pin(serve::describe(term, call)).await,
+        Work::Describe { .. } => Box::pin(describe(term, call, origin)).await,
         Work::Admin(what) => {
             let answer = Box::pin(admin::serve(term, call, what)).await;
             answer.map(|answer| Outcome::Admin(Box::new(answer)))

@@ -9,7 +9,7 @@
 //! state       open, table, glanced, term
 //! coming      home, wake, enter
 //! going       checkpoint, replace, handover, abandoned, orphans
-//! a request   commit, repeats, foreign_keys, execute, glance, serve, admin, dispatch
+//! a request   commit, repeats, foreign_keys, execute, glance, serve, describe, admin, dispatch
 //! upkeep      reclaim, rebalance, maintenance, start
 //! ```
 //!
@@ -24,6 +24,7 @@ mod abandoned;
 mod admin;
 mod checkpoint;
 mod commit;
+mod describe;
 mod dispatch;
 mod enter;
 mod execute;

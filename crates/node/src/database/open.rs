@@ -236,9 +236,14 @@ impl OpenDatabase {
     pub fn close_if<E>(&self, check: impl FnOnce() -> Result<(), E>) -> Result<bool, E> {
         let mut state = self.state.lock();
         check()?;
+        self.end_epoch(&mut state);
+        Ok(self.exists())
+    }
+
+    fn end_epoch(&self, state: &mut State) {
         state.is_over = true;
         self.engine.close();
-        Ok(self.exists())
+        self.timeline.gate.changed.notify_waiters();
     }
 
     /// Closes it for a handover, at a moment when that loses no work. A database that is always in use
@@ -251,8 +256,7 @@ impl OpenDatabase {
             let is_pinned =
                 self.timeline.pins().expire(tasks.now()) || self.engine.has_temp_objects();
             if !is_pinned && state.executing == 0 && !self.engine.has_open_transactions() {
-                state.is_over = true;
-                self.engine.close();
+                self.end_epoch(&mut state);
             }
             (state.is_over || is_pinned).then_some(state.is_over)
         });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{Either, lazy, pending};
 use roost_breaks::broken;
 use roost_engine::{Passable, Request};
-use roost_format::{DatabaseRecord, PAGE_BYTES, TxId};
+use roost_format::TxId;
 use roost_hrana::Pipeline;
 use roost_protocol::read_lease;
 use roost_protocol::scheduler::cpu::Feedback;
@@ -19,14 +19,12 @@ use roost_protocol::scheduler::{Account, End};
 use super::open::{OpenDatabase, Runner};
 use super::repeats::{Recalled, Ungated, key_of, recall};
 use super::table::{Absent, IfUnused};
-use super::wake::confirm_unused;
 use super::{Service, Term, foreign_keys, glance};
 use crate::cluster::messages::{Call, Outcome, Sql};
-use crate::request::{Description, Failure};
+use crate::request::Failure;
 use crate::runtime::scheduler::{Permit, Run, Scheduler, Ticket, Turn};
 use crate::runtime::tasks::unless;
-use crate::timeline::marker;
-use crate::world::{Condition, HangUp, Instant};
+use crate::world::{HangUp, Instant};
 
 /// How long a call waits for a read lease before it goes back to its router, which sends it again if its
 /// client is still there. In a stall of the bucket, every waiting request costs a call this often.
@@ -298,41 +296,4 @@ pub(super) async fn pass_gate(
         Box::pin(database.timeline.marked.cancelled()).await;
     }
     term.wal.log.until_leased(read_lease).await;
-}
-
-pub(super) async fn describe(term: &Arc<Term>, call: &Call) -> Result<Outcome, Absent> {
-    let (account, addressee) = (&call.account(), call.addressee);
-    let name = &account.database;
-    let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
-    if term.databases.open_database(name).is_none() {
-        let (record, when) = marker::find_record(&term.writer, account, false).await?;
-        if when == Condition::Absent {
-            confirm_unused(&term.service, account).await?;
-        }
-        if let DatabaseRecord { owner: None, epoch, txid, page_count, .. } = record {
-            let exists = when != Condition::Absent && record.exists_with(page_count);
-            let size_bytes = size_bytes(page_count);
-            return Ok(Outcome::Described(Description {
-                owner: None,
-                epoch,
-                txid,
-                size_bytes,
-                exists,
-            }));
-        }
-        // A term that has never had a read lease is trusted to own nothing.
-        admit(term, call, false).await?;
-    }
-    let database = Arc::clone(&*term.enter(account, addressee, IfUnused::Refuse).await?);
-    let (page_count, txid) = database.engine.page_count_and_txid();
-    let read_lease = term.wal.log.need_read_lease(false);
-    pass_gate(term, &database, Some(txid), read_lease, call.needs_confirmation).await;
-    let exists = database.timeline.image().record.exists_with(page_count);
-    Ok(Outcome::Described(Description {
-        owner: Some(term.service.config.name.clone()),
-        epoch: database.epoch,
-        txid,
-        size_bytes: size_bytes(page_count),
-        exists,
-    }))
 }

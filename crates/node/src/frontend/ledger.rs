@@ -301,7 +301,7 @@ impl Frontend {
         name: DatabaseName,
     ) -> Result<Vec<Value>, Failure> {
         let account = Account { tenant: quota.tenant.clone(), database: name.clone() };
-        let found = self.measure(&account).await?;
+        let found = self.measure(&account, None).await?;
         let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
         let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
         Ok([SET, SETTLE].map(|sql| statement(sql, row(&entry))).into())

@@ -4,13 +4,14 @@ pub(crate) mod door;
 pub(crate) mod files;
 pub(crate) mod ledger;
 mod router;
+mod waits;
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_engine::Caller;
-use roost_format::RequestKey;
 use roost_format::v1::FormerKey;
+use roost_format::{RequestKey, TxId};
 use roost_protocol::pauses::Pauses;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
@@ -43,6 +44,7 @@ pub(crate) struct Frontend {
     /// The requests that are inside.
     clients: Admission,
     pauses: Mutex<Pauses>,
+    waits: waits::Waits,
 }
 
 impl Frontend {
@@ -60,6 +62,7 @@ impl Frontend {
             door: Door::new(service.cluster.clone()),
             clients: Admission::default(),
             pauses: Mutex::default(),
+            waits: waits::Waits::default(),
         });
         service.quotas.set_ledgers(Arc::downgrade(&frontend) as _);
         frontend
@@ -135,11 +138,16 @@ impl Frontend {
         self: &Arc<Self>,
         account: &Account,
     ) -> Result<Option<Description>, Failure> {
-        Ok(Some(self.measure(account).await?).filter(|found| found.exists))
+        Ok(Some(self.measure(account, None).await?).filter(|found| found.exists))
     }
 
-    async fn measure(self: &Arc<Self>, account: &Account) -> Result<Description, Failure> {
-        match router::route(self, account.clone(), Work::Describe, None, self.tasks.now()).await {
+    async fn measure(
+        self: &Arc<Self>,
+        account: &Account,
+        after: Option<TxId>,
+    ) -> Result<Description, Failure> {
+        let work = Work::Describe { after };
+        match router::route(self, account.clone(), work, None, self.tasks.now()).await {
             Ok(Outcome::Described(description)) => Ok(description),
             Ok(_) | Err(Failure::OutcomeUnknown(_)) => {
                 Err(Failure::retry("The database's owner did not answer"))

@@ -285,6 +285,7 @@ impl Journey<'_> {
             is_in_doubt: !self.in_doubt.is_empty(),
             needs_confirmation: is_local || !self.frontend.service.is_serving(),
             former_key: self.former_key.map(Box::new),
+            waits_after: self.work.waits_after().map(Box::new),
         };
         if is_local {
             let outcome;
@@ -347,7 +348,7 @@ async fn forward(
     if route.abandoned.is_cancelled() {
         return Outcome::TermOver;
     }
-    let is_guess = call.addressee == Addressee::Guessed;
+    let (is_guess, is_held) = (call.addressee == Addressee::Guessed, call.waits_after.is_some());
     let bytes = if let Work::Sql(sql) = &call.work { sql.body.len() } else { 0 };
     let asked = frontend.tasks.now();
     let sent = ask(&frontend.cluster, &peer.member, route.relay.as_deref(), &Message::Call(call));
@@ -357,6 +358,7 @@ async fn forward(
             match frontend.tasks.within(if is_guess { SLOW_GUESS } else { SLOW }, &mut sent).await {
                 Some(answer) => return answer,
                 None if is_guess && !peer.is_reachable() => return Err(CallError::Broken),
+                None if is_held => {}
                 None => note_overdue(&frontend.cluster, peer, bytes),
             }
         }

@@ -145,6 +145,16 @@ impl Node {
         self.0.frontend.describe(account).await
     }
 
+    /// The same, once a transaction after `after` is durable or `limit` has passed. It wakes a sleeper.
+    pub async fn wait_for_change(
+        &self,
+        account: &Account,
+        after: TxId,
+        limit: Duration,
+    ) -> Result<Option<Description>, Failure> {
+        self.0.frontend.wait_for_change(account, after, limit).await
+    }
+
     pub async fn list(
         &self,
         query: &ListingQuery,
@@ -312,6 +322,7 @@ impl Node {
     pub async fn drain(&self) {
         let server = &self.0;
         server.draining.store(true, Ordering::SeqCst);
+        server.frontend.end_waits();
         let Some(term) = server.service.term() else { return };
         let resigned = failover::resign(&server.failover, &term, Reason::Draining);
         if server.tasks.within(DRAIN_LIMIT, resigned).await.is_none() {

@@ -6,13 +6,18 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use roost_format::TxId;
+use tokio::sync::Notify;
 
 /// For how long after its publishing a commit may be passed over by reads. It is about as long as the
 /// slowest commits take, and shorter than a client waits before it gives up and looks unasked.
 pub(crate) const PASSED_OVER_FOR: Duration = Duration::from_secs(1);
 
 /// One epoch's progress through the log: how much of it is durable, and how much needs the log no more.
-pub(crate) struct Gate(Mutex<State>);
+pub(crate) struct Gate {
+    state: Mutex<State>,
+    /// More has become durable, or the epoch is over.
+    pub changed: Notify,
+}
 
 struct State {
     durable: TxId,
@@ -23,13 +28,14 @@ struct State {
 
 impl Gate {
     pub fn new(durable: TxId) -> Self {
-        Self(Mutex::new(State { durable, checkpointed: durable, waiting: VecDeque::new() }))
+        let state = State { durable, checkpointed: durable, waiting: VecDeque::new() };
+        Self { state: Mutex::new(state), changed: Notify::new() }
     }
 
     /// Returns once `txid` and all before it are durable.
     pub async fn pass(&self, txid: TxId) {
         let opened = {
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             if txid <= state.durable {
                 return;
             }
@@ -42,26 +48,28 @@ impl Gate {
     }
 
     pub fn durable(&self) -> TxId {
-        self.0.lock().durable
+        self.state.lock().durable
     }
 
     pub fn open_to(&self, durable: TxId) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         assert!(durable >= state.durable, "commits become durable in order");
         state.durable = durable;
         while let Some((_, open)) = state.waiting.pop_front_if(|(txid, _)| *txid <= durable) {
             // Its client may have given up.
             let _ = open.send(());
         }
+        drop(state);
+        self.changed.notify_waiters();
     }
 
     /// False once the database's record is known to hold the transaction, so that packs may leave it out.
     pub fn needs_log_for(&self, txid: TxId) -> bool {
-        txid > self.0.lock().checkpointed
+        txid > self.state.lock().checkpointed
     }
 
     pub fn mark_checkpointed(&self, txid: TxId) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         assert!(txid <= state.durable, "only what is durable is checkpointed");
         state.checkpointed = txid;
     }

@@ -50,4 +50,5 @@ mod sweeps;
 mod tenants;
 mod transfers;
 mod upgrade;
+mod waits;
 mod zones;

@@ -1,0 +1,111 @@
+//! Waiting for a database to change.
+
+use std::time::Duration;
+
+use futures::future::join;
+use roost_format::TxId;
+use roost_node::{Account, Caller, Failure, Node};
+use roost_sim::Unanswered;
+use roost_sim::world::{BucketFault, Machine};
+
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds, sleepy};
+
+async fn wait(
+    stage: &Stage,
+    via: Machine,
+    after: TxId,
+    limit: Duration,
+) -> Result<Option<TxId>, Unanswered> {
+    let account = Account::own(&name(0));
+    let wait = async move |node: Node| node.wait_for_change(&account, after, limit).await;
+    Ok(stage.call(via, wait).await?.map(|found| found.txid))
+}
+
+/// Writes a row. Returns a node that is not the owner, and the row's transaction.
+async fn begin(stage: &Stage) -> (Machine, TxId) {
+    stage.write(0, ROW).await;
+    let via = stage.all_but(stage.owner(0))[0];
+    (via, wait(stage, via, TxId(0), seconds(60)).await.unwrap().unwrap())
+}
+
+/// What a wait that spans `change` returns. It must end within `slack` of the change, and not sooner.
+async fn across(
+    stage: &Stage,
+    (via, after): (Machine, TxId),
+    slack: Duration,
+    change: impl Future<Output = ()>,
+) -> Option<TxId> {
+    let later = async {
+        stage.sim.sleep(seconds(27)).await;
+        change.await;
+    };
+    let waited = stage.timed(wait(stage, via, after, seconds(120)));
+    let ((found, waited), ((), changed)) = join(waited, stage.timed(later)).await;
+    assert!(waited.abs_diff(changed) < slack, "{waited:?}, {changed:?}");
+    found.unwrap()
+}
+
+#[test]
+fn a_wait_ends_as_the_next_commit_is_acknowledged_through_any_node() {
+    play(3, config(), async |stage| {
+        let (other, mut txid) = begin(&stage).await;
+        for via in [other, stage.owner(0)] {
+            let found = across(&stage, (via, txid), ROUND_TRIP / 4, stage.write(0, ROW)).await;
+            txid = TxId(txid.0 + 1);
+            assert_eq!(found, Some(txid));
+        }
+    });
+}
+
+#[test]
+fn a_wait_is_not_told_of_a_commit_that_the_bucket_does_not_have() {
+    play(3, config(), async |stage| {
+        let (via, txid) = begin(&stage).await;
+        let slow_write = async {
+            let fault = BucketFault::SlowRoute { by: seconds(2), over: Duration::from_millis(1) };
+            let _slow = stage.bucket.inject(None, fault);
+            stage.sim.sleep(seconds(4)).await;
+            stage.write(0, ROW).await;
+        };
+        assert!(across(&stage, (via, txid), ROUND_TRIP, slow_write).await > Some(txid));
+    });
+}
+
+#[test]
+fn a_wait_outlasts_the_death_of_the_owner() {
+    play(3, config(), async |stage| {
+        let (via, txid) = begin(&stage).await;
+        let change = async {
+            stage.crash(stage.owner(0));
+            stage.sim.sleep(seconds(15)).await;
+            stage.write(0, ROW).await;
+        };
+        assert_eq!(across(&stage, (via, txid), ROUND_TRIP, change).await, Some(TxId(txid.0 + 1)));
+    });
+}
+
+#[test]
+fn a_wait_outlasts_sleeps_and_ends_at_its_limit_or_with_a_deletion() {
+    play(3, sleepy(), async |stage| {
+        let (via, txid) = begin(&stage).await;
+        let (found, took) = stage.timed(wait(&stage, via, txid, seconds(11))).await;
+        assert!(found.unwrap() == Some(txid) && (seconds(11)..seconds(12)).contains(&took));
+        let delete =
+            async |node: Node| node.delete(&Account::own(&name(0)), Caller::ANY_WRITER, None).await;
+        let change = async { stage.call(via, delete).await.unwrap() };
+        assert_eq!(across(&stage, (via, txid), seconds(2), change).await, None);
+    });
+}
+
+#[test]
+fn a_draining_node_sends_its_waiters_elsewhere() {
+    play(3, config(), async |stage| {
+        let (via, txid) = begin(&stage).await;
+        let drain = async {
+            stage.sim.sleep(seconds(1)).await;
+            stage.drain(via).await;
+        };
+        let (ended, took) = stage.timed(join(wait(&stage, via, txid, seconds(60)), drain)).await;
+        assert!(matches!(ended.0, Err(Unanswered::Failed(Failure::Retry(_)))) && took < seconds(3));
+    });
+}
