@@ -197,3 +197,17 @@ def test_mistakes_are_caught_before_any_request(client: roost.Client) -> None:
         roost.Client("http://127.0.0.1:8080", deadline_s=600)
     with pytest.raises(TypeError, match="as a list"):
         client.database("a").execute("SELECT ?", "a")
+
+
+async def test_a_wait_ends_with_a_change_its_time_or_a_deletion(
+    async_client: roost.AsyncClient, db: roost.Database
+) -> None:
+    unchanged = db.wait_for_change(1, timeout_s=0.05)
+    assert unchanged is not None
+    assert unchanged.txid == 1
+    same = async_client.database(db.name)
+    write = same.execute("INSERT INTO t VALUES (1)")
+    changed, _ = await asyncio.gather(same.wait_for_change(1), write)
+    assert changed is not None
+    assert changed.txid == 2
+    assert list(await asyncio.gather(same.wait_for_change(2), same.delete())) == [None, True]

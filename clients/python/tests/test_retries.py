@@ -300,3 +300,12 @@ def test_an_unknown_outcome_names_its_cause_and_a_step_that_cannot_commit_has_no
     proxy.faults = [faults.EXPIRED]
     with pytest.raises(roost.Rejected), proxied.database(db.name).transaction():
         pass
+
+
+def test_a_client_whose_calls_keep_failing_backs_off_before_it_has_tried_every_node(
+    proxy: Proxy,
+) -> None:
+    proxy.faults = [faults.BAD_GATEWAY] * 999
+    with roost.Client([proxy.url] * 500, deadline_s=3) as client, pytest.raises(roost.Error):
+        client.database("a").execute("SELECT 1")
+    assert 6 < len(proxy.seen) <= 106

@@ -1,7 +1,13 @@
 /** What can be asked of one database. */
 
 import { hasCode, Rejected } from "./errors.js";
-import { type Call, type Fleet, HOLD_PATIENCE_MS } from "./fleet.js";
+import {
+  type Call,
+  FIRST_PATIENCE_MS,
+  FIRST_PAUSE_MS,
+  type Fleet,
+  HOLD_PATIENCE_MS,
+} from "./fleet.js";
 import type { Args, PipelineReply, Result, Statement } from "./hrana.js";
 import * as hrana from "./hrana.js";
 import { checkedName } from "./names.js";
@@ -18,6 +24,8 @@ export interface Description {
 
 // A node checks a file at this rate or better, unless its indexes are very slow.
 const CHECKED_BYTES_PER_MS = 1600;
+// A long wait is made in steps, which no proxy takes for a dead connection.
+const WAIT_STEP_MS = 20_000;
 
 /** One database, which its first use creates. Whatever a call returns is durable. */
 export class Database {
@@ -34,7 +42,7 @@ export class Database {
     this.#pipeline = (requests, baton, options) => {
       const body = JSON.stringify({ baton, requests });
       return fleet.json<PipelineReply>(
-        { method: "POST", path, body, strict, ...options },
+        { method: "POST", path, body, database: name, strict, ...options },
         "results",
       );
     };
@@ -78,11 +86,26 @@ export class Database {
   }
 
   /** Its owner and size, or null if it does not exist. A sleeping database stays asleep. */
-  async describe(): Promise<Description | null> {
+  describe(): Promise<Description | null> {
+    return this.#description({ method: "GET", path: this.#path });
+  }
+
+  /** Describes it once a later transaction is durable, it is deleted, or the time is up. */
+  async waitForChange(afterTxid: number, timeoutMs = 30_000): Promise<Description | null> {
+    for (const endMs = performance.now() + timeoutMs; ;) {
+      const waitMs = Math.ceil(Math.max(0, Math.min(WAIT_STEP_MS, endMs - performance.now())));
+      const path = `${this.#path}?after_txid=${afterTxid}&wait=${waitMs}ms`;
+      const patienceMs = waitMs + FIRST_PATIENCE_MS;
+      const found = await this.#description({ ...bulk("GET", path), patienceMs });
+      if (found === null || found.txid > afterTxid || performance.now() >= endMs) return found;
+      // A node of an earlier release answers at once.
+      await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS));
+    }
+  }
+
+  async #description(call: Call): Promise<Description | null> {
     type Wire = Omit<Description, "sizeBytes"> & { size_bytes: number };
-    const found = await orNull(
-      this.#fleet.json<Wire>({ method: "GET", path: this.#path }, "epoch"),
-    );
+    const found = await orNull(this.#fleet.json<Wire>(call, "epoch"));
     if (found === null) return null;
     return {
       owner: found.owner,

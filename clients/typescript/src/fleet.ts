@@ -3,6 +3,7 @@
 import { NotExecuted, OutcomeUnknown, REFUSALS, Rejected, type RoostError } from "./errors.js";
 import { jsonOf, type Reply, send } from "./http.js";
 import { randomId } from "./names.js";
+import { ROUTE_HEADER, Routes } from "./routes.js";
 import { type Failure, FROM_THE_OWNER, judge, MALFORMED } from "./verdicts.js";
 
 export interface ClientOptions {
@@ -10,6 +11,10 @@ export interface ClientOptions {
   token?: string | (() => string | Promise<string>) | undefined;
   /** How long a call goes on retrying: 60,000, and at most 300,000. */
   deadlineMs?: number;
+  // Saves the fleet a hop, which is about a fifth of a request's CPU. Off because it needs every node's
+  // URL. Turn it on if you can reach the nodes without a load balancer. See journal/cpu-per-request.md.
+  /** Send SQL straight to each database's node, if it is among the URLs. */
+  direct?: boolean;
 }
 
 /** A request, apart from the node that it goes to. */
@@ -17,6 +22,8 @@ export interface Call {
   method: "GET" | "POST" | "PUT" | "DELETE";
   path: string;
   body?: string | Blob;
+  /** Set if the call is best sent to that database's home. */
+  database?: string;
   strict?: boolean;
   /** How long the first attempt may go unanswered. */
   patienceMs?: number;
@@ -36,9 +43,13 @@ const MAX_DEADLINE_MS = 300_000;
 // No node is to take a copy later than this after the call began, however long a proxy has held it.
 const LAST_ARRIVAL_MS = 480_000;
 // A frozen node never answers. A repeat is safe, so we soon try another, and wait longer each time.
-const FIRST_PATIENCE_MS = 5000;
-const FIRST_PAUSE_MS = 100;
+export const FIRST_PATIENCE_MS = 5000;
+export const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2000;
+// A retry goes to the next node with no pause only within a budget, which answers refill. When many
+// calls fail at once, all back off.
+const PROMPT_RETRIES = 100;
+const PROMPT_RETRIES_PER_ANSWER = 0.1;
 const KEY_STAMP = /after-[0-9a-f]{8}-/;
 
 /** The nodes that a client knows. It keeps to one of them until that one fails. */
@@ -46,12 +57,15 @@ export class Fleet {
   readonly #urls: string[];
   readonly #token: ClientOptions["token"];
   readonly #deadlineMs: number;
+  readonly #routes: Routes | undefined;
   #preferred: number;
+  #promptRetries = PROMPT_RETRIES;
 
   constructor(urls: string | readonly string[], options: ClientOptions) {
     this.#urls = [urls].flat().map(nodeUrl);
     this.#token = options.token;
     this.#deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
+    this.#routes = options.direct ? new Routes(this.#urls.length) : undefined;
     this.#preferred = Math.floor(Math.random() * this.#urls.length);
     if (this.#urls.length === 0) throw new RangeError("give the URL of at least one node");
     if (!(this.#deadlineMs > 0 && this.#deadlineMs <= MAX_DEADLINE_MS)) {
@@ -72,7 +86,7 @@ export class Fleet {
     const copies = new Copies(call);
     const deadlineMs = Math.min(this.#deadlineMs, call.deadlineMs ?? Infinity);
     const leftMs = (): number => deadlineMs - copies.ageMs();
-    let node = this.#preferred;
+    let node = this.#routes?.nodeFor(call.database ?? "") ?? this.#preferred;
     let patienceMs = call.patienceMs ?? FIRST_PATIENCE_MS;
     let pauseMs = FIRST_PAUSE_MS;
     for (let attempt = 1; ;) {
@@ -81,7 +95,10 @@ export class Fleet {
       const [url, sentMs] = [this.#urls[node] + call.path, Date.now()];
       const outcome = await send({ method: call.method, url, headers, body: call.body, waitMs });
       const answer = "status" in outcome && outcome.status === 200 ? accept(outcome) : undefined;
-      if (answer !== undefined) return answer;
+      if ("status" in outcome && answer !== undefined) {
+        this.#handleAnswer(call, node, outcome);
+        return answer;
+      }
 
       const failure = judge(outcome);
       copies.note(failure);
@@ -91,11 +108,14 @@ export class Fleet {
       if (failure.verdict === "rejected" || (failure.verdict === "untrusted" && endsRound)) {
         throw copies.error(failure, source);
       }
+      this.#routes?.handleFailure(node);
       node = (node + 1) % this.#urls.length;
       this.#preferred = node;
       if ("breakdown" in outcome && outcome.breakdown === "silent") patienceMs *= 2;
-      const leastMs = Math.max(failure.retryAfterMs ?? 0, endsRound ? pauseMs : 0);
-      if (endsRound) pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+      const backsOff = endsRound || this.#promptRetries < 1;
+      const leastMs = Math.max(failure.retryAfterMs ?? 0, backsOff ? pauseMs : 0);
+      if (backsOff) pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
+      else this.#promptRetries -= 1;
       const sleepMs = leastMs * (1 + Math.random() / 2);
       if (sleepMs >= leftMs()) throw copies.error(failure, source);
       await new Promise((resolve) => setTimeout(resolve, sleepMs));
@@ -104,8 +124,15 @@ export class Fleet {
     }
   }
 
+  #handleAnswer({ database }: Call, node: number, { headers }: Reply): void {
+    if (this.#promptRetries < PROMPT_RETRIES) this.#promptRetries += PROMPT_RETRIES_PER_ANSWER;
+    const route = headers.get(ROUTE_HEADER);
+    if (database && route) this.#routes?.handleReply(database, node, route);
+  }
+
   async #headers({ strict }: Call): Promise<Record<string, string>> {
     const headers: Record<string, string> = strict ? { "Roost-Read": "strict" } : {};
+    if (this.#routes) headers[ROUTE_HEADER] = "wanted";
     if (this.#token === undefined) return headers;
     const token = (typeof this.#token === "function" ? await this.#token() : this.#token).trim();
     // Otherwise `fetch` would fail as if the network had, and quote the token in its message.

@@ -1,7 +1,7 @@
 // SQL and whole databases, when nothing fails.
 
 import { randomUUID } from "node:crypto";
-import { expect, inject, test } from "vitest";
+import { expect, inject, onTestFinished, test, vi } from "vitest";
 import { Client, databaseName, Rejected, SqlError, TransactionLost } from "../src/index.js";
 
 const client = new Client(inject("urls"));
@@ -122,4 +122,26 @@ test("every id has a name of its own, which is also the Python client's", async 
   const names = await Promise.all(ids.map((id) => databaseName("p".repeat(57), id)));
   expect(new Set(names).size).toBe(ids.length);
   expect(await databaseName("t.", "")).toMatch(/^t\.sha256\.e3b0c44298fc1c14[0-9a-f]{48}$/);
+});
+
+test("a wait ends with a change, its time or a deletion", async () => {
+  const db = await fresh();
+  expect(await db.waitForChange(1, 50)).toMatchObject({ txid: 1 });
+  const changed = db.waitForChange(1);
+  await db.execute("INSERT INTO t VALUES (1)");
+  expect(await changed).toMatchObject({ txid: 2 });
+  expect((await Promise.all([db.waitForChange(2), db.delete()]))[0]).toBeNull();
+});
+
+test("a direct client comes to send each database's SQL to its home", async () => {
+  const direct = new Client(inject("urls"), { direct: true });
+  const databases = Array.from({ length: 16 }, () => direct.database(randomUUID()));
+  const readAll = () => Promise.all(databases.map((db) => db.execute("SELECT 1")));
+  for (const _ of inject("urls")) await readAll();
+  const sent = vi.spyOn(globalThis, "fetch");
+  onTestFinished(() => sent.mockRestore());
+  await readAll();
+  const routes = sent.mock.settledResults.map(({ value }) => value.headers.get("Roost-Route"));
+  expect(routes).toEqual(new Array(16).fill(expect.stringMatching(/^(\w+) \1$/)));
+  expect(new Set(routes).size).toBeGreaterThan(1);
 });

@@ -166,3 +166,12 @@ test("a token allows what it covers, and a fleet that has stopped executes nothi
     code: "UNREACHABLE",
   });
 });
+
+test("calls that fail together back off before they have tried every node", async () => {
+  const proxy = await startProxy();
+  proxy.judge = async () => ({ status: 502 });
+  const db = new roost.Client(new Array(50).fill(proxy.url), { deadlineMs: 3000 }).database("a");
+  await Promise.allSettled(Array.from({ length: 20 }, () => db.execute("SELECT 1")));
+  expect(proxy.seen.length).toBeGreaterThan(20);
+  expect(proxy.seen.length).toBeLessThanOrEqual(100 + 20 * 6);
+});

@@ -116,6 +116,10 @@ class AsyncDatabase:
         """Its owner and size, or None if it does not exist. A sleeping database stays asleep."""
         return await self._client._run(self._operations.describe())
 
+    async def wait_for_change(self, after_txid: int, timeout_s: float = 30) -> Description | None:
+        """Describes it once a later transaction is durable, it is deleted, or the time is up."""
+        return await self._client._run(self._operations.wait_for_change(after_txid, timeout_s))
+
     async def delete(self) -> bool:
         """Deletes it, and says whether it was there."""
         return await self._client._run(self._operations.delete())

@@ -25,6 +25,9 @@ LAST_ARRIVAL_S = 480
 # A frozen node never answers. A repeat is safe, so we soon try another, and wait longer each time.
 FIRST_PATIENCE_S = 5.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 2.0
+# A retry goes to the next node with no pause only within a budget, which answers refill. When many
+# calls fail at once, all back off.
+PROMPT_RETRIES, PROMPT_RETRIES_PER_ANSWER = 100.0, 0.1
 KEY_STAMP = re.compile(r"after-[0-9a-f]{8}-")
 
 
@@ -77,6 +80,7 @@ class Fleet:
         self._deadline_s = deadline_s
         self._preferred = random.randrange(len(self._urls))
         self._direct = direct
+        self._prompt_retries = PROMPT_RETRIES
         self._routes = routes.Routes(len(self._urls))
 
     def call(self, call: Call) -> Plan[Reply]:
@@ -94,6 +98,8 @@ class Fleet:
             failure = judge(outcome)
             if failure is None or failure.code in call.answers:
                 assert isinstance(outcome, Reply)
+                if self._prompt_retries < PROMPT_RETRIES:
+                    self._prompt_retries += PROMPT_RETRIES_PER_ANSWER
                 if call.database and (route := outcome.headers.get(routes.HEADER)):
                     self._routes.handle_reply(call.database, node, route)
                 return outcome
@@ -130,7 +136,7 @@ class Fleet:
             if isinstance(outcome, NoReply) and outcome.breakdown is Breakdown.SILENT:
                 patience_s *= 2
             sleep_s = failure.retry_after_s
-            if ends_round:
+            if ends_round or not self._spend_prompt_retry():
                 sleep_s, pause_s = max(sleep_s, pause_s), min(2 * pause_s, LONGEST_PAUSE_S)
             sleep_s *= random.uniform(1, 1.5)
             if 0 < sleep_s < deadline.left_s():
@@ -138,6 +144,11 @@ class Fleet:
                 sleep_s = 0
             if sleep_s >= deadline.left_s():
                 raise _error(failure, message, NotExecuted, in_doubt, was_relayed)
+
+    def _spend_prompt_retry(self) -> bool:
+        has_one = self._prompt_retries >= 1
+        self._prompt_retries -= has_one
+        return has_one
 
     def _first_node(self, call: Call) -> int:
         home = self._routes.node_for(call.database) if call.database else None

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import uuid
 from collections.abc import Iterable, Sequence
@@ -11,13 +12,15 @@ from typing import BinaryIO
 
 from . import _hrana as hrana
 from ._errors import NotExecuted, OutcomeUnknown, Rejected
-from ._fleet import FIRST_PATIENCE_S, MAX_DEADLINE_S, Call, Fleet
+from ._fleet import FIRST_PATIENCE_S, FIRST_PAUSE_S, MAX_DEADLINE_S, Call, Deadline, Fleet
 from ._hrana import Json, Result, Statement
 from ._names import checked
-from ._plan import FilePath, Plan, Reply
+from ._plan import FilePath, Plan, Reply, Sleep
 
 # A node holds a request for 20 s across a failover, so one that is silent for longer is stuck.
 HOLD_PATIENCE_S = 25.0
+# A long wait is made in steps, which no proxy takes for a dead connection.
+_WAIT_STEP_S = 20.0
 _MISSING = ("NO_SUCH_DATABASE",)
 _CHANGED = "DATABASE_CHANGED"
 _PAGE_BYTES = 4096
@@ -75,7 +78,24 @@ class Operations:
         return hrana.chain_results((yield from self.pipeline(body)))[1:-1]
 
     def describe(self) -> Plan[Description | None]:
-        response = yield from self._fleet.call(Call("GET", self._path, answers=_MISSING))
+        return self._description(Call("GET", self._path, answers=_MISSING))
+
+    def wait_for_change(self, after_txid: int, timeout_s: float) -> Plan[Description | None]:
+        deadline = Deadline(timeout_s)
+        while True:
+            wait_s = max(0.0, min(_WAIT_STEP_S, deadline.left_s()))
+            path = f"{self._path}?after_txid={after_txid:d}&wait={math.ceil(wait_s * 1000)}ms"
+            patience_s = wait_s + FIRST_PATIENCE_S
+            found = yield from self._description(
+                Call("GET", path, answers=_MISSING, patience_s=patience_s, is_bulk=True)
+            )
+            if found is None or found.txid > after_txid or deadline.left_s() <= 0:
+                return found
+            # A node of an earlier release answers at once.
+            yield Sleep(FIRST_PAUSE_S)
+
+    def _description(self, call: Call) -> Plan[Description | None]:
+        response = yield from self._fleet.call(call)
         if response.status != 200:
             return None
         found = response.json()

@@ -113,6 +113,10 @@ class Database:
         """Its owner and size, or None if it does not exist. A sleeping database stays asleep."""
         return self._client._run(self._operations.describe())
 
+    def wait_for_change(self, after_txid: int, timeout_s: float = 30) -> Description | None:
+        """Describes it once a later transaction is durable, it is deleted, or the time is up."""
+        return self._client._run(self._operations.wait_for_change(after_txid, timeout_s))
+
     def delete(self) -> bool:
         """Deletes it, and says whether it was there."""
         return self._client._run(self._operations.delete())
