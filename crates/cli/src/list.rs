@@ -1,11 +1,14 @@
 //! `roost list`. It holds one page of names at a time.
 
-use roost_format::DatabaseName;
+use std::future::ready;
+
+use futures::{Stream, TryStreamExt, stream};
+use roost_format::{BadName, DatabaseName};
 use roost_node::{Inspector, Listing, ListingQuery};
 use serde_json::json;
 
 use crate::bucket::Direct;
-use crate::client::Connection;
+use crate::client::{Client, Connection};
 use crate::error::Result;
 use crate::output::Output;
 
@@ -54,36 +57,56 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         return place.inspect(pace, list).await;
     }
     let client = args.connection.open()?;
-    let page = async |ListingQuery { prefix, after, limit, deleted }: &ListingQuery| {
-        let after = after.as_ref().map_or("", DatabaseName::as_str);
-        client
-            .get(&format!("db?prefix={prefix}&after={after}&limit={limit}&deleted={deleted}"))
-            .await
-    };
-    print(query, page, output).await
+    print(query, async |query| page(&client, query).await, output).await
 }
 
 async fn print(
-    mut query: ListingQuery,
+    query: ListingQuery,
     page: impl AsyncFn(&ListingQuery) -> Result<Listing>,
     output: Output,
 ) -> Result<()> {
-    let mut left = query.limit;
-    loop {
-        query.limit = left.min(ListingQuery::MAX_LIMIT);
-        let Listing { databases, in_doubt, next } = page(&query).await?;
-        databases
-            .iter()
-            .try_for_each(|name| output.show(&json!({"name": name}), || name.to_string()))?;
-        for name in in_doubt {
-            output.note(format_args!(
+    let show = |name: DatabaseName| ready(output.show(&json!({"name": name}), || name.to_string()));
+    names(query, page, output).try_for_each(show).await
+}
+
+pub async fn page(client: &Client, query: &ListingQuery) -> Result<Listing> {
+    let ListingQuery { prefix, after, limit, deleted } = query;
+    let after = after.as_ref().map_or("", DatabaseName::as_str);
+    client.get(&format!("db?prefix={prefix}&after={after}&limit={limit}&deleted={deleted}")).await
+}
+
+/// Up to the query's `limit`, which may be more than a page holds.
+pub fn names(
+    query: ListingQuery,
+    page: impl AsyncFn(&ListingQuery) -> Result<Listing>,
+    output: Output,
+) -> impl Stream<Item = Result<DatabaseName>> {
+    let pages = stream::try_unfold(
+        (query.limit, query, page),
+        move |(left, mut query, page)| async move {
+            if left == 0 {
+                return Result::Ok(None);
+            }
+            query.limit = left.min(ListingQuery::MAX_LIMIT);
+            let Listing { databases, in_doubt, next } = page(&query).await?;
+            for name in in_doubt {
+                output.note(format_args!(
                 "A creation or deletion of {name} may still land. To settle it, list without --bucket."
             ));
-        }
-        left = left.saturating_sub(databases.len());
-        if left == 0 || next.is_none() {
-            return Ok(());
-        }
-        query.after = next;
+            }
+            let left = if next.is_some() { left.saturating_sub(databases.len()) } else { 0 };
+            query.after = next;
+            Ok(Some((stream::iter(databases.into_iter().map(Ok)), (left, query, page))))
+        },
+    );
+    pages.try_flatten()
+}
+
+/// The start of a name, which may be empty.
+pub fn prefix(text: &str) -> std::result::Result<String, BadName> {
+    if text.is_empty() {
+        Ok(String::new())
+    } else {
+        text.parse().map(|_: DatabaseName| text.into())
     }
 }

@@ -27,10 +27,18 @@ impl Output {
         if text.is_empty() {
             return Ok(());
         }
-        writeln!(stdout(), "{text}").map_err(|error| match error.kind() {
-            io::ErrorKind::BrokenPipe => Error::new(Exit::ClosedPipe, error),
-            _ => Error::io("cannot print")(error),
-        })
+        print(format_args!("{text}\n"))
+    }
+
+    /// Lines whose exact values matter. They are escaped only for a terminal.
+    pub fn show_data(self, text: &str) -> Result<()> {
+        if stdout().is_terminal() { print(lines(text)) } else { print(text) }
+    }
+
+    /// One line on how the work is going, which is kept apart from its results.
+    pub fn report(self, json: &impl Serialize, text: impl FnOnce() -> String) {
+        let text = if self.json { to_json(json) } else { one_line(&text()).into() };
+        writeln!(stderr(), "{text}").ok();
     }
 
     /// A remark for a person, which is no part of the result.
@@ -74,6 +82,13 @@ impl Output {
         bar.enable_steady_tick(Duration::from_millis(200));
         bar.with_finish(ProgressFinish::AndClear)
     }
+}
+
+fn print(text: impl Display) -> Result<()> {
+    write!(stdout(), "{text}").map_err(|error| match error.kind() {
+        io::ErrorKind::BrokenPipe => Error::new(Exit::ClosedPipe, error),
+        _ => Error::io("cannot print")(error),
+    })
 }
 
 /// Control characters, which begin escape sequences, and those that reorder or break a line.

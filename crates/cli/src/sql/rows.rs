@@ -68,16 +68,24 @@ impl TryFrom<WireValue> for Value {
 }
 
 impl Value {
-    fn cell(&self) -> Cell {
-        match self {
-            Self::Null => table::text("NULL"),
-            Self::Number(number) => table::number(number.get()),
-            Self::Text(text) => table::text(text),
+    /// `None` for NULL.
+    pub fn text(&self) -> Option<String> {
+        Some(match self {
+            Self::Null => return None,
+            Self::Number(number) => number.get().into(),
+            Self::Text(text) => text.clone(),
             Self::Blob { base64 } => {
                 let bytes = STANDARD.decode(base64).unwrap_or_default();
                 let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
-                table::text(format!("x'{hex}'"))
+                format!("x'{hex}'")
             }
+        })
+    }
+
+    fn cell(&self) -> Cell {
+        match self {
+            Self::Number(number) => table::number(number.get()),
+            _ => table::text(self.text().as_deref().unwrap_or("NULL")),
         }
     }
 }
@@ -87,13 +95,19 @@ impl Rows {
         !self.columns.is_empty()
     }
 
+    pub fn titles(&self) -> Vec<String> {
+        self.columns.iter().cloned().map(String::from).collect()
+    }
+
     pub fn show(&self, output: Output) -> Result<()> {
         output.show(self, || {
             if !self.is_query() {
                 return String::new();
             }
-            let titles: Vec<String> = self.columns.iter().cloned().map(String::from).collect();
-            table::table(&titles, self.rows.iter().map(|row| row.iter().map(Value::cell).collect()))
+            table::table(
+                &self.titles(),
+                self.rows.iter().map(|row| row.iter().map(Value::cell).collect()),
+            )
         })
     }
 }

@@ -11,10 +11,7 @@ pub fn whole(text: &str) -> (Vec<&str>, &str) {
             return (statements, &text[start.unwrap_or(at)..]);
         };
         rest = after;
-        if token.starts_with("--")
-            || token.starts_with("/*")
-            || token.trim_start_matches(is_space).is_empty()
-        {
+        if is_blank(token) {
             continue;
         }
         let ends_body = last_two[0] == ";" && last_two[1].eq_ignore_ascii_case("end");
@@ -44,6 +41,17 @@ pub fn tokens(mut text: &str) -> impl Iterator<Item = &str> {
         (token, text) = text.split_at(token_bytes(text)?);
         Some(token)
     })
+}
+
+/// The same without spaces and comments.
+pub fn words(text: &str) -> impl Iterator<Item = &str> {
+    tokens(text).filter(|token| !is_blank(token))
+}
+
+fn is_blank(token: &str) -> bool {
+    token.starts_with("--")
+        || token.starts_with("/*")
+        || token.trim_start_matches(is_space).is_empty()
 }
 
 /// Of a statement that this module has found, in lower case.

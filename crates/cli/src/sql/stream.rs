@@ -16,6 +16,9 @@ pub struct Stream<'a> {
     is_in_transaction: bool,
 }
 
+/// A statement, and the texts for its parameters.
+type Step<'s> = (&'s str, &'s [String]);
+
 /// The statements up to the first that failed.
 pub struct Ran {
     pub results: Vec<Rows>,
@@ -66,11 +69,19 @@ impl<'a> Stream<'a> {
     }
 
     pub async fn run(&mut self, statements: &[&str], args: &[String]) -> Result<Ran> {
-        self.send(vec![batch(statements, args), json!({"type": "get_autocommit"})]).await
+        let steps = statements.iter().map(|sql| (*sql, args));
+        self.send(vec![batch(steps), json!({"type": "get_autocommit"})]).await
     }
 
     pub async fn run_and_close(&mut self, statements: &[&str], args: &[String]) -> Result<Ran> {
-        self.send(vec![batch(statements, args), json!({"type": "close"})]).await
+        self.run_steps_and_close(statements.iter().map(|sql| (*sql, args))).await
+    }
+
+    pub async fn run_steps_and_close(
+        &mut self,
+        steps: impl Iterator<Item = Step<'_>>,
+    ) -> Result<Ran> {
+        self.send(vec![batch(steps), json!({"type": "close"})]).await
     }
 
     /// Only an open transaction holds anything on a node.
@@ -98,11 +109,11 @@ impl<'a> Stream<'a> {
     }
 }
 
-fn batch(statements: &[&str], args: &[String]) -> Value {
-    let args: Vec<_> = args.iter().map(|text| json!({"type": "text", "value": text})).collect();
-    let step = |(index, sql): (usize, _)| {
+fn batch<'s>(steps: impl Iterator<Item = Step<'s>>) -> Value {
+    let step = |(index, (sql, args)): (usize, Step)| {
+        let args: Vec<_> = args.iter().map(|text| json!({"type": "text", "value": text})).collect();
         let condition = index.checked_sub(1).map(|before| json!({"type": "ok", "step": before}));
         json!({"condition": condition, "stmt": {"sql": sql, "args": args}})
     };
-    json!({"type": "batch", "batch": {"steps": statements.iter().enumerate().map(step).collect::<Vec<_>>()}})
+    json!({"type": "batch", "batch": {"steps": steps.enumerate().map(step).collect::<Vec<_>>()}})
 }

@@ -15,6 +15,7 @@ mod harness;
 mod hostile_sql;
 mod idempotency;
 mod keyless;
+mod many_databases;
 mod observing;
 mod origins;
 mod peers;

@@ -1,0 +1,176 @@
+//! A script that applies at most once to each database, however often it is sent.
+//!
+//! A script that writes runs in one transaction with a *mark*: a row with the job's name in the table
+//! `_roost_jobs`. A second run fails on that row, and changes nothing. So the mark outlasts any
+//! idempotency key, and a restore or a fork takes it along with what the script did.
+
+use std::cell::Cell;
+
+use roost_format::DatabaseName;
+use serde_json::Value;
+
+use super::rows::Rows;
+use super::split;
+use super::stream::{Ran, Stream};
+use crate::client::Client;
+use crate::error::{Error, Exit, Result};
+
+const MARKS: &str = "_roost_jobs";
+
+pub struct Job<'a> {
+    pub name: DatabaseName,
+    statements: Vec<&'a str>,
+    args: &'a [String],
+    is_dry_run: bool,
+    /// SQLite has said, on some database, that the script writes.
+    writes: Cell<bool>,
+}
+
+pub enum Done {
+    Read(Vec<Rows>),
+    Wrote(Vec<Rows>),
+    /// It has the job's mark.
+    Before,
+    /// It has been deleted since it was listed.
+    Gone,
+}
+
+impl<'a> Job<'a> {
+    pub fn new(
+        name: Option<DatabaseName>,
+        mut statements: Vec<&'a str>,
+        args: &'a [String],
+        is_dry_run: bool,
+    ) -> Result<Self> {
+        // The job's transaction takes the place of the script's own.
+        statements.retain(|sql| !["begin", "commit", "end"].contains(&&*split::first_word(sql)));
+        let rolls_back = |sql: &&str| {
+            split::first_word(sql) == "rollback"
+                && !split::tokens(sql).any(|word| word.eq_ignore_ascii_case("to"))
+        };
+        let problem = match &statements[..] {
+            [] => Some("there is nothing in that but BEGIN and COMMIT"),
+            all if all.iter().any(rolls_back) => {
+                Some("leave out the ROLLBACK; --dry-run shows what a script would do")
+            }
+            [_, _, ..] if statements.iter().any(is_vacuum) => {
+                Some("VACUUM cannot share a transaction, so run it by itself")
+            }
+            _ => None,
+        };
+        if let Some(problem) = problem {
+            return Err(Error::new(Exit::Usage, problem));
+        }
+        let name = name.unwrap_or_else(|| name_for(&statements, args));
+        Ok(Self { name, statements, args, is_dry_run, writes: Cell::new(false) })
+    }
+
+    pub async fn run(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
+        if self.statements.iter().all(is_vacuum) {
+            // It changes no row, so it needs no mark.
+            let vacuum = if self.is_dry_run { &[][..] } else { &self.statements };
+            let ran = Stream::new(client, database).run_and_close(vacuum, self.args).await?;
+            return ran.error.map_or(Ok(Done::Wrote(ran.results)), Err);
+        }
+        if !self.writes.get() {
+            match self.within(client, database, &["BEGIN TRANSACTION READONLY"], "COMMIT").await? {
+                Ran { error: Some(error), .. } if error.code == "SQLITE_READONLY" => {
+                    self.writes.set(true);
+                }
+                Ran { error: Some(_), .. } if !exists(client, database).await? => {
+                    return Ok(Done::Gone);
+                }
+                ran => return self.own_results(ran).map(Done::Read),
+            }
+        }
+        match self.write(client, database, false).await? {
+            Done::Gone if exists(client, database).await? => {
+                self.write(client, database, true).await
+            }
+            done => Ok(done),
+        }
+    }
+
+    /// A write would create a database that has been deleted. So unless it `may_be_empty`, one with
+    /// nothing in its schema is taken to be gone.
+    async fn write(
+        &self,
+        client: &Client,
+        database: &DatabaseName,
+        may_be_empty: bool,
+    ) -> Result<Done> {
+        let create = format!(
+            "CREATE TABLE IF NOT EXISTS {MARKS} (name TEXT PRIMARY KEY, at TEXT NOT NULL) WITHOUT ROWID"
+        );
+        // A name has no character that needs quoting.
+        let mark = format!(
+            "INSERT INTO {MARKS} VALUES ('{}', (SELECT datetime() FROM sqlite_schema \
+             WHERE name <> '{MARKS}' OR {may_be_empty}))",
+            self.name
+        );
+        let opening = ["BEGIN IMMEDIATE", &create, &mark];
+        let end = if self.is_dry_run { "ROLLBACK" } else { "COMMIT" };
+        let ran = self.within(client, database, &opening, end).await?;
+        let mark_failed_on = |column| {
+            let is_it = |error: &Error| error.message.ends_with(&format!("{MARKS}.{column}"));
+            ran.results.len() + 1 == opening.len() && ran.error.as_ref().is_some_and(is_it)
+        };
+        match () {
+            () if mark_failed_on("name") => Ok(Done::Before),
+            () if mark_failed_on("at") => Ok(Done::Gone),
+            () => self.own_results(ran).map(Done::Wrote),
+        }
+    }
+
+    /// Runs the script between `opening` and `end`, in one request. After an error the close rolls back.
+    async fn within(
+        &self,
+        client: &Client,
+        database: &DatabaseName,
+        opening: &[&str],
+        end: &str,
+    ) -> Result<Ran> {
+        let steps = (opening.iter().map(|sql| (*sql, &[][..])))
+            .chain(self.statements.iter().map(|sql| (*sql, self.args)))
+            .chain([(end, &[][..])]);
+        Stream::new(client, database).run_steps_and_close(steps).await
+    }
+
+    fn own_results(&self, Ran { mut results, error }: Ran) -> Result<Vec<Rows>> {
+        error.map_or(Ok(()), Err)?;
+        results.pop();
+        Ok(results.split_off(results.len().saturating_sub(self.statements.len())))
+    }
+}
+
+fn is_vacuum(sql: &&str) -> bool {
+    split::first_word(sql) == "vacuum"
+}
+
+/// Spaces and comments do not count, so a script that was only tidied is still the same job.
+fn name_for(statements: &[&str], args: &[String]) -> DatabaseName {
+    let words: Vec<Vec<_>> = statements.iter().map(|sql| split::words(sql).collect()).collect();
+    let hash = blake3::hash(&serde_json::to_vec(&(words, args)).expect("these are strings"));
+    format!("{:.16}", hash.to_hex()).parse().expect("hexadecimal digits make a name")
+}
+
+async fn exists(client: &Client, database: &DatabaseName) -> Result<bool> {
+    match client.get::<Value>(&format!("db/{database}")).await {
+        Err(error) if error.exit == Exit::NoSuchDatabase => Ok(false),
+        found => found.map(|_| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_is_named_for_its_words_and_arguments() {
+        let name = |script, args: &[String]| name_for(&split::all(script), args).to_string();
+        let plain = name("UPDATE t SET a = ?", &[]);
+        assert_eq!(plain, name("-- why\r\nUPDATE t /* all */\n  SET a=? ;", &[]));
+        assert_ne!(plain, name("UPDATE t SET a = ?", &["x".into()]));
+        assert_ne!(name("SELECT 'a b'", &[]), name("SELECT 'ab'", &[]));
+    }
+}

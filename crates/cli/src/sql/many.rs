@@ -1,0 +1,180 @@
+//! `roost sql --prefix`: one [job](super::job) on every database whose name begins so.
+
+use std::pin::pin;
+
+use futures::TryStreamExt;
+use roost_format::DatabaseName;
+use roost_node::ListingQuery;
+use serde::Serialize;
+use serde_json::json;
+
+use super::job::{Done, Job};
+use super::labelled::Labelled;
+use crate::client::Client;
+use crate::error::{Error, Exit, Result};
+use crate::output::{Output, count};
+use crate::{list, unless_interrupted};
+
+/// If this many databases fail before any succeeds, the script is probably wrong.
+const FIRST_FAILURES: u64 = 100;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Many databases")]
+pub struct Args {
+    /// Run on every database whose name starts with this, in place of DB. '' means all
+    #[arg(long, short, value_parser = list::prefix)]
+    pub prefix: Option<String>,
+    /// A job that writes applies once to each database. By default it is named for its SQL
+    #[arg(long, value_name = "NAME", requires = "prefix")]
+    job: Option<DatabaseName>,
+    /// Run it, show what it does, and roll it back
+    #[arg(long, requires = "prefix")]
+    dry_run: bool,
+    /// Print the rows as CSV
+    #[arg(long, requires = "prefix")]
+    csv: bool,
+    /// How many databases it works on at a time
+    #[arg(long, value_name = "N", default_value_t = 16, requires = "prefix", value_parser = clap::value_parser!(u16).range(1..=512))]
+    parallel: u16,
+    /// Pass over the databases up to this one, which an earlier run has named
+    #[arg(long, value_name = "NAME", requires = "prefix")]
+    after: Option<DatabaseName>,
+    /// Go on even if the first 100 databases all fail
+    #[arg(long, requires = "prefix")]
+    keep_going: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Totals {
+    read: u64,
+    written: u64,
+    done_before: u64,
+    failed: u64,
+    changed_rows: u64,
+    /// Every database up to this one has succeeded.
+    complete_to: Option<DatabaseName>,
+}
+
+impl Totals {
+    fn succeeded(&self) -> u64 {
+        self.read + self.written + self.done_before
+    }
+}
+
+pub async fn run(
+    client: &Client,
+    (statements, values): (Vec<&str>, &[String]),
+    args: &Args,
+    output: Output,
+) -> Result<()> {
+    let job = Job::new(args.job.clone(), statements, values, args.dry_run)?;
+    let mut totals = Totals { complete_to: args.after.clone(), ..Totals::default() };
+    let ended = unless_interrupted(run_on_each(client, &job, args, output, &mut totals)).await;
+    let report = json!({"job": job.name, "dry_run": args.dry_run, "totals": totals});
+    let after = totals.complete_to.as_ref().map(|name| format!(" (--after {name} saves time)"));
+    let advice = format!("Run it again to do the rest{}", after.unwrap_or_default());
+    match ended {
+        Err(error) if error.exit == Exit::ClosedPipe || totals.succeeded() == 0 => Err(error),
+        ended => {
+            output.report(&report, || summary(&totals, &job, args));
+            match ended {
+                // That exit code would say that nothing was done.
+                Err(Error { exit: Exit::Unavailable, message, .. }) => {
+                    Err(Error::failed(format!("{message}. {advice}")))
+                }
+                Err(error) => {
+                    Err(Error { message: format!("{}. {advice}", error.message), ..error })
+                }
+                Ok(()) => Ok(()),
+            }
+        }
+    }
+}
+
+async fn run_on_each(
+    client: &Client,
+    job: &Job<'_>,
+    args: &Args,
+    output: Output,
+    totals: &mut Totals,
+) -> Result<()> {
+    let prefix = args.prefix.clone().unwrap_or_default();
+    let query = ListingQuery {
+        prefix,
+        after: args.after.clone(),
+        limit: usize::MAX,
+        ..ListingQuery::default()
+    };
+    let run = async |name| Ok((job.run(client, &name).await, name));
+    let names = list::names(query, async |query| list::page(client, query).await, output);
+    // In the listing's order, so that one name says how far it has come.
+    let mut ran = pin!(names.map_ok(&run).try_buffered(args.parallel.into()));
+    let progress = output.progress("{spinner} {human_pos} databases, {elapsed}");
+    let mut printer = Labelled::new(output, args.csv);
+    while let Some((done, name)) = ran.try_next().await? {
+        progress.inc(1);
+        let results = match done {
+            Ok(Done::Read(results)) => {
+                totals.read += 1;
+                results
+            }
+            Ok(Done::Wrote(results)) => {
+                totals.written += 1;
+                totals.changed_rows += results.iter().map(|rows| rows.changes).sum::<u64>();
+                results
+            }
+            Ok(Done::Before) => {
+                totals.done_before += 1;
+                Vec::new()
+            }
+            Ok(Done::Gone) => Vec::new(),
+            Err(Error { message, code, exit }) => {
+                totals.failed += 1;
+                let failure = json!({"database": name, "message": message, "code": code});
+                progress
+                    .suspend(|| output.report(&failure, || format!("FAILED {name}: {message}")));
+                if code.starts_with("TOKEN_") {
+                    return Err(Error { message, code, exit });
+                }
+                if totals.failed == FIRST_FAILURES && totals.succeeded() == 0 && !args.keep_going {
+                    return Err(Error::failed(format!(
+                        "it failed on each of the first {FIRST_FAILURES} databases, so no more were \
+                         tried. Mend it, or pass --keep-going"
+                    )));
+                }
+                continue;
+            }
+        };
+        progress.suspend(|| results.iter().try_for_each(|rows| printer.show(&name, rows)))?;
+        if totals.failed == 0 {
+            totals.complete_to = Some(name);
+        }
+    }
+    match totals.failed {
+        0 => Ok(()),
+        some => Err(Error::failed(format!("it failed on {}", count(some, "database")))),
+    }
+}
+
+fn summary(totals: &Totals, job: &Job, args: &Args) -> String {
+    let Totals { read, written, done_before, changed_rows, .. } = *totals;
+    let (name, databases) = (&job.name, |number| count(number, "database"));
+    let verb = if args.dry_run { "would apply" } else { "applied" };
+    let rows = count(changed_rows, "row");
+    let sentences = [
+        (totals.succeeded() == 0, "No database has such a name.".into()),
+        (read > 0, format!("Read {}.", databases(read))),
+        (written > 0, format!("Job {name} {verb} to {}, changing {rows}.", databases(written))),
+        (
+            done_before > 0,
+            format!("Skipped {} that had job {name} already.", databases(done_before)),
+        ),
+        (
+            done_before > 0 && written == 0,
+            "To apply it once more, name a new job with --job.".into(),
+        ),
+    ];
+    let said = sentences.into_iter().filter_map(|(holds, sentence)| holds.then_some(sentence));
+    said.collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,108 @@
+//! `roost sql --prefix`, and waiting for a change.
+
+use std::process::Stdio;
+
+use futures::future::{join, join_all};
+use serde_json::json;
+
+use crate::harness::{Call, Fleet, Issuer, run, until};
+
+const ADD: &str = "INSERT INTO notes VALUES ('added')";
+
+async fn create(fleet: &Fleet, count: usize) -> Vec<String> {
+    let names: Vec<_> = (0..count).map(|number| format!("a-{number}")).collect();
+    join_all(names.iter().map(async |name| fleet.db(0, name).create_notes().await)).await;
+    names
+}
+
+async fn counts(fleet: &Fleet, names: &[String]) -> Vec<usize> {
+    join_all(names.iter().map(async |name| fleet.db(0, name).notes().await.len())).await
+}
+
+#[tokio::test]
+async fn a_job_applies_once_to_each_database_although_it_and_a_node_are_killed() {
+    let mut fleet = Fleet::start(3).await;
+    let names = create(&fleet, 60).await;
+    fleet.db(0, "b").create_notes().await;
+    let mut first = fleet.command(&["sql", "--prefix", "a-", ADD, "--parallel", "1"]);
+    let mut first = first.stderr(Stdio::null()).spawn().unwrap();
+    until("a first write", async || counts(&fleet, &names).await.contains(&1)).await;
+    first.kill().await.unwrap();
+    fleet.kill_and_wipe(2).await;
+
+    let again = ["sql", "--prefix", "a-", ADD];
+    fleet.roost(&again).await.fails(0, "already");
+    fleet.roost(&again).await.fails(0, "Skipped 60 databases");
+    assert_eq!(counts(&fleet, &names).await, [1; 60]);
+    let anew = fleet.roost(&["sql", "--prefix", "a-", ADD, "--job", "second"]).await;
+    anew.fails(0, "Job second applied to 60 databases, changing 60 rows.");
+    assert_eq!(counts(&fleet, &names).await, [2; 60]);
+    assert!(fleet.db(0, "b").notes().await.is_empty());
+}
+
+#[tokio::test]
+async fn a_script_that_fails_on_one_database_leaves_it_as_it_was_and_can_be_finished() {
+    let fleet = Fleet::start(1).await;
+    let names = create(&fleet, 3).await;
+    fleet.db(0, "a-1").run(&["CREATE TABLE tags (x)"]).await;
+    let script = format!("\u{feff}BEGIN;\r\n{ADD};\r\nCOMMIT;\r\nCREATE TABLE tags (x);\r\n");
+    let migrate = async |flags: &[&str]| {
+        run(&mut fleet.command(&[&["sql", "--prefix", "a-", "-"], flags].concat()), &script).await
+    };
+    migrate(&["--dry-run"]).await.fails(1, "would apply to 2 databases, changing 2 rows");
+    assert_eq!(counts(&fleet, &names).await, [0, 0, 0]);
+    migrate(&[]).await.fails(1, "FAILED a-1: SQLite error: table tags already exists");
+    assert_eq!(counts(&fleet, &names).await, [1, 0, 1]);
+    fleet.db(0, "a-1").run(&["DROP TABLE tags"]).await;
+    migrate(&[]).await.fails(0, "applied to 1 database");
+    assert_eq!(counts(&fleet, &names).await, [1, 1, 1]);
+
+    fleet.db(0, "empty").run(&["SELECT 1"]).await;
+    fleet.roost(&["sql", "-p", "e", "CREATE TABLE t (x)"]).await.fails(0, "applied to 1 database");
+    fleet.roost(&["sql", "-p", "", "VACUUM"]).await.fails(0, "applied to 4 databases");
+    fleet.roost(&["sql", "-p", "none", ADD]).await.fails(0, "No database has such a name");
+    fleet.roost(&["sql", "-p", "a-", "DELETE FROM notes; ROLLBACK"]).await.fails(2, "--dry-run");
+    fleet.roost(&["sql", "-p", "a-", "a-1", ADD]).await.fails(2, "not both");
+    fleet.roost(&["sql", "a-1", ADD, "--dry-run"]).await.fails(2, "--prefix");
+}
+
+#[tokio::test]
+async fn a_query_on_many_databases_labels_its_rows_and_leaves_no_mark() {
+    let fleet = Fleet::start(1).await;
+    create(&fleet, 2).await;
+    fleet.db(0, "a-1").run(&["INSERT INTO notes VALUES ('say \"hi\",\nbye')"]).await;
+    let query = async |flag| {
+        let sql = "SELECT body, NULL AS n FROM notes";
+        fleet.roost(&["sql", "--prefix", "a-", sql, flag]).await
+    };
+    assert_eq!(query("--csv").await.ok(), "database,body,n\na-1,\"say \"\"hi\"\",\nbye\",\n");
+    assert_eq!(
+        query("--parallel=2").await.ok(),
+        "database\tbody\tn\na-1\tsay \"hi\",\\nbye\tNULL\n"
+    );
+    let rows = json!([["say \"hi\",\nbye", null]]);
+    let line = json!({"database": "a-1", "columns": ["body", "n"], "rows": rows, "changes": 0});
+    assert!(query("--json").await.json_lines().contains(&line));
+    assert_eq!(fleet.db(0, "a-1").run(&["SELECT name FROM sqlite_schema"]).await, ["notes"]);
+}
+
+#[tokio::test]
+async fn a_wait_needs_a_sound_query_and_a_token_that_stands_to_its_end() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let reader = issuer.token("--db a --read-only").await;
+    let get = async |path: &str| Call::get(fleet.address(0), path).token(&reader).send().await;
+    assert_eq!(get("/db/a?after_txid=0").await.status, 404);
+    fleet.operate("sql a CREATE/**/TABLE/**/t(x)").await.ok();
+    for bad in ["wait=1s", "after_txid=x", "after_txid=1&wait=30", "after_txid=1&wait=1h"] {
+        assert_eq!(get(&format!("/db/a?{bad}")).await.refusal(), (400, "BAD_REQUEST".into()));
+    }
+    assert_eq!(get("/db/a?after_txid=1&wait=50ms").await.json()["txid"], 1);
+    let write = async || fleet.operate("sql a INSERT/**/INTO/**/t/**/VALUES(1)").await.ok();
+    assert_eq!(join(get("/db/a?after_txid=1"), write()).await.0.json()["txid"], 2);
+    let revoke_and_write = async {
+        fleet.operate(&format!("token revoke {reader}")).await.ok();
+        write().await
+    };
+    assert_eq!(join(get("/db/a?after_txid=2"), revoke_and_write).await.0.status, 401);
+}
