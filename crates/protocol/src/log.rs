@@ -56,6 +56,8 @@ const HEARTBEAT_RETRY: Duration = Duration::from_millis(250);
 
 /// The most that a segment holds of copies that are not overdue.
 const CARRIED_BYTES: usize = 1 << 20;
+/// Riders are rationed so that the room that the tail has left would last until the next renewal of the lease.
+const TAIL_ROOM_LASTS: Duration = Duration::from_secs(1);
 /// A write that has taken this long is taken for lost, and its copies count as in flight no more.
 const GIVEN_UP: Duration = Duration::from_secs(3);
 const SEGMENT_BYTES: usize = 4 << 20;
@@ -187,6 +189,7 @@ impl<T> Log<T> {
             landed: false,
         });
         self.next_sequence += 1;
+        self.pace.count_commit();
     }
 
     /// Asks for a segment that is first sent after now. It has landed once `landed_to` reaches the result.
@@ -404,14 +407,16 @@ impl<T> Log<T> {
         let in_window = self.link.window_bytes.saturating_sub(recent.map(|f| f.copy_bytes).sum());
         let in_tail = self.link.tail_copy_bytes.saturating_sub(self.tail_copy_bytes);
         let copy_room = in_window.min(in_tail);
-        // A busy log would use up the tail's room, and then have no copies at all until the next pack.
-        // So with half of it left only every second segment carries any, with a third every third.
-        let every = self.link.tail_copy_bytes.checked_div(in_tail).unwrap_or(1) as u64;
-        let has_riders = self.next_slot.0.is_multiple_of(every);
+        // Each segment gets an even part of both. If riders took all that is free, some commits would
+        // have many copies and the next none, and those would be the slowest.
+        let part = |bytes: usize, time| (bytes as f64 * self.gap().div_duration_f64(time)) as usize;
+        let rider_room = part(self.link.window_bytes, self.link.round_trip)
+            .min(part(in_tail, TAIL_ROOM_LASTS))
+            .min(CARRIED_BYTES);
         let unlanded = || self.pending.iter().enumerate().filter(|(_, it)| !it.landed);
         let is_due = |it: &Pending<T>| it.live_sends == 0 || now >= it.resend_at;
         let may_ride = |it: &Pending<T>| {
-            has_riders && !is_due(it) && self.pace.is_worth_a_ride(it.sends, now - it.last_sent)
+            !is_due(it) && self.pace.is_worth_a_ride(it.sends, now - it.last_sent)
         };
         // Where there is no room for all riders, the youngest go, since early copies gain the most.
         let riders = unlanded().rev().filter(|(_, it)| may_ride(it));
@@ -419,7 +424,7 @@ impl<T> Log<T> {
         for (index, pending) in unlanded().filter(|(_, it)| is_due(it)).chain(riders) {
             let size = pending.record.stored_bytes();
             if pending.live_sends > 0 {
-                let fits = is_due(pending) || copy_bytes + size <= CARRIED_BYTES;
+                let fits = is_due(pending) || copy_bytes + size <= rider_room;
                 if copy_bytes >= copy_room || !fits {
                     continue;
                 }

@@ -1,7 +1,7 @@
 //! How often a busy log sends a segment, and which segments repeat a commit that has not landed.
 //!
-//! Both follow from the latencies of the log's own writes, by the rule in [`crate::hedging`]. Neither
-//! bears on safety: any slot may hold any of the commits that have not landed.
+//! Both follow from the log's load, and from the latencies of its own writes by the rule in
+//! [`crate::hedging`]. Neither bears on safety: any slot may hold any of the commits that have not landed.
 
 use std::time::Duration;
 
@@ -12,6 +12,11 @@ use crate::hedging::{Latencies, Price, Trace};
 pub(super) const USUAL_GAP: Duration = Duration::from_millis(20);
 /// For a low-latency store. A cloud's gets two to five, by the budget.
 const SEGMENTS_IN_A_ROUND_TRIP: u32 = 3;
+/// A log sends sooner than usual once this many commits share a segment's bill. Shorter gaps also make
+/// each segment smaller, and so quicker.
+const COMMITS_WORTH_A_SEGMENT: u32 = 64;
+/// But no sooner than this, at which a quarter of the ring lasts from one renewal of the lease to the next.
+const BUSIEST_GAP: Duration = Duration::from_millis(8);
 /// A read lease needs renewing about this often.
 pub const SLOWEST_GAP: Duration = Duration::from_millis(500);
 /// Left of a target for a commit's way to its owner, its SQL and its reply, but never over a quarter.
@@ -32,6 +37,8 @@ pub(super) struct Pace {
     /// The same for copies that are worth a segment of their own.
     copies: Vec<u32>,
     misses_target: bool,
+    /// When the last plan was made, and the commits that have come since.
+    arrivals: (Instant, u32),
 }
 
 impl Pace {
@@ -45,6 +52,7 @@ impl Pace {
             rides: vec![1; 3],
             copies: vec![1; 3],
             misses_target: false,
+            arrivals: Default::default(),
         }
     }
 
@@ -78,14 +86,20 @@ impl Pace {
         self.is_due(&self.copies, sends, since)
     }
 
+    pub fn count_commit(&mut self) {
+        self.arrivals.1 = self.arrivals.1.saturating_add(1);
+    }
+
     /// A segment has landed. A commit is sent again, whatever the plan, once its last copy is `overdue`.
     pub fn record(&mut self, sent: Instant, took: Duration, overdue: Duration) {
         let Some(trace) = self.latencies.record(sent, took) else { return };
         self.median = trace.median();
         let usual = usual_gap(self.median);
+        let (planned, commits) = std::mem::replace(&mut self.arrivals, (sent + took, 0));
+        let filled_in = (sent + took - planned) * COMMITS_WORTH_A_SEGMENT / commits.max(1);
         self.wanted_gap = match self.target {
             Some(target) => self.aim_at(target, &trace, usual / 2, overdue),
-            None => usual,
+            None => usual.min(filled_in.max(BUSIEST_GAP)),
         };
         self.rides = trace.replay(self.gap(), overdue, Price::OF_BYTES).pauses;
         self.copies = match self.target {

@@ -98,6 +98,7 @@ fn a_commit_that_is_too_large_to_be_carried_holds_up_only_its_own_database() {
 #[test]
 fn a_segment_with_no_room_for_all_copies_carries_the_youngest() {
     let mut log = proven_log();
+    log.set_link(LinkState { tail_copy_bytes: 64 << 20, ..LinkState::default() });
     for (txid, holds) in [(1, "a1"), (2, "a1 a2"), (3, "a1 a2 a3"), (4, "a2 a3 a4")] {
         append(&mut log, "a", txid, 400_000);
         assert_eq!(send(&mut log, txid * 50).1, holds);

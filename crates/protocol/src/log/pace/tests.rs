@@ -6,7 +6,12 @@ use super::*;
 use crate::hedging::tests::Store;
 use crate::log::tests::record;
 use crate::log::{Log, RING, Step};
-use crate::scheduler::bucket::Link;
+use crate::scheduler::bucket::{Link, Priority};
+
+/// Of one request.
+const BYTES_PER_S: f64 = 80e6;
+/// A pack shows how fast the link is.
+const PACK_BYTES: u64 = 12 << 20;
 
 #[derive(Clone, Copy)]
 struct Run {
@@ -16,6 +21,7 @@ struct Run {
     /// `None` for one client, who commits again as soon as it has an answer.
     commits_per_s: Option<f64>,
     commits: usize,
+    commit_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -35,11 +41,16 @@ fn busy(store: Store) -> Run {
         budget_per_s: 2000.0,
         commits_per_s: Some(200.0),
         commits: 40_000,
+        commit_bytes: 8,
     }
 }
 
 fn lone(store: Store) -> Run {
     Run { commits_per_s: None, commits: 10_000, ..busy(store) }
+}
+
+fn transfer_time(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_S)
 }
 
 impl Run {
@@ -52,20 +63,26 @@ impl Run {
     }
 
     fn play(mut self) -> Outcome {
-        let (start, commit) = (Instant::default(), record("a", 1, 8));
+        let (start, commit) = (Instant::default(), record("a", 1, self.commit_bytes));
         let mut log = Log::new(RING, start).aiming_at(self.target_ms.map(Duration::from_millis));
         let budget_gap = Duration::from_secs_f64(1.0 / self.budget_per_s);
-        let (mut now, mut arrival, mut link) = (start, Some(start), Link::<()>::default());
+        let (mut now, mut arrival, mut link) = (start, Some(start), Link::<char>::default());
         let (mut landings, mut waits_ms, mut sends) = (BTreeSet::new(), Vec::new(), 0);
+        link.handle_sample(PACK_BYTES, link.state().round_trip + transfer_time(PACK_BYTES), true);
         while waits_ms.len() < self.commits {
             if arrival.take_if(|at| *at <= now).is_some() {
                 log.append(commit.clone(), now);
                 let pause = |per_s: f64| -(1.0 - self.store.uniform()).ln() / per_s;
                 arrival = self.commits_per_s.map(pause).map(|s| now + Duration::from_secs_f64(s));
             }
-            while let Some(&(_, slot, sent)) = landings.first().filter(|&&(at, _, _)| at <= now) {
+            while let Some(&(_, slot, sent, bytes)) =
+                landings.first().filter(|&&(at, _, _, _)| at <= now)
+            {
                 landings.pop_first();
-                link.handle_sample(0, now - sent, true);
+                link.leave(Priority::Vital, bytes);
+                link.handle_sample(bytes, now - sent, true);
+                // A node makes small requests too.
+                link.handle_sample(0, now - sent - transfer_time(bytes), true);
                 log.set_link(link.state());
                 for (_, appended) in log.handle_landed(slot, now) {
                     waits_ms.push((now - appended).as_secs_f64() * 1e3);
@@ -78,7 +95,10 @@ impl Run {
             match log.poll(now, budget_gap) {
                 Step::Send(segment) => {
                     sends += segment.records.len();
-                    landings.insert((now + self.store.latency(now), segment.slot, now));
+                    let bytes = (segment.records.len() * commit.stored_bytes()) as u64;
+                    assert!(link.try_enter(Priority::Vital, bytes));
+                    let lands = now + self.store.latency(now) + transfer_time(bytes);
+                    landings.insert((lands, segment.slot, now, bytes));
                 }
                 Step::Pace(due) | Step::Idle(due) => {
                     let next = arrival.into_iter().chain(landings.first().map(|it| it.0));
@@ -104,6 +124,14 @@ fn about_four_sends_of_a_commit_do_nearly_what_any_number_would() {
     assert!(it.p99_ms < 176.0 && it.sends < 4.4 && it.writes_per_s < 50.5, "{it:?}");
     let it = busy(Store::CLOUD).within(21.0).play();
     assert!(it.p99_ms < 235.0 && it.writes_per_s < 21.1, "{it:?}");
+}
+
+#[test]
+fn a_log_with_ten_thousand_commits_a_second_sends_sooner_and_copies_evenly() {
+    let run = Run { commits_per_s: Some(10_000.0), commits: 300_000, ..busy(Store::CLOUD) };
+    let it = Run { commit_bytes: 2_200, ..run }.play();
+    assert!(it.p50_ms < 105.0 && it.p99_ms < 180.0 && it.sends < 5.0, "{it:?}");
+    assert!((105.0..126.0).contains(&it.writes_per_s), "{it:?}");
 }
 
 #[test]

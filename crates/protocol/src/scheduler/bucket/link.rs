@@ -97,7 +97,9 @@ impl<T> Link<T> {
     pub fn handle_sample(&mut self, bytes: u64, took: Duration, is_answered: bool) {
         let took_s = took.as_secs_f64();
         let lateness = took_s / (self.round_trip_s + bytes as f64 / TOLERABLE_BYTES_PER_S);
-        let is_held_back = self.queues.iter().flatten().any(|queue| !queue.waiters.is_empty());
+        // The log joins no queue, but keeps its copies within the window.
+        let is_held_back = self.queues.iter().flatten().any(|queue| !queue.waiters.is_empty())
+            || self.bytes_in_flight(Priority::Vital) as f64 > self.window_bytes * LOG_OF_WINDOW;
         let change = match () {
             () if lateness > 1.0 => -WINDOW_CLOSES * lateness.min(MOST_LATENESS),
             () if !is_answered => 0.0,

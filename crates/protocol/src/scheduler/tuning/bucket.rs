@@ -94,6 +94,8 @@ pub const WINDOW_OPENS: f64 = 0.25;
 pub const WINDOW_CLOSES: f64 = 0.5;
 /// One stall says little of the link.
 pub const MOST_LATENESS: f64 = 4.0;
+/// A log with more than this part of the window in flight is short of room for its copies.
+pub const LOG_OF_WINDOW: f64 = 0.5;
 /// When more than this is slow at once, the trouble is not one that more copies would get round.
 pub const HEDGES_OF_WINDOW: f64 = 0.25;
 
