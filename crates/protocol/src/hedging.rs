@@ -18,6 +18,11 @@ const FEWEST: usize = 32;
 /// A plan looks this many steps ahead. Later copies go only when they are overdue.
 const PLANNED_STEPS: usize = 16;
 
+/// What a copy that leaves with the first request must save on average. On a cloud's store it is 8 ms.
+const AT_ONCE_GAIN_OF_MEDIAN: f64 = 0.08;
+/// Less than this is the noise of the node's own threads.
+const LEAST_GAIN_S: f64 = 0.001;
+
 /// What a copy must gain to be sent: the mean fall in the square of the wait, counted in median round
 /// trips. The square makes the slowest requests count most.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +79,19 @@ impl Trace {
 
     pub fn median(&self) -> Duration {
         Duration::from_secs_f64(self.median_s)
+    }
+
+    /// How many copies of a request to send at once, up to `most`.
+    pub fn copies_at_once(&self, most: usize) -> usize {
+        let mut waits_s = self.took_s.clone();
+        let gains_enough = |&copy: &usize| {
+            let before_s: f64 = waits_s.iter().sum();
+            let copies_s = self.took_s.iter().cycle().skip(copy);
+            waits_s.iter_mut().zip(copies_s).for_each(|(it, &copy_s)| *it = it.min(copy_s));
+            let gain_s = (before_s - waits_s.iter().sum::<f64>()) / waits_s.len() as f64;
+            gain_s >= (self.median_s * AT_ONCE_GAIN_OF_MEDIAN).max(LEAST_GAIN_S)
+        };
+        1 + (1..most).take_while(gains_enough).count()
     }
 
     /// Plans copies that can leave only a whole number of `step`s after the first request. One goes

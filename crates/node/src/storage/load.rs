@@ -35,6 +35,8 @@ use crate::world::{BoxFuture, Instant, Runtime};
 const CHUNKS_PER_SPAN: usize = 32;
 /// A wake would notice the time that more than this takes to arrive.
 const QUICK_LOAD_BYTES: u64 = 2 << 20;
+/// Beside a larger one the head is read by itself too, while reads are worth racing.
+const SMALL_LOAD_BYTES: u64 = 256 << 10;
 /// A wake may not want a layer's idempotency records, which lie between its index and its pages.
 const MOST_SKIPPED_BYTES: u32 = 256 << 10;
 /// While clients wait for tokens, a second read takes another's turn, so only a stall gets one.
@@ -125,8 +127,9 @@ impl Layer {
             None => (None, read_head(storage, why, account, &reference, age).await?),
             Some(allowance) => {
                 let load = Load::begin(storage, account, reference, 0..allowance.bytes, called);
-                let is_hurried =
-                    allowance.bytes > QUICK_LOAD_BYTES && storage.store.wait_for_reads().is_zero();
+                let is_hurried = allowance.bytes > QUICK_LOAD_BYTES
+                    && storage.store.wait_for_reads().is_zero()
+                    || allowance.bytes > SMALL_LOAD_BYTES && storage.store.is_racing();
                 let by = if is_hurried { storage.tasks.now() } else { load.due };
                 let pick = |span: Span| parse_head(&reference, age, &span.bytes).ok();
                 let alone = read_head(storage, why.again(), account, &reference, age);

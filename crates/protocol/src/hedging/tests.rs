@@ -70,6 +70,17 @@ fn a_request_that_is_slower_than_any_seen_is_copied() {
 }
 
 #[test]
+fn a_request_is_sent_several_times_at_once_only_where_latencies_vary_enough() {
+    let copies = [Store::CLOUD, Store::S3, Store::EXPRESS, Store::LOCAL].map(|mut store| {
+        // The store's own late copy ends a stall.
+        let longest_s = store.floor_ms * 6e-3;
+        let took = |_| store.latency(Instant::default()).as_secs_f64().min(longest_s);
+        Trace::of((0..KEPT).map(took).collect()).copies_at_once(9)
+    });
+    assert_eq!(copies, [3, 2, 2, 1]);
+}
+
+#[test]
 fn latencies_are_kept_in_the_order_of_sending() {
     let mut latencies = Latencies::default();
     let at = |ms| Instant::from_origin(Duration::from_millis(ms));

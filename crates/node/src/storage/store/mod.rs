@@ -32,7 +32,7 @@ use self::detour::Detours;
 pub(crate) use self::detour::{Carrier, Parcel};
 pub(crate) use self::layers::LayerWritten;
 use self::queues::{LinkQueue, Permit, RateQueue, Turn};
-use self::race::RaceGain;
+use self::race::Races;
 use self::retry::Cost;
 use self::trial::Overdue;
 pub(crate) use self::trial::{TimeLimit, Trial};
@@ -80,7 +80,7 @@ pub(crate) struct Store {
     witness: OnceLock<Witness>,
     carrier: OnceLock<Carrier>,
     detours: Detours,
-    race_gain: Mutex<RaceGain>,
+    races: Mutex<Races>,
     damage_logged: Mutex<Option<Instant>>,
 }
 
@@ -108,7 +108,7 @@ impl Store {
             witness: OnceLock::new(),
             carrier: OnceLock::new(),
             detours: Detours::default(),
-            race_gain: Mutex::default(),
+            races: Mutex::default(),
             damage_logged: Mutex::default(),
         }
     }

@@ -1,4 +1,4 @@
-//! Sending a small read twice at once, and taking the first answer.
+//! Sending a small read two or three times at once, and taking the first answer.
 //!
 //! A wake is three round trips in a row, and its second is the slowest of the claim and the reads
 //! beside it. A hedged copy is sent only after a slow round trip, so it shortens the tail and leaves
@@ -13,32 +13,29 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use roost_protocol::hedging::Latencies;
 use roost_protocol::scheduler::Account;
 
 use super::Store;
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
-/// A larger read's time depends more on its bytes than on luck.
+/// The most that a read's further copies fetch together. A larger read's time depends more on its bytes than on luck.
 const MAX_RACED_BYTES: u64 = 256 << 10;
-/// The least that a second copy must be expected to save.
-const WORTHWHILE_GAIN: Duration = Duration::from_millis(8);
-const READS_AVERAGED: u32 = 32;
+const MOST_COPIES: usize = 3;
 /// A read that is dropped takes its connection with it, so one that is not needed has this long to end.
 const LINGER: Duration = Duration::from_secs(1);
 
-/// How much sooner the quicker of two reads ends than one alone, on average.
+/// The latest reads that could be raced, and what they say of the next.
 #[derive(Default)]
-pub(super) struct RaceGain {
-    last_read: Option<Duration>,
-    mean: Duration,
+pub(super) struct Races {
+    latencies: Latencies,
+    extra_copies: usize,
 }
 
-impl RaceGain {
-    /// The lesser of two draws is below their mean by half of their difference.
-    fn handle_read(&mut self, took: Duration) {
-        if let Some(last) = self.last_read.replace(took) {
-            self.mean =
-                (self.mean * (READS_AVERAGED - 1) + took.abs_diff(last) / 2) / READS_AVERAGED;
+impl Races {
+    fn handle_read(&mut self, sent: Instant, took: Duration) {
+        if let Some(trace) = self.latencies.record(sent, took) {
+            self.extra_copies = trace.copies_at_once(MOST_COPIES) - 1;
         }
     }
 }
@@ -73,15 +70,20 @@ impl Store {
         let mut copies = Copies { store: self, account, running: FuturesUnordered::new() };
         if bytes <= MAX_RACED_BYTES && self.has_reads_to_spare() {
             let (store, first, sent) = (self.clone(), copy(), self.tasks.now());
-            let note = move |_: &T| store.race_gain.lock().handle_read(store.tasks.now() - sent);
+            let note = move |_: &T| store.races.lock().handle_read(sent, store.tasks.now() - sent);
             copies.running.push(first.inspect(note).boxed());
-            if self.race_gain.lock().mean >= WORTHWHILE_GAIN {
-                copies.running.push(copy().boxed());
-            }
+            let fitting = (MAX_RACED_BYTES / bytes.max(1)) as usize;
+            let extra_copies = self.races.lock().extra_copies.min(fitting);
+            copies.running.extend((0..extra_copies).map(|_| copy().boxed()));
         } else {
             copies.running.push(copy().boxed());
         }
         copies.running.next().await.expect("there is a first copy")
+    }
+
+    /// Whether a second read beside a first would save time, and hold up no other.
+    pub fn is_racing(&self) -> bool {
+        self.has_reads_to_spare() && self.races.lock().extra_copies > 0
     }
 
     fn has_reads_to_spare(&self) -> bool {
