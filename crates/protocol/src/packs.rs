@@ -14,6 +14,10 @@ const _: () = assert!(2 * BYTES_PER_PACK <= MERGE_BYTES, "the two emptiest alway
 /// A merge's write and deletion are worth rewriting this much, so small packs are merged many at a time.
 const REQUESTS_AS_BYTES: u64 = 4 << 20;
 
+/// While no merge lands, a log may name this many packs more than are allowed. That takes a busy log most
+/// of a minute, in which each merge is sent again several times.
+pub const MOST_SURPLUS_PACKS: usize = 128;
+
 #[derive(Clone, Copy, Debug)]
 pub struct PackLimits {
     /// A pack is begun before its usual time once so many bytes have come since the last.
@@ -25,6 +29,13 @@ pub struct PackLimits {
 impl Default for PackLimits {
     fn default() -> Self {
         Self { roll_bytes: BYTES_PER_PACK as usize, few: 8 }
+    }
+}
+
+impl PackLimits {
+    /// The number of packs at which a log that must hold so many bytes merges some.
+    pub fn allowed(self, live_bytes: u64) -> usize {
+        self.few + (live_bytes / BYTES_PER_PACK) as usize
     }
 }
 
@@ -52,10 +63,9 @@ pub fn next_merge(limits: PackLimits, packs: &[PackSize], under_way: &[u64]) -> 
     let overdue = packs.iter().filter(|pack| pack.is_overdue).count();
 
     let live_bytes = sums.last().unwrap_or(&0) + under_way.iter().sum::<u64>();
-    let allowed = limits.few + (live_bytes / BYTES_PER_PACK) as usize;
     let count = if overdue > 0 {
         overdue.min(fitting).max(1)
-    } else if packs.len() + under_way.len() >= allowed {
+    } else if packs.len() + under_way.len() >= limits.allowed(live_bytes) {
         let cost_per_pack_saved =
             |&count: &usize| (sums[count - 1] + REQUESTS_AS_BYTES) / (count as u64 - 1);
         (2..=fitting).min_by_key(cost_per_pack_saved).unwrap_or(0)

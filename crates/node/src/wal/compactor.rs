@@ -13,6 +13,7 @@
 //!
 //! Merges go on beside all this, in the [`Shelf`].
 
+use std::mem::take;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +26,7 @@ use roost_breaks::broken;
 use roost_format::Slot;
 use tokio::sync::watch;
 
-use super::shelf::{Logged, Pack, Shelf, is_needed};
+use super::shelf::{Logged, PRUNED_EVERY, Pack, Shelf, is_needed};
 use super::{Wal, lease, pack};
 use crate::runtime::tasks::unless;
 use crate::world::{Instant, Runtime};
@@ -108,7 +109,7 @@ async fn write_roll(
 }
 
 async fn name(wal: &Arc<Wal>, mut rolls: UnboundedReceiver<Roll>, to: UnboundedSender<Named>) {
-    let mut shelf = Shelf::default();
+    let (mut shelf, mut dropped) = (Shelf::default(), Vec::new());
     while let Some(Roll { watermark, packs }) = rolls.next().await {
         let packs = if broken!(ALateRollIsPassed) {
             wal.tasks.within(OVERTAKEN_BY, packs).await.unwrap_or(Ok(Vec::new()))
@@ -121,14 +122,19 @@ async fn name(wal: &Arc<Wal>, mut rolls: UnboundedReceiver<Roll>, to: UnboundedS
         wal.epochs.lock().expire(published, wal.cluster.config.ring.end(watermark));
         let needless = wal.log.announce_cells(&wal.cluster.store, watermark).await;
         let unwritten = wal.log.unwritten_cells(watermark);
-        let dropped = shelf.take_in(wal, packs);
+        dropped.extend(shelf.take_in(wal, packs));
         let revision = wal.lease.amend(|record| {
             // After the needless commits were dropped, so that it covers every checkpoint that made them so.
             wal.serials.lock().publish_in(record);
             (record.packs, record.watermark) = (shelf.references(), watermark);
             (record.unwritten, record.needless) = (unwritten, needless);
         });
-        _ = to.unbounded_send(Named { revision, watermark, dropped });
+        _ = to.unbounded_send(Named { revision, watermark, dropped: take(&mut dropped) });
+        // Rolls wait in the tail meanwhile, whose limit holds back new commits.
+        while shelf.is_full(wal.cluster.config.packs) {
+            wal.tasks.sleep(PRUNED_EVERY).await;
+            dropped.extend(shelf.take_in(wal, Vec::new()));
+        }
     }
 }
 

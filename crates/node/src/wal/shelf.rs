@@ -2,7 +2,7 @@
 //!
 //! A merge is written in the background. Until it has landed the packs that it absorbs stay named, and
 //! then it takes their place in one swap of the record, with some later roll. So every record names
-//! each needed commit, and a watermark never waits for a merge.
+//! each needed commit, and a watermark waits for a merge only when the shelf [is full](Shelf::is_full).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use roost_breaks::broken;
 use roost_format::{LogRecord, PackId, PackRef, TermId};
-use roost_protocol::packs::{PackSize, next_merge};
+use roost_protocol::packs::{MOST_SURPLUS_PACKS, PackLimits, PackSize, next_merge};
 
 use super::gate::Gate;
 use super::{Wal, pack};
@@ -21,7 +21,7 @@ use crate::world::{Instant, Runtime};
 /// may be of a database that has been deleted since, by this owner or a later one.
 const NEEDLESS_KEPT: Duration = Duration::from_secs(300);
 /// A large log holds half a million commits, so they are not all looked at for every roll.
-const PRUNED_EVERY: Duration = Duration::from_millis(900);
+pub(super) const PRUNED_EVERY: Duration = Duration::from_millis(900);
 /// One that stalls does not stop the others.
 const MERGES_AT_ONCE: usize = 3;
 
@@ -102,6 +102,12 @@ impl Shelf {
     pub fn references(&self) -> Vec<PackRef> {
         let is_named = |pack: &&Pack| !(broken!(AMergeCountsAtOnce) && pack.absorbed_by.is_some());
         self.packs.iter().rev().filter(is_named).map(|pack| pack.reference).collect()
+    }
+
+    /// Whether merges are so far behind that no roll may be added. Every successor reads every pack's index.
+    pub fn is_full(&self, limits: PackLimits) -> bool {
+        let live_bytes = self.packs.iter().map(|pack| pack.live_bytes).sum();
+        self.packs.len() >= limits.allowed(live_bytes) + MOST_SURPLUS_PACKS
     }
 
     /// Adds a roll's packs and the merges that have landed, and begins the merges that are due.

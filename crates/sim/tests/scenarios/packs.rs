@@ -6,7 +6,7 @@ use futures::future::join;
 use roost_format::{Stored, TermRecord};
 use roost_layout as layout;
 use roost_node::Config;
-use roost_protocol::packs::PackLimits;
+use roost_protocol::packs::{MOST_SURPLUS_PACKS, PackLimits};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::Hang;
@@ -98,6 +98,23 @@ fn the_watermark_goes_on_while_no_merge_lands() {
         }
         assert!(term(&stage).packs.len() > 20);
         drop(fault);
+        replace_the_node(&stage).await;
+    });
+}
+
+#[test]
+fn packs_pile_up_only_so_far_while_no_merge_lands() {
+    play(1, with_small_rolls(8), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let fault = stage.bucket.inject(None, Hang(LARGE_WRITES));
+        keep_rolling(&stage, seconds(30)).await;
+        assert_eq!(term(&stage).packs.len(), 8 + MOST_SURPLUS_PACKS);
+        drop(fault);
+        keep_rolling(&stage, seconds(30)).await;
+        assert!(term(&stage).packs.len() <= 16, "{}", term(&stage).packs.len());
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+        stage.sim.sleep(seconds(10)).await;
+        assert_eq!(stage.bucket.keys(layout::PACKS).len(), term(&stage).packs.len());
         replace_the_node(&stage).await;
     });
 }
