@@ -22,6 +22,8 @@ const LONGEST_MOVE_BACKOFF: Duration = Duration::from_secs(60);
 const LONGEST_IN_THE_LOG: Duration = Duration::from_secs(3600);
 /// One that has been idle for one part in this many of the time before a sleep will probably sleep.
 const DROWSY_AFTER_PARTS: u32 = 3;
+/// On a full node, smaller checkpoints would free next to nothing, and take the writes of the sleeps that would.
+pub const SMALLEST_EARLY_CHECKPOINT_BYTES: u64 = 256 << 10;
 /// More than a round can begin.
 const MAX_JOBS: usize = 1024;
 
@@ -47,6 +49,18 @@ pub struct Standing {
     pub home_elsewhere: Option<Home>,
 }
 
+impl Standing {
+    /// The least is the best to checkpoint.
+    ///
+    /// A checkpoint is worth the bytes that it frees times how long they would take to gather again, which
+    /// gives the fewest writes for a given total. Going by size alone would checkpoint the busiest databases
+    /// over and over. One that is about to sleep comes last, since its release will free its bytes for nothing.
+    fn checkpoint_rank(&self, limits: &Limits) -> impl Ord + use<> {
+        let is_drowsy = self.may_sleep && self.idle > limits.sleep_after / DROWSY_AFTER_PARTS;
+        (is_drowsy, Reverse(u128::from(self.owed_bytes) * self.since_swap.as_millis()))
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Home {
     pub term: TermId,
@@ -62,6 +76,8 @@ pub struct Limits {
     pub checkpoint_at_bytes: u64,
     /// Checkpoints keep what all databases owe below this.
     pub owed_target_bytes: u64,
+    /// What the databases must give back, so that the node does not become short of memory.
+    pub surplus_memory_bytes: u64,
     /// How many databases may be sent to a node that has just joined, in this round.
     pub moves_per_home: usize,
     /// Handovers are too few to relieve such a node. What is away from home then sleeps, and wakes there.
@@ -88,9 +104,10 @@ pub fn one_job_each(
 /// A round may get no further than its first job, so the kinds take turns, and `round` decides which begins.
 pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, Job)> {
     let (mut sleeps, mut awake) = (Vec::new(), Vec::new());
-    let mut unattended_bytes = 0;
+    let (mut unattended_bytes, mut promised_bytes) = (0, 0);
     for (index, database) in databases.iter().enumerate() {
         if database.is_in_maintenance {
+            promised_bytes += database.owed_bytes;
             continue;
         }
         unattended_bytes += database.owed_bytes;
@@ -102,10 +119,12 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
             && !is_worth_warming(database.request_gap);
         if (database.idle >= limits.sleep_after || must_leave) && database.may_sleep {
             sleeps.push((index, Job::Sleep));
+            promised_bytes += database.owed_bytes;
         } else {
             awake.push((index, database));
         }
     }
+    let relief = relief(&awake, limits.surplus_memory_bytes.saturating_sub(promised_bytes), limits);
     let moves = moves(&awake, limits);
     let staying =
         awake.into_iter().filter(|(index, _)| moves.iter().all(|(moved, _)| moved != index));
@@ -115,7 +134,7 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
     let mut jobs: Vec<_> =
         kinds.into_iter().flat_map(|kind| kind.into_iter().enumerate()).collect();
     jobs.sort_by_key(|&(turn, _)| turn);
-    jobs.into_iter().map(|(_, job)| job).take(MAX_JOBS).collect()
+    one_job_each(jobs.into_iter().map(|(_, job)| job).chain(relief)).take(MAX_JOBS).collect()
 }
 
 /// Whether a database's next owner should fetch all its pages before it takes over.
@@ -144,11 +163,29 @@ fn moves(awake: &[(usize, &Standing)], limits: &Limits) -> Vec<(usize, Job)> {
     moves
 }
 
-/// Those that are due on their own account, largest first, and then as many as bring the total down.
+/// The jobs that give back `bytes` of memory for the fewest writes.
 ///
-/// A checkpoint is worth the bytes that it frees times how long they would take to gather again, which
-/// gives the fewest writes for a given total. Going by size alone would checkpoint the busiest databases
-/// over and over. One that is about to sleep comes last, since its release will free its bytes for nothing.
+/// A database that is near the end of its wait for sleep goes first, since that write is all but certain to
+/// be made anyway. Sleeps any earlier would be followed by too many wakes: see journal/checkpoints.md.
+fn relief(awake: &[(usize, &Standing)], mut bytes: u64, limits: &Limits) -> Vec<(usize, Job)> {
+    let nearly_asleep = limits.sleep_after - limits.sleep_after / DROWSY_AFTER_PARTS;
+    let offers = awake.iter().take_while(|_| bytes > 0).filter_map(|&(index, it)| {
+        let sleeps = it.may_sleep && it.idle >= nearly_asleep;
+        let job = if sleeps { Job::Sleep } else { Job::Checkpoint };
+        (sleeps || it.uncheckpointed_bytes >= SMALLEST_EARLY_CHECKPOINT_BYTES)
+            .then_some((index, job, it))
+    });
+    let mut offers = Vec::from_iter(offers);
+    offers.sort_by_cached_key(|(_, job, it)| (*job != Job::Sleep, it.checkpoint_rank(limits)));
+    let taken = offers.into_iter().take_while(|(_, _, it)| {
+        let is_needed = bytes > 0;
+        bytes = bytes.saturating_sub(it.owed_bytes);
+        is_needed
+    });
+    taken.map(|(index, job, _)| (index, job)).collect()
+}
+
+/// Those that are due on their own account, largest first, and then as many as bring the total down.
 fn checkpoints(
     candidates: Vec<(usize, &Standing)>,
     mut unattended_bytes: u64,
@@ -162,10 +199,7 @@ fn checkpoints(
     due.sort_by_key(|(_, it)| Reverse(it.uncheckpointed_bytes));
     unattended_bytes -= due.iter().map(|(_, it)| it.owed_bytes).sum::<u64>();
     if unattended_bytes > limits.owed_target_bytes {
-        rest.sort_by_cached_key(|(_, it)| {
-            let is_drowsy = it.may_sleep && it.idle > limits.sleep_after / DROWSY_AFTER_PARTS;
-            (is_drowsy, Reverse(u128::from(it.owed_bytes) * it.since_swap.as_millis()))
-        });
+        rest.sort_by_cached_key(|(_, it)| it.checkpoint_rank(limits));
         due.extend(rest.into_iter().take_while(|(_, it)| {
             let is_over = unattended_bytes > limits.owed_target_bytes;
             unattended_bytes -= it.owed_bytes;
@@ -183,6 +217,7 @@ mod tests {
         sleep_after: Duration::from_secs(60),
         checkpoint_at_bytes: 100,
         owed_target_bytes: 150,
+        surplus_memory_bytes: 0,
         moves_per_home: 2,
         is_short_of_memory: false,
     };
@@ -225,6 +260,22 @@ mod tests {
         assert_eq!(jobs, [(2, Job::Checkpoint)]);
         let jobs = plan(&[drowsy; 4], &LIMITS, 0);
         assert_eq!(jobs, [(0, Job::Checkpoint)]);
+    }
+
+    #[test]
+    fn surplus_memory_comes_first_from_early_sleeps_and_never_from_small_checkpoints() {
+        const LARGE: u64 = SMALLEST_EARLY_CHECKPOINT_BYTES;
+        let idle_for = |s| Standing { idle: Duration::from_secs(s), ..with_bytes(LARGE) };
+        let promised = Standing { is_in_maintenance: true, ..idle_for(0) };
+        let databases = [idle_for(30), idle_for(0), idle_for(50), with_bytes(LARGE - 1), promised];
+        let jobs = |surplus_memory_bytes| {
+            let roomy =
+                Limits { checkpoint_at_bytes: u64::MAX, owed_target_bytes: u64::MAX, ..LIMITS };
+            plan(&databases, &Limits { surplus_memory_bytes, ..roomy }, 0)
+        };
+        assert_eq!(jobs(LARGE), []);
+        assert_eq!(jobs(2 * LARGE), [(2, Job::Sleep)]);
+        assert_eq!(jobs(9 * LARGE), [(2, Job::Sleep), (1, Job::Checkpoint), (0, Job::Checkpoint)]);
     }
 
     #[test]

@@ -139,6 +139,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         sleep_after: config.sleep_after,
         checkpoint_at_bytes: config.checkpoint_at_bytes(),
         owed_target_bytes: config.owed_target_bytes(databases.len()),
+        surplus_memory_bytes: term.service.memory.surplus_bytes() as u64,
         moves_per_home: moves_per_home(term, view.peers.len()),
         is_short_of_memory: term.service.memory.is_short(),
     };

@@ -3,14 +3,10 @@
 use std::sync::Arc;
 
 use roost_engine::StreamId;
-use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, Standing};
+use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, SMALLEST_EARLY_CHECKPOINT_BYTES, Standing};
 use roost_protocol::scheduler::memory::{Ledger, Reclaimable};
 
 use super::open::OpenDatabase;
-
-/// On a full node every database is near refusal. Checkpoints of them all would free next to
-/// nothing, and take the writes of the sleeps that would.
-const SMALLEST_EARLY_CHECKPOINT_BYTES: u64 = 256 << 10;
 
 /// A way for a database to give memory back.
 #[derive(Clone, Copy)]

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Above, Holder, Ledger, Use, is_within_threshold};
 use crate::scheduler::tuning::memory::{
-    CROWDED_WHEN_KEPT, FREE_AT_LEAST, RECLAIM_AT_OF_FREE, SMALL_TENANT,
+    CROWDED_WHEN_KEPT, FREE_AT_LEAST, RECLAIM_AT_OF_FREE, SMALL_TENANT, planned_bytes,
 };
 
 /// Memory that an open database could give back.
@@ -54,6 +54,11 @@ impl Ledger {
     pub fn is_short(&self) -> bool {
         let outlook = self.outlook();
         outlook.is_crowded() || outlook.is_too_much(self.node.read().sum())
+    }
+
+    /// What databases and writes hold beyond [`planned_bytes`].
+    pub fn surplus_bytes(&self) -> usize {
+        self.outlook().kept.saturating_sub(planned_bytes(self.capacity_bytes))
     }
 
     /// Whether even small holders are being asked to give memory back.

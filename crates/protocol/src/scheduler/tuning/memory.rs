@@ -66,6 +66,14 @@ pub fn largest_bytes(purpose: Use, ledger_bytes: usize) -> usize {
     ledger_bytes / 16 * if purpose == Use::Requests { 7 } else { 3 }
 }
 
+/// What maintenance lets databases and writes hold. It is some seconds of commits short of where a lone
+/// tenant has memory taken back, since from there on all that only saves time is given up.
+pub fn planned_bytes(ledger_bytes: usize) -> usize {
+    let reserved = [Use::Requests, Use::Checkpoints].map(|it| reserved_bytes(it, ledger_bytes));
+    let usable = ledger_bytes - reserved.iter().sum::<usize>() - ledger_bytes / LEFT_BY_WAKES;
+    usable / (RECLAIM_AT_OF_FREE + 1) * RECLAIM_AT_OF_FREE / 32 * 31
+}
+
 /// What tenants have equal shares of, for their requests and writes.
 pub fn shared_bytes(ledger_bytes: usize) -> usize {
     let reserved = [Use::Databases, Use::Checkpoints].map(|it| reserved_bytes(it, ledger_bytes));
