@@ -31,6 +31,8 @@ pub struct Price(f64);
 impl Price {
     /// A copy of a commit in a segment that is sent anyway costs only bytes.
     pub const OF_BYTES: Self = Self(0.008);
+    /// With a target, whatever a copy in such a segment gains need not be bought with a faster pace.
+    pub const OF_BYTES_FOR_A_TARGET: Self = Self(0.002);
     /// A request that is made only for a copy is billed, and takes a token from other work.
     pub const OF_A_REQUEST: Self = Self(0.08);
 }

@@ -20,7 +20,7 @@ const BUSIEST_GAP: Duration = Duration::from_millis(8);
 /// A read lease needs renewing about this often.
 pub const SLOWEST_GAP: Duration = Duration::from_millis(500);
 /// Left of a target for a commit's way to its owner, its SQL and its reply, but never over a quarter.
-const OUTSIDE_THE_LOG: Duration = Duration::from_millis(15);
+const OUTSIDE_THE_LOG: Duration = Duration::from_millis(18);
 /// A target is a p99.
 const LATE_PART: f64 = 0.01;
 
@@ -101,12 +101,12 @@ impl Pace {
             Some(target) => self.aim_at(target, &trace, usual / 2, overdue),
             None => usual.min(filled_in.max(BUSIEST_GAP)),
         };
-        self.rides = trace.replay(self.gap(), overdue, Price::OF_BYTES).pauses;
-        self.copies = match self.target {
+        let prices = match self.target {
             // The gap meets the target only if every planned copy goes.
-            Some(_) => self.rides.clone(),
-            None => trace.replay(self.gap(), overdue, Price::OF_A_REQUEST).pauses,
+            Some(_) => [Price::OF_BYTES_FOR_A_TARGET; 2],
+            None => [Price::OF_BYTES, Price::OF_A_REQUEST],
         };
+        [self.rides, self.copies] = prices.map(|it| trace.replay(self.gap(), overdue, it).pauses);
     }
 
     /// The longest gap that meets the target, or `least` if none does.
@@ -118,7 +118,8 @@ impl Pace {
         overdue: Duration,
     ) -> Duration {
         let meets = |gap, limit| {
-            trace.replay(gap, overdue, Price::OF_BYTES).part_later_than(limit) <= LATE_PART
+            trace.replay(gap, overdue, Price::OF_BYTES_FOR_A_TARGET).part_later_than(limit)
+                <= LATE_PART
         };
         self.misses_target = !meets(least.max(self.budget_gap), target);
         let limit = target - OUTSIDE_THE_LOG.min(target / 4);
