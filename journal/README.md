@@ -22,6 +22,8 @@ When you add a file, add its line here.
 - [checkpoints](checkpoints.md): Commits wait in the log until their database sleeps, within a bound on what a failover must move.
 - [kept-replies](kept-replies.md): Large replies stay in their layers, behind a table of their keys.
 - [format-1](format-1.md): A fleet of format 1 is converted into a new prefix, and its keys are found by their old hashes.
+- [backup](backup.md): A backup is a fleet of sleepers, made of the original's own layers.
+- [jobs-and-waits](jobs-and-waits.md): A script on many databases leaves a mark in each, and a wait is a series of held calls.
 - [garbage](garbage.md): Noticing a missing record, and collecting what a dead node left.
 - [absence](absence.md): What "not found" proves, and noticing a record that is older than its log.
 - [garbled-reads](garbled-reads.md): One node's bad read is no verdict on the bucket: a peer confirms damage, and a seal's losses can be taken back.

@@ -92,6 +92,17 @@ impl Place {
         }
     }
 
+    pub(crate) fn require_apart_from(&self, other: &Self) -> Result<()> {
+        if self.endpoint != other.endpoint || !self.bucket.overlaps(&other.bucket) {
+            return Ok(());
+        }
+        let advice = "Choose a prefix beside the fleet's, or another bucket";
+        Err(Error::new(
+            Exit::Usage,
+            format!("{} and {} overlap. {advice}", other.bucket, self.bucket),
+        ))
+    }
+
     pub(crate) fn no_fleet(&self) -> Error {
         Error::failed(format!(
             "no fleet has ever run in {}; check the name and the prefix",
@@ -230,7 +241,7 @@ fn unusable(bucket: &Location, why: &str) -> Error {
     Error::new(Exit::Unavailable, format!("cannot use the bucket {bucket}: {why}. {advice}."))
 }
 
-fn endpoint(text: &str) -> std::result::Result<String, &'static str> {
+pub fn endpoint(text: &str) -> std::result::Result<String, &'static str> {
     let is_url = text.starts_with("http://") || text.starts_with("https://");
     is_url.then(|| text.to_owned()).ok_or("it must start with http:// or https://")
 }

@@ -28,14 +28,8 @@ pub struct Args {
 }
 
 pub async fn run(old: &Place, to: Location, args: &Args, output: Output) -> Result<()> {
-    if to.overlaps(&old.bucket) {
-        let message = format!(
-            "{to} and {} overlap. Choose a prefix beside the fleet's, or another bucket",
-            old.bucket
-        );
-        return Err(Error::new(Exit::Usage, message));
-    }
     let new = Place { bucket: to, endpoint: old.endpoint.clone() };
+    old.require_apart_from(&new)?;
     let (original, target) = (old.open(false)?, new.open(true)?);
     let conversion = Conversion {
         host: Arc::new(Handles::shared()),

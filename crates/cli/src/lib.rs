@@ -1,6 +1,7 @@
 //! The commands for a fleet's users and operators. Most speak to a node over HTTP, and some read
 //! the bucket itself. `docs/commands.md` is their reference.
 
+mod backup;
 mod bucket;
 mod client;
 mod conversion;
@@ -58,6 +59,8 @@ pub enum Command {
     Doctor(Args<doctor::Args>),
     /// Check the data in a bucket, with or without a fleet running
     Verify(Args<verify::Args>),
+    /// Copy a running fleet's databases to another bucket, or what has changed since
+    Backup(Args<backup::Args>),
     /// Raise a fleet's format version, or convert a fleet of format 1
     Upgrade(Args<upgrade::Args>),
 }
@@ -88,6 +91,7 @@ impl Command {
             Self::Tenant(command) => command.run(),
             Self::Doctor(args) => args.run(doctor::run),
             Self::Verify(args) => args.run(verify::run),
+            Self::Backup(args) => args.run(backup::run),
             Self::Upgrade(args) => args.run(upgrade::run),
         }
     }

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::{Format, parse, wrap};
 use crate::{
-    Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, PackedPage, PageNo, Stored,
+    Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, NewLayer, PART_BYTES,
+    PackedPage, PageNo, Stored,
 };
 use crate::{Damage, LayerIndex, Life, Secret, TermId, TxId, keys};
 
@@ -160,6 +161,16 @@ impl DatabaseRecord {
         };
         let hot = self.pages.iter().take_while(fits).count();
         Some(self.pages.split_off(hot))
+    }
+
+    /// For a command that writes a record itself. If that is too large for one object, most of it moves
+    /// to a new layer, which must be written first.
+    pub fn spill_if_oversized(&mut self, id: LayerId, secret: Option<Secret>) -> Option<NewLayer> {
+        let pages = (self.inline_bytes() > PART_BYTES as usize / 2).then(|| self.spill())??;
+        let blocks = std::mem::take(&mut self.idempotency_records);
+        let layer = NewLayer::new(id, secret, pages, blocks).in_parts_of(PART_BYTES);
+        self.layers.insert(0, layer.reference);
+        Some(layer)
     }
 }
 

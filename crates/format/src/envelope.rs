@@ -76,7 +76,7 @@ pub enum Damage {
     )]
     Obsolete(u8),
     #[error(
-        "a conversion into this prefix has not finished: run the same `roost upgrade --to` again"
+        "a conversion or a first backup into this prefix has not finished: run the same `roost upgrade --to` or `roost backup` again"
     )]
     HalfConverted,
     #[error("it is malformed")]

@@ -17,6 +17,8 @@ pub const PACKS: &str = "packs/";
 pub const OVERFLOWS: &str = "overflow/";
 pub const LAYERS: &str = "layers/";
 pub const SEARCHES: &str = "searches/";
+/// Only a backup has these, and it can do without them.
+pub const BACKUP: &str = "backup/";
 /// Every key that a fleet depends on begins with one of these.
 pub const ROOTS: &[&str] = &[
     FLEET,
@@ -169,6 +171,14 @@ pub fn part_of(name: &DatabaseName, key: &str) -> Option<PartId> {
 /// Of a pack's key, an overflow object's or a jump's.
 pub fn number_of(key: &str) -> Option<u64> {
     key.rsplit(['-', '/']).next()?.parse().ok()
+}
+
+pub fn backup(number: u64) -> String {
+    format!("{BACKUP}{number}")
+}
+
+pub fn is_backup(key: &str) -> bool {
+    number_of(key).is_some_and(|number| key == backup(number))
 }
 
 /// They sort by when they are due.

@@ -1,5 +1,6 @@
 //! The bytes in the bucket: every key's name and every object's layout. No I/O.
 
+mod backup;
 mod btree;
 pub mod bundle;
 mod changes;
@@ -30,6 +31,7 @@ mod tenant;
 mod term;
 pub mod v1;
 
+pub use backup::CopiedRecords;
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
 pub use cipher::{Secret, TAG_BYTES};
 pub use commit::{Commit, CommitCipher, LogRecord, Overflow};

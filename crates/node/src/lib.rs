@@ -23,6 +23,7 @@
 //! A commit travels `frontend -> database -> timeline -> wal -> storage`, and its reply comes back through the
 //! output gate. Each layer has one struct that holds its state, and sees nothing of those above.
 
+pub mod backup;
 mod cluster;
 mod config;
 pub mod conversion;

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up.
-const LAYERS: [&str; 17] = [
+const LAYERS: [&str; 18] = [
     "world",
     "config",
     "request",
@@ -22,6 +22,7 @@ const LAYERS: [&str; 17] = [
     "frontend",
     "inspector",
     "conversion",
+    "backup",
     "server",
 ];
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_format::{FleetRecord, Format, PolicyRecord, Secret, Stored, keys};
+use roost_node::backup::{Backup, Stopped, Totals};
 use roost_node::world::{Runtime, World};
 use roost_node::{
     Account, Config, Damaged, Failure, Inspector, Node, Request, Upgrade, upgrade_fleet,
@@ -59,6 +60,15 @@ impl Fleet {
         let audit = Audit::new(&self.sim);
         audit.stop();
         let bucket = self.bucket.copy(audit.clone());
+        Self::on(&self.sim, self.config.clone(), bucket, self.network.clone(), audit)
+    }
+
+    /// The same, with nothing in its bucket.
+    pub fn on_an_empty_bucket(&self) -> Arc<Self> {
+        let audit = Audit::new(&self.sim);
+        audit.stop();
+        let bucket =
+            Bucket::new(&self.sim, audit.clone(), Climate::steady(Duration::from_millis(100)));
         Self::on(&self.sim, self.config.clone(), bucket, self.network.clone(), audit)
     }
 
@@ -145,6 +155,28 @@ impl Fleet {
         let outcome = self.sim.call(process, Some(Runtime::Requests), work).await;
         self.sim.kill(process);
         outcome.expect("nothing else kills it")
+    }
+
+    /// Runs `roost backup` into the bucket of `target`. `None` if it was killed, as it is after `life`.
+    pub async fn back_up(
+        &self,
+        machine: Machine,
+        target: &Self,
+        checks_all: bool,
+        life: Duration,
+    ) -> Option<Result<Totals, Stopped>> {
+        let process = self.sim.new_process("backup");
+        let host = Arc::new(Host::new(&self.sim, process));
+        let buckets = [self, target].map(|fleet| fleet.bucket.port(machine));
+        let work = async move {
+            let [original, target] = buckets.map(|it| Inspector::new(host.clone(), it, 1000.0));
+            Backup { original, target, checks_all }.run(drop).await
+        };
+        let ended = self.sim.call(process, Some(Runtime::Requests), work).boxed();
+        let killed = self.sim.sleep(life).map(|()| None).boxed();
+        let (outcome, _) = futures::future::select(ended, killed).await.factor_first();
+        self.sim.kill(process);
+        outcome
     }
 
     /// Leaves the bucket as the first node of a build with that format would.

@@ -4,8 +4,8 @@ use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_format::v1::{self, LayerHead, Layout};
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, LayerId, LayerRef, LogRecord, NewLayer, PAGE_BYTES,
-    PART_BYTES, PackedPage, PageNo, Stored, keys,
+    Damage, DatabaseName, DatabaseRecord, LayerId, LayerRef, LogRecord, PAGE_BYTES, PART_BYTES,
+    PackedPage, PageNo, Stored, keys,
 };
 use roost_protocol::ownership;
 use tokio::sync::Semaphore;
@@ -172,16 +172,10 @@ impl<'a> Converter<'a> {
 
     /// Moves most of a record that is too large for one object to a new layer.
     async fn spill(&self, record: &mut DatabaseRecord) -> Result<(), Stopped> {
-        if record.inline_bytes() > PART_BYTES as usize / 2
-            && let Some(pages) = record.spill()
-        {
-            let blocks = std::mem::take(&mut record.idempotency_records);
-            let layer = NewLayer::new(LayerId::drawn(record.epoch, 0), None, pages, blocks);
-            let layer = layer.in_parts_of(PART_BYTES);
+        if let Some(layer) = record.spill_if_oversized(LayerId::drawn(record.epoch, 0), None) {
             for (part, bytes) in layer.parts() {
                 self.target.create(&keys::part(&record.name, part), bytes).await?;
             }
-            record.layers.insert(0, layer.reference);
         }
         Ok(())
     }

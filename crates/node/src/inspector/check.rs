@@ -147,7 +147,11 @@ impl Inspector {
         found
     }
 
-    async fn check_layer(&self, name: &DatabaseName, layer: &LayerRef) -> Result<(), Damaged> {
+    pub(crate) async fn check_layer(
+        &self,
+        name: &DatabaseName,
+        layer: &LayerRef,
+    ) -> Result<(), Damaged> {
         let check_head = |head: &Bytes| {
             let index = layer.index(head)?;
             check_idempotency_records(&layer.idempotency_records(head)?)?;

@@ -180,7 +180,7 @@ impl Inspector {
         }
     }
 
-    async fn has_dropped(&self, name: &DatabaseName, layer: LayerId) -> bool {
+    pub(crate) async fn has_dropped(&self, name: &DatabaseName, layer: LayerId) -> bool {
         read_record(&self.store, WHY, name).await.is_ok_and(|(now, _)| !now.names(layer))
     }
 }

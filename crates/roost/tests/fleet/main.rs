@@ -1,6 +1,7 @@
 //! Tests of the `roost` command: real processes, real sockets and the test bucket.
 
 mod any_node;
+mod backup;
 mod bad_input;
 mod batons;
 mod blocked_log;

@@ -89,8 +89,9 @@ impl Audit {
             keys::is_set_aside(key)
                 || layout::selects(layout::LOG, key) && Displaced::by(bytes).is_ok()
         };
+        let is_of_a_backup = || keys::is_backup(key);
         match Change::of_write(key, bytes) {
-            Err(_) if is_of_a_fence() && self.books.lock().is_stopped => {}
+            Err(_) if (is_of_a_fence() || is_of_a_backup()) && self.books.lock().is_stopped => {}
             Ok(change) => self.handle(from, key, change, bytes),
             Err(damage) => self.sim.uphold("objects decode", Err(format!("{key}: {damage}"))),
         }

@@ -2,6 +2,7 @@
 
 mod absence;
 mod backlog;
+mod backups;
 mod borrowing;
 mod bucket_shares;
 mod cold_pages;

@@ -94,7 +94,7 @@ impl Known {
 
 /// What a starting node has found in the bucket.
 pub(crate) struct FirstRead {
-    record: PolicyRecord,
+    pub record: PolicyRecord,
     asked: Instant,
 }
 

@@ -1,0 +1,38 @@
+//! `roost backup`, and a restore from what it wrote.
+
+use crate::harness::{Fleet, Ran};
+
+async fn back_up(fleet: &Fleet, from: &Fleet, to: &str) -> Ran {
+    let endpoint = fleet.setting("ROOST_ENDPOINT").unwrap();
+    from.roost(&["backup", "--to", to, "--to-endpoint", &endpoint]).await
+}
+
+#[tokio::test]
+async fn a_backup_in_another_store_is_served_beside_the_fleet_with_its_keys() {
+    let (live, mut vault) = (Fleet::start(2).await, Fleet::start(0).await);
+    let to = vault.setting("ROOST_BUCKET").unwrap();
+    let insert = async |fleet: &Fleet, key: &str| {
+        let sql = format!("INSERT INTO notes VALUES ('{key}')");
+        assert_eq!(fleet.db(0, "a").call(&[&sql]).key(key).executed().await.status, 200);
+    };
+    live.db(0, "a").create_notes().await;
+    for key in ["first", "second"] {
+        insert(&live, key).await;
+        assert!(back_up(&vault, &live, &to).await.ok().contains(": 1 copied"));
+    }
+    insert(&live, "too late").await;
+    vault.roost(&["verify"]).await.ok();
+
+    vault.add_nodes(1).await;
+    insert(&vault, "second").await;
+    insert(&vault, "third").await;
+    back_up(&vault, &live, &to).await.fails(1, "a fleet of its own");
+    assert_eq!(vault.db(0, "a").notes().await, ["first", "second", "third"]);
+    assert_eq!(live.db(0, "a").notes().await, ["first", "second", "too late"]);
+    let epoch = async |fleet: &Fleet| fleet.get(0, "/db/a").await.json()["epoch"].as_u64();
+    assert!(epoch(&vault).await > epoch(&live).await);
+
+    let own = live.setting("ROOST_BUCKET").unwrap();
+    back_up(&live, &vault, &own).await.fails(1, "is no backup of");
+    back_up(&live, &live, &format!("{own}/inside")).await.fails(2, "overlap");
+}

@@ -1,0 +1,160 @@
+//! Backing up a running fleet, and serving the backup.
+
+use std::sync::Arc;
+
+use futures::future::{join, join_all, join3};
+use roost_format::TxId;
+use roost_layout as layout;
+use roost_node::backup::{Stopped, Totals};
+use roost_node::{Account, Inspector, Node};
+use roost_sim::Fleet;
+use roost_sim::clients::Effect;
+use roost_sim::world::{BucketFault, Machine};
+use serde_json::{Value, json};
+
+use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
+
+const OPERATOR: Machine = Machine(9);
+const LARGE: Effect = Effect::Row { bytes: 400_000 };
+
+async fn back_up(stage: &Stage, target: &Fleet, checks_all: bool) -> Result<Totals, Stopped> {
+    stage.back_up(OPERATOR, target, checks_all, seconds(600)).await.expect("it ends")
+}
+
+async fn fill(stage: &Stage, databases: usize) -> Arc<Fleet> {
+    for database in 0..databases {
+        stage.write(database, LARGE).await;
+    }
+    join_all((0..databases).map(|database| stage.until_asleep(database))).await;
+    stage.on_an_empty_bucket()
+}
+
+/// Its transaction, once every byte of it has been checked.
+async fn sound_txid(fleet: &Fleet, database: usize) -> TxId {
+    let check = async move |it: Inspector| it.check_database(&name(database)).await;
+    let verdict = fleet.inspect(OPERATOR, 1000.0, check).await;
+    assert_eq!(verdict.damaged, []);
+    verdict.state.unwrap().record.txid
+}
+
+async fn contents(fleet: &Fleet, database: usize) -> Value {
+    let sql = "SELECT count(*), sum(length(data)), sum(data = copy), \
+        (SELECT * FROM pragma_integrity_check) FROM blobs";
+    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]}).to_string();
+    let reply = fleet.request(fleet.running()[0], pipeline(database, body)).await.unwrap();
+    let reply: Value = serde_json::from_slice(&reply).unwrap();
+    let row = &reply["results"][0]["response"]["result"]["rows"][0];
+    assert_eq!(row[3]["value"], "ok", "{reply}");
+    row.clone()
+}
+
+async fn serve(stage: &Stage, backup: &Fleet) {
+    backup.start(Machine(20));
+    stage.until(|| backup.node(Machine(20)).is_some_and(|node| node.is_ready())).await;
+}
+
+#[test]
+fn rival_and_killed_runs_under_load_and_a_crash_leave_every_acknowledged_commit() {
+    const DATABASES: usize = 3;
+    play(3, config(), async |stage| {
+        let backup = stage.on_an_empty_bucket();
+        let write = async |rounds| {
+            for _ in 0..rounds {
+                join_all((0..DATABASES).map(|database| stage.write(database, LARGE))).await;
+                stage.sim.sleep(seconds(1)).await;
+            }
+        };
+        write(7).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        let (victim, survivor) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
+        let load = async {
+            write(15).await;
+            stage.crash(victim);
+            write(15).await;
+        };
+        let acknowledged = async |database| {
+            let describe = async move |it: Node| it.describe(&Account::own(&name(database))).await;
+            stage.call(survivor, describe).await.unwrap().unwrap().txid
+        };
+        let backups = async {
+            for _ in 0..8 {
+                let before = join_all((0..DATABASES).map(acknowledged)).await;
+                let life = stage.sim.dice().seconds(0.5..4.0);
+                let killed = stage.back_up(OPERATOR, &backup, false, life);
+                let [one, other] = [(); 2].map(|()| back_up(&stage, &backup, false));
+                let (_, one, other) = join3(killed, one, other).await;
+                assert_eq!(one.unwrap().unreadable + other.unwrap().unreadable, 0);
+                for (database, txid) in before.into_iter().enumerate() {
+                    assert!(sound_txid(&backup, database).await >= txid);
+                }
+            }
+        };
+        join(load, backups).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        serve(&stage, &backup).await;
+        for database in 0..DATABASES {
+            assert_eq!(contents(&backup, database).await, contents(&stage, database).await);
+        }
+        assert_eq!(back_up(&stage, &backup, false).await, Err(Stopped::TargetServed));
+    });
+}
+
+#[test]
+fn a_later_run_reads_no_unchanged_sleeper_and_carries_changes_and_deletions_over() {
+    play(2, sleepy(), async |stage| {
+        let backup = fill(&stage, 4).await;
+        assert_eq!(back_up(&stage, &backup, false).await.unwrap().copied, 4);
+        let again = async {
+            let totals = back_up(&stage, &backup, false).await;
+            assert_eq!(totals, Ok(Totals { unchanged: 4, ..Totals::default() }));
+        };
+        let requests = stage.bucket.requests_during(again).await;
+        assert!(requests.iter().all(|it| !it.key.ends_with("/e1")));
+
+        stage.write(0, ROW).await;
+        stage.delete(1).await.unwrap();
+        let totals = back_up(&stage, &backup, false).await.unwrap();
+        assert_eq!((totals.copied, totals.unchanged, totals.deleted), (1, 2, 1));
+        assert!(totals.written_bytes < 200_000, "{totals:?}");
+        let layers = backup.bucket.keys(layout::LAYERS);
+        assert!(!layers.is_empty() && layers.iter().all(|key| !key.contains("/e1/")));
+    });
+}
+
+#[test]
+fn no_node_starts_on_a_first_backup_that_was_interrupted() {
+    play(1, sleepy(), async |stage| {
+        let backup = fill(&stage, 2).await;
+        let fault = BucketFault::Hang(roost_sim::world::Requests::WritesUnder(layout::RECORDS));
+        let stuck = backup.bucket.inject(None, fault);
+        assert!(stage.back_up(OPERATOR, &backup, false, seconds(10)).await.is_none());
+        drop(stuck);
+        assert!(backup.refusal_to_start().await.is_some());
+        back_up(&stage, &backup, false).await.unwrap();
+        serve(&stage, &backup).await;
+        assert_eq!(contents(&backup, 1).await, contents(&stage, 1).await);
+    });
+}
+
+#[test]
+fn damage_in_the_backup_is_mended_and_damage_in_the_original_replaces_no_good_copy() {
+    play(1, sleepy(), async |stage| {
+        let spoil = |fleet: &Fleet, spared: &[String]| {
+            for key in fleet.bucket.keys(layout::LAYERS).iter().filter(|it| !spared.contains(it)) {
+                fleet.bucket.tamper(key, |bytes| Some(bytes.into_iter().rev().collect()));
+            }
+        };
+        let backup = fill(&stage, 1).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        let txid = sound_txid(&backup, 0).await;
+        spoil(&backup, &[]);
+        assert_eq!(back_up(&stage, &backup, true).await.unwrap().copied, 1);
+        assert_eq!(sound_txid(&backup, 0).await, txid);
+
+        stage.write(0, LARGE).await;
+        stage.until_asleep(0).await;
+        spoil(&stage, &backup.bucket.keys(layout::LAYERS));
+        assert_eq!(back_up(&stage, &backup, false).await.unwrap().unreadable, 1);
+        assert_eq!(sound_txid(&backup, 0).await, txid);
+    });
+}

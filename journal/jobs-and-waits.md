@@ -1,0 +1,34 @@
+# One script on many databases, and waiting for a change
+
+## A job
+
+A migration of three million databases takes hours, so it will be interrupted, and must then apply to none twice.
+
+| where progress is kept | what goes wrong |
+|---|---|
+| A file beside the command | A kill between a commit and its line in the file repeats that database. So does a second machine. |
+| An idempotency key made from the script | It lasts ten minutes of the database's waking time. |
+| `PRAGMA user_version` | Applications use it, and it holds one job. |
+| **A row in `_roost_jobs`, in the script's transaction** | Users see one more table. |
+
+**Its name** is a hash of its words, so the same command resumes with no flag. The price is that a nightly `DELETE` needs `--job`, or it is skipped from the second night on. The command says so.
+We chose that over a fresh name for each run, where a forgotten flag applies a script twice.
+
+**A query leaves no mark.** SQLite decides which scripts are queries: each runs in a read-only transaction until some database answers `SQLITE_READONLY`.
+
+**A deleted database must not come back.** The mark fails in an empty schema, and only then does the command ask whether the database exists. An empty one that is deleted between those two requests can still be created again.
+
+**Priority** is only a bound on the databases under way. A job's wake is like any other: it fetches the layers and stays a minute. A request that asks for neither would be cheaper, and is not built.
+
+## A wait
+
+| design | why not |
+|---|---|
+| The node polls the owner | A sleeper costs a read of the bucket for each poll. |
+| The owner keeps subscriptions, and pushes | They must survive failovers and handovers, which is a second protocol. |
+| **Calls that the owner holds for up to 8 s** | Each waiter costs a call that often, and keeps its database awake. |
+
+The router already carries a call across a failover, and the reply passes the output gate. The call does not count as a use while it is held, so it delays no handover or drain.
+An owner of an earlier build ignores the new field and answers at once, and is then asked twice a second.
+
+Leaving a sleeper asleep would save memory. But a node other than its home can wake it, and the waiter would learn of that only by reading the record again.
