@@ -165,4 +165,32 @@ breaks! {
     GcIntentsAreNotSearched,
     /// A layer is written before the term has published a GC intent for its database.
     AGcIntentIsNotPublished,
+    /// A span expires when its first state is older than the retention, and not its last.
+    ASpanExpiresByItsStart,
+    /// Expiry deletes the layers that the next span's base has too.
+    ExpiryDeletesWhatTheNextBaseShares,
+    /// Expiry deletes a span's objects before the swap that drops the span.
+    ExpiryDeletesBeforeTheSwap,
+    /// A visitor deletes a span's objects although its swap has lost.
+    AVisitorDeletesAfterALostSwap,
+    /// History expires by the node's own wall clock.
+    ExpiryTrustsTheWallClock,
+    /// A commit is stamped with the node's own wall clock.
+    StampsTrustTheWallClock,
+    /// A reader that misses an object of an expired span reports damage.
+    ExpiryIsTakenForDamage,
+    /// A layer that is merged away is deleted, although the open span's base has it.
+    AMergeDeletesABase,
+    /// A search for orphans reads no closed span.
+    ASearchOverlooksClosedSpans,
+    /// The commits that a successor replays do not join the history.
+    AReplayKeepsNoHistory,
+    /// An earlier state is given with all the commits of its span.
+    AReplayOvershoots,
+    /// An import or a restore keeps none of the states before it.
+    AReplacementDropsTheHistory,
+    /// A deletion leaves the objects that only the history named.
+    ADeletionLeavesTheHistory,
+    /// No note is left for a sleeper's history.
+    ASleeperIsNotVisited,
 }

@@ -41,6 +41,13 @@ pub enum Command {
     Export(Args<files::export::Args>),
     /// Copy a database to a new name
     Fork(Args<files::Fork>),
+    // These two are hidden until `roost upgrade` offers format 4. See journal/history.md.
+    /// Show how far back a database can be restored
+    #[command(hide = true)]
+    History(Args<files::history::History>),
+    /// Put an earlier state of a database back
+    #[command(hide = true)]
+    Restore(Args<files::history::Restore>),
     /// Delete a database
     Delete(Args<files::Delete>),
     /// Print the names of the databases
@@ -82,6 +89,8 @@ impl Command {
             Self::Import(args) => args.run(files::import::run),
             Self::Export(args) => args.run(files::export::run),
             Self::Fork(args) => args.run(files::fork),
+            Self::History(args) => args.run(files::history::history),
+            Self::Restore(args) => args.run(files::history::restore),
             Self::Delete(args) => args.run(files::delete),
             Self::List(args) => args.run(list::run),
             Self::Inspect(args) => args.run(inspect::run),

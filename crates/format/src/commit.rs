@@ -30,12 +30,12 @@ use crate::cipher::Cipher;
 use crate::compress::{compress_quickly, decompress_either, stated_len};
 use crate::{
     Age, Damage, DatabaseName, Epoch, IdempotencyRecord, MAX_CHANGES_BYTES, MAX_REPLY_BYTES,
-    Secret, TAG_BYTES, TxId,
+    Secret, TAG_BYTES, Timestamp, TxId,
 };
 
 const HEADER_BYTES: usize = 16;
-/// The most that a [`Commit`]'s other fields and lengths take.
-const OVERHEAD_BYTES: usize = 96;
+/// The most that a [`Commit`]'s other fields, its lengths and its stamp take.
+const OVERHEAD_BYTES: usize = 108;
 const MAX_PLAIN_BYTES: usize = MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES;
 /// No compressed commit begins with this.
 const POINTER_MARK: [u8; 4] = [0xff; 4];
@@ -70,7 +70,60 @@ pub struct Commit {
     pub changes: Bytes,
 }
 
+/// What format 4 adds to a commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub at: Timestamp,
+    /// Its owner keeps history, so whoever replays it does too.
+    pub is_kept: bool,
+}
+
+impl Stamp {
+    /// The last time at which the database was without this commit.
+    pub fn before(self) -> Timestamp {
+        self.at - Timestamp::TICK
+    }
+}
+
+/// A commit and any stamp of its, compressed. A log and a run both hold this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedCommit(Bytes);
+
+impl PackedCommit {
+    pub fn unpack(&self) -> Result<(Commit, Option<Stamp>), Damage> {
+        let plain = decompress_either(&self.0, MAX_PLAIN_BYTES)?;
+        let taken = postcard::take_from_bytes::<Commit>(&plain).ok();
+        let (commit, rest) = taken.filter(|it| it.0.is_within_bounds()).ok_or(Damage::Malformed)?;
+        Ok((commit, postcard::from_bytes(rest).ok()))
+    }
+
+    /// How large it is before compression, if it is intact.
+    pub fn plain_bytes(&self) -> usize {
+        stated_len(&self.0).map_or(0, |bytes| bytes.min(MAX_PLAIN_BYTES))
+    }
+
+    pub fn stored_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// A copy, which does not keep alive the larger buffer that this was made in.
+    #[must_use]
+    pub fn detached(&self) -> Self {
+        Self(Bytes::copy_from_slice(&self.0))
+    }
+}
+
 impl Commit {
+    pub fn pack(&self, stamp: Option<Stamp>) -> PackedCommit {
+        assert!(self.is_within_bounds(), "no successor would read so large a commit");
+        let expected = self.changes.len() + self.idempotency_record.reply.len() + OVERHEAD_BYTES;
+        let plain = match stamp {
+            Some(stamp) => postcard::to_io(&(self, stamp), Vec::with_capacity(expected)),
+            None => postcard::to_io(self, Vec::with_capacity(expected)),
+        };
+        PackedCommit(compress_quickly(&plain.expect("writing to memory cannot fail")).into())
+    }
+
     pub(crate) fn is_within_bounds(&self) -> bool {
         self.changes.len() <= MAX_CHANGES_BYTES
             && self.idempotency_record.reply.len() <= MAX_REPLY_BYTES
@@ -108,7 +161,7 @@ pub struct LogRecord {
 impl LogRecord {
     /// A plain one.
     pub fn new(name: DatabaseName, epoch: Epoch, txid: TxId, commit: &Commit) -> Self {
-        Self::under(None, name, epoch, txid, commit)
+        Self::under(None, name, epoch, txid, &commit.pack(None))
     }
 
     /// `cipher` is that of `epoch`, if the database has a life.
@@ -117,22 +170,16 @@ impl LogRecord {
         name: DatabaseName,
         epoch: Epoch,
         txid: TxId,
-        commit: &Commit,
+        commit @ PackedCommit(compressed): &PackedCommit,
     ) -> Self {
-        assert!(commit.is_within_bounds(), "no successor would read so large a commit");
-        let expected =
-            commit.changes.len() + commit.idempotency_record.reply.len() + OVERHEAD_BYTES;
-        let mut plain = Vec::with_capacity(expected);
-        postcard::to_io(commit, &mut plain).expect("writing to memory cannot fail");
-        let compressed = compress_quickly(&plain);
         let Some(CommitCipher { salt, cipher }) = cipher else {
-            return Self::framed(name, epoch, txid, &compressed);
+            return Self::framed(name, epoch, txid, compressed);
         };
         Self::framing(name, epoch, txid, PREAMBLE_BYTES + compressed.len() + TAG_BYTES, |frame| {
             frame.put_slice(&ENCRYPTED_MARK);
-            frame.put_u32_le(plain.len() as u32);
+            frame.put_u32_le(commit.plain_bytes() as u32);
             frame.put_u64_le(*salt);
-            cipher.encrypt(txid.0, &compressed, frame);
+            cipher.encrypt(txid.0, compressed, frame);
         })
     }
 
@@ -201,15 +248,19 @@ impl LogRecord {
     /// A pointer must be [joined](Self::join) with its objects first. A commit of another life is
     /// misplaced, so a name that has been given up can never be continued from an old log.
     pub fn commit_under(&self, life_key: Option<&Secret>) -> Result<Commit, Damage> {
-        let plain = match self.encrypted() {
-            None => self.plain()?,
+        Ok(self.packed_under(life_key)?.unpack()?.0)
+    }
+
+    /// The same, decrypted and no more.
+    pub fn packed_under(&self, life_key: Option<&Secret>) -> Result<PackedCommit, Damage> {
+        Ok(PackedCommit(match self.encrypted() {
+            None => self.frame.slice(HEADER_BYTES..),
             Some((_, salt, stored)) => {
                 let cipher = life_key.map(|key| CommitCipher::new(key, self.epoch, salt).cipher);
                 let compressed = cipher.and_then(|it| it.decrypt(self.txid.0, stored).ok());
-                decompress_either(&compressed.ok_or(Damage::Misplaced)?, MAX_PLAIN_BYTES)?
+                compressed.ok_or(Damage::Misplaced)?.into()
             }
-        };
-        postcard::from_bytes(&plain).ok().filter(Commit::is_within_bounds).ok_or(Damage::Malformed)
+        }))
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -283,8 +334,13 @@ mod tests {
     fn an_encrypted_commit_is_read_only_with_its_own_lifes_key() {
         let (plain, [key, other]) = (record(1, 800), [1, 2].map(|fill| Secret([fill; 32])));
         let (commit, cipher) = (plain.commit().unwrap(), CommitCipher::new(&key, plain.epoch, 5));
-        let record =
-            LogRecord::under(Some(&cipher), plain.name.clone(), plain.epoch, plain.txid, &commit);
+        let record = LogRecord::under(
+            Some(&cipher),
+            plain.name.clone(),
+            plain.epoch,
+            plain.txid,
+            &commit.pack(None),
+        );
         assert!(!record.frame.windows(8).any(|it| it == &commit.changes[400..408]));
         assert_eq!((record.plain_bytes(), record.overflow()), (plain.plain_bytes(), None));
         assert_eq!(record.commit_under(Some(&key)), Ok(commit));

@@ -8,7 +8,7 @@ use crate::{
     Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, NewLayer, PART_BYTES,
     PackedPage, PageNo, Stored,
 };
-use crate::{Damage, LayerIndex, Life, Secret, TermId, TxId, keys};
+use crate::{Damage, History, LayerIndex, Life, Secret, TermId, Timestamp, TxId, keys};
 
 /// A record that would hold more than this sends the colder part to a layer.
 pub const MAX_INLINE_BYTES: usize = 160 << 10;
@@ -100,7 +100,33 @@ impl DatabaseRecord {
         self.borrowed.last().map_or(self.txid, |borrowed| borrowed.last)
     }
 
-    pub fn names(&self, layer: LayerId) -> bool {
+    /// Empty before format 4.
+    pub fn history(&self) -> &History {
+        const NEVER: Timestamp = Timestamp::UNKNOWN;
+        static EMPTY: History =
+            History { written_at: NEVER, visit_due: NEVER, closed: Vec::new(), open: None };
+        self.life.as_ref().map_or(&EMPTY, |life| &life.history)
+    }
+
+    pub fn history_mut(&mut self) -> Option<&mut History> {
+        self.life.as_mut().map(|life| &mut life.history)
+    }
+
+    /// Does nothing before format 4.
+    pub fn set_history(&mut self, history: History) {
+        if let Some(life) = &mut self.life {
+            life.history = history;
+        }
+    }
+
+    /// Whether the record itself names the object. A closed span that has been flushed may name others,
+    /// but none that has been among the record's layers since the open span began.
+    pub fn names(&self, object: LayerId) -> bool {
+        self.has_layer(object)
+            || self.history().names(object) && !roost_breaks::broken!(AMergeDeletesABase)
+    }
+
+    pub fn has_layer(&self, layer: LayerId) -> bool {
         self.layers.iter().any(|named| named.id == layer)
     }
 

@@ -10,6 +10,7 @@ mod compress;
 mod crash;
 mod database;
 mod envelope;
+mod history;
 mod idempotency;
 mod ids;
 mod key_table;
@@ -17,6 +18,7 @@ pub mod keys;
 mod layer;
 mod layer_map;
 mod life;
+mod moment;
 mod name;
 mod object;
 mod page;
@@ -34,13 +36,14 @@ pub mod v1;
 pub use backup::CopiedRecords;
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
 pub use cipher::{Secret, TAG_BYTES};
-pub use commit::{Commit, CommitCipher, LogRecord, Overflow};
+pub use commit::{Commit, CommitCipher, LogRecord, Overflow, PackedCommit, Stamp};
 pub use crash::{
     Activity, Crash, CrashId, CrashRecord, CrashState, Evidence, Fingerprint, Sender, SenderSet,
     SqlPrint, TokenId,
 };
 pub use database::{Borrowed, CreationMarker, DatabaseRecord, MAX_INLINE_BYTES, RecordHead};
 pub use envelope::{Damage, Format, Stored, appended, is_intact};
+pub use history::{Closed, History, Manifest, Run, RunRef, Span};
 pub use idempotency::{
     Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey, Step,
 };
@@ -48,6 +51,7 @@ pub use ids::{Epoch, Slot, TermId, TxId};
 pub use key_table::ReplyPlace;
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer};
 pub use life::{Life, LifeId};
+pub use moment::{BadTime, Moment, Point, Timestamp};
 pub use name::{BadName, DatabaseName};
 pub use object::{NewObject, NewSection, ObjectRef, PART_BYTES, PartId, SectionRef};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};

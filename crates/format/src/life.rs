@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{IdempotencyRecord, LayerId, LayerIndex, RequestKey, Secret};
+use crate::{History, IdempotencyRecord, LayerId, LayerIndex, RequestKey, Secret};
 
 /// Every swap writes the maps again. This is enough for a database of about 250 MB.
 const MAX_MAP_BYTES: usize = 32 << 10;
@@ -27,6 +27,7 @@ pub struct Life {
     /// The last list of the callers that have left foreign keys off. `None` if that may be from an
     /// earlier format, and so be only among the idempotency records.
     pub unused_offs: Option<Bytes>,
+    pub history: History,
     /// Copies of the layers' [maps](crate::layer_map), which only save reads. Any may be missing.
     maps: Vec<(LayerId, Bytes)>,
 }
@@ -41,6 +42,7 @@ impl Life {
             has_plain_past: false,
             announces_deletion: false,
             unused_offs: Some(Bytes::new()),
+            history: History::default(),
             maps: Vec::new(),
         }
     }

@@ -22,6 +22,8 @@ pub enum Subject {
     Term(TermId),
     /// A database's charge in a ledger, and the replies that it keeps for this tenant.
     Quota(Tenant, DatabaseName),
+    /// The history of these databases that has expired. From format 4 on.
+    Visits(Vec<DatabaseName>),
 }
 
 impl Stored for DeferredSearch {

@@ -127,15 +127,16 @@ pub fn layer(dice: &mut Dice, reference: &LayerRef, stored: &Bytes) -> (LayerRef
 fn log_record(dice: &mut Dice, record: &LogRecord, secrets: &[Secret]) -> LogRecord {
     let key =
         secrets.iter().find(|&key| record.is_encrypted() && record.commit_under(Some(key)).is_ok());
-    let mut commit = record.commit_under(key).expect("the original is intact");
+    let (mut commit, mut stamp) =
+        record.packed_under(key).and_then(|it| it.unpack()).expect("the original is intact");
     let mut place = (record.name.clone(), record.epoch, record.txid);
     match dice.random_range(0..4) {
         0 => place = mutate_fields(dice, &place),
-        1 => commit = mutate_fields(dice, &commit),
+        1 => (commit, stamp) = mutate_fields(dice, &(commit, stamp)),
         _ => commit.changes = mutate(dice, &commit.changes).into(),
     }
     let cipher = key.map(|key| CommitCipher::new(key, place.1, dice.random()));
-    LogRecord::under(cipher.as_ref(), place.0, place.1, place.2, &commit)
+    LogRecord::under(cipher.as_ref(), place.0, place.1, place.2, &commit.pack(stamp))
 }
 
 fn page(dice: &mut Dice, packed: &PackedPage) -> PackedPage {

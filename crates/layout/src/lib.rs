@@ -6,8 +6,10 @@
 //!
 //! The names are spelt out here, and not taken from `roost_format`, so that a change to one is noticed.
 
+mod history;
 mod keys;
 mod objects;
 
+pub use self::history::keys_in_history;
 pub use keys::*;
 pub use objects::*;

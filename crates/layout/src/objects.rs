@@ -59,8 +59,17 @@ pub fn records_in(index: &Index, bundle: &Bytes) -> impl Iterator<Item = LogReco
 pub fn secrets_in(key: &str, stored: &[u8]) -> Vec<Secret> {
     let record = DatabaseRecord::decode(stored).ok().filter(|_| selects(RECORDS, key));
     let Some(record) = record else { return Vec::new() };
-    let of_layers = record.layers.iter().filter_map(|layer| layer.secret());
-    of_layers.chain(record.life_key()).copied().collect()
+    let layers =
+        record.history().inline_spans().flat_map(|span| &span.layers).chain(&record.layers);
+    let runs = record.history().inline_spans().flat_map(|span| &span.runs).map(|run| &run.section);
+    let manifests = record.history().closed.iter().filter_map(|closed| Some(closed.piece()?.0));
+    let of_sections = runs.chain(manifests).map(|section| &section.secret);
+    layers
+        .filter_map(|layer| layer.secret())
+        .chain(of_sections)
+        .chain(record.life_key())
+        .copied()
+        .collect()
 }
 
 pub fn is_plain_layer(object: &[u8]) -> bool {
@@ -81,14 +90,19 @@ pub fn unpacked(key: &str, stored: Bytes, secrets: &[Secret]) -> Vec<Bytes> {
     const INTACT: &str = "the object is intact";
     match kind_of(key) {
         Some(RECORDS) => {
-            let DatabaseRecord { pages, idempotency_records, .. } =
-                Stored::decode(&stored).expect(INTACT);
-            let pages = pages.iter().map(|(_, page)| page.unpack().expect(INTACT));
+            let record @ DatabaseRecord { pages, idempotency_records, .. } =
+                &Stored::decode(&stored).expect(INTACT);
+            let runs = || record.history().inline_spans().map(|span| &span.tail);
+            let commits =
+                runs().flat_map(|run| &run.commits).map(|it| it.unpack().expect(INTACT).0);
+            let pages = pages.iter().chain(runs().flat_map(|run| &run.pages));
+            let pages = pages.map(|(_, page)| page.unpack().expect(INTACT));
             let records =
                 idempotency_records.iter().flat_map(|block| block.unpack().expect(INTACT));
             pages
                 .map(|page| Bytes::copy_from_slice(&*page))
                 .chain(records.map(|it| it.reply))
+                .chain(commits.flat_map(|commit| [commit.changes, commit.idempotency_record.reply]))
                 .collect()
         }
         Some(LOG) if Displaced::by(&stored).is_ok() => vec![stored],

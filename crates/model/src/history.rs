@@ -1,5 +1,6 @@
-//! One database's history, as `journal/format-4.md` designs it: expiry against a restore or an export
-//! that is in flight. No node does this yet.
+//! One database's history, as `journal/format-4.md` has it: expiry against a restore or an export
+//! that is in flight. A node's restore copies its state, so to this model it is an export and then a
+//! new span. The restore here is the quicker one that names old layers again, which is not built.
 //!
 //! History is a row of *spans*. Each has a base, which is a set of layers, and an object with the commits
 //! that follow it. Any span but the newest may expire at any time, so no clock bears on what is shown.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use roost_format::{Format, Ring};
 use roost_protocol::packs::PackLimits;
+use roost_protocol::retention::Retention;
 use roost_protocol::scheduler::tuning;
 
 #[derive(Clone, Debug)]
@@ -39,6 +40,8 @@ pub struct Config {
     /// What the whole fleet may ask of the bucket.
     pub bucket_writes_per_s: f64,
     pub bucket_reads_per_s: f64,
+    /// How far back a database can be restored, from format 4 on.
+    pub retain: Retention,
     /// A database that nobody has used for this long is put to sleep.
     pub sleep_after: Duration,
     /// Whether this node passes databases on when it has more load than its peers.
@@ -73,6 +76,7 @@ impl Config {
             key_table_from: (256 << 10, 128),
             bucket_writes_per_s: 3500.0,
             bucket_reads_per_s: 5500.0,
+            retain: Retention::DEFAULT,
             sleep_after: Duration::from_secs(60),
             rebalance: true,
             patience: Duration::from_secs(20),

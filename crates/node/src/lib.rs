@@ -52,11 +52,12 @@ pub use inspector::{
     Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState,
     TermVerdict, Verdict,
 };
-pub use request::{Damaged, Description, Failure, KeyStamp, Request, Response};
+pub use request::{Damaged, Description, Extent, Failure, KeyStamp, Request, Response};
 pub use roost_engine::{
     Admitted, Caller, Eraser, PURGE_PLAN, PURGE_SETTINGS, Signer, Subject, baton_holds_connection,
     continues_a_stream, initialize_sqlite, needs_purge,
 };
+pub use roost_protocol::retention::Retention;
 pub use roost_protocol::rules::{Edit, InForce, QuotaChange};
 pub use roost_protocol::scheduler::Account;
 pub use server::Node;

@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{Damage, DatabaseName, Epoch, IdempotencyRecord, RequestKey, Tenant, TxId};
+use roost_format::{
+    Damage, DatabaseName, DatabaseRecord, Epoch, History, IdempotencyRecord, Moment, Point,
+    RequestKey, Tenant, Timestamp, TxId,
+};
 use roost_hrana::Endpoint;
 use roost_protocol::rules::StorageQuota;
 use roost_protocol::scheduler::memory::{Cause, OverShare};
@@ -41,6 +44,35 @@ pub struct Description {
     pub size_bytes: u64,
     /// Otherwise it has never been used, or is deleted.
     pub(crate) exists: bool,
+    /// An owner of an earlier build leaves it out.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub(crate) extent: Option<Extent>,
+}
+
+/// The first and the last of the states that a database can be restored to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub oldest: Moment,
+    pub newest: Moment,
+}
+
+impl Extent {
+    /// `stand_in` is for the time of a transaction that has no stamp.
+    pub(crate) fn new(txid: TxId, history: &History, stand_in: Timestamp) -> Self {
+        let newest = Moment { txid, at: history.written_at_or(stand_in) };
+        Self { oldest: history.oldest().unwrap_or(newest), newest }
+    }
+
+    pub(crate) fn of(record: &DatabaseRecord, stand_in: Timestamp) -> Self {
+        Self::new(record.txid, record.history(), stand_in)
+    }
+
+    /// As `GET /db/NAME/history` gives it.
+    pub fn to_json(self) -> serde_json::Value {
+        let [oldest, newest] = [self.oldest, self.newest]
+            .map(|Moment { txid, at }| serde_json::json!({"txid": txid, "at": at.to_string()}));
+        serde_json::json!({"oldest": oldest, "newest": newest})
+    }
 }
 
 /// Only after `OutcomeUnknown` can this copy of the request have had any effect. A node that refuses
@@ -64,6 +96,9 @@ impl Failure {
     pub const DATABASE_CHANGED: &str = "DATABASE_CHANGED";
     pub const DATABASE_EXISTS: &str = "DATABASE_EXISTS";
     pub const REPLY_DELETED: &str = "REPLY_DELETED";
+    pub const HISTORY_EXPIRED: &str = "HISTORY_EXPIRED";
+    pub const IN_THE_FUTURE: &str = "IN_THE_FUTURE";
+    pub const NO_HISTORY: &str = "NO_HISTORY";
     pub const KEYS_LOST: &str = "KEYS_LOST";
     pub const FILE_TOO_LARGE: &str = "FILE_TOO_LARGE";
     pub const BODY_TOO_LARGE: &str = "BODY_TOO_LARGE";
@@ -142,6 +177,34 @@ impl Failure {
     pub(crate) fn database_changed(name: &DatabaseName, TxId(txid): TxId) -> Self {
         let message = format!("The database {name} is not at txid {txid}, so it was not deleted.");
         Self::bad_request(Self::DATABASE_CHANGED, message)
+    }
+
+    pub fn no_history() -> Self {
+        let message =
+            "This fleet keeps no earlier states: that takes storage format 4. Nothing changed.";
+        Self::bad_request(Self::NO_HISTORY, message)
+    }
+
+    pub(crate) fn history_expired(name: &DatabaseName, point: Point, oldest: Moment) -> Self {
+        let message = format!(
+            "The state of {name} at {point} is not kept. The oldest is that of transaction {}, at {}. \
+            Nothing changed.",
+            oldest.txid, oldest.at
+        );
+        Self::bad_request(Self::HISTORY_EXPIRED, message)
+    }
+
+    pub(crate) fn in_the_future(
+        name: &DatabaseName,
+        point: Point,
+        txid: TxId,
+        now: Timestamp,
+    ) -> Self {
+        let message = format!(
+            "The database {name} has not reached {point}. It is at transaction {txid}, and the time \
+            is {now}. Nothing changed."
+        );
+        Self::bad_request(Self::IN_THE_FUTURE, message)
     }
 
     pub(crate) fn key_reused() -> Self {

@@ -24,6 +24,8 @@ const LONGEST_IN_THE_LOG: Duration = Duration::from_secs(3600);
 const DROWSY_AFTER_PARTS: u32 = 3;
 /// On a full node, smaller checkpoints would free next to nothing, and take the writes of the sleeps that would.
 pub const SMALLEST_EARLY_CHECKPOINT_BYTES: u64 = 256 << 10;
+/// Expiry has a checkpoint of its own only after this many times the idleness that leads to a sleep.
+const EXPIRY_WAITS_SLEEPS: u32 = 5;
 /// More than a round can begin.
 const MAX_JOBS: usize = 1024;
 
@@ -41,6 +43,8 @@ pub struct Standing {
     pub owed_bytes: u64,
     /// A dead term cannot be swept until it has been checkpointed.
     pub has_borrowed: bool,
+    /// Its history has waited too long for a checkpoint that would expire it.
+    pub is_expiry_overdue: bool,
     /// An earlier job is still under way.
     pub is_in_maintenance: bool,
     /// No transaction or transfer would be lost if its epoch ended.
@@ -58,6 +62,13 @@ impl Standing {
     fn checkpoint_rank(&self, limits: &Limits) -> impl Ord + use<> {
         let is_drowsy = self.may_sleep && self.idle > limits.sleep_after / DROWSY_AFTER_PARTS;
         (is_drowsy, Reverse(u128::from(self.owed_bytes) * self.since_swap.as_millis()))
+    }
+
+    /// Most databases soon sleep, and their releases expire their history for nothing.
+    fn must_expire(&self, limits: &Limits) -> bool {
+        self.is_expiry_overdue
+            && self.since_swap
+                >= limits.sleep_after.saturating_mul(EXPIRY_WAITS_SLEEPS).min(LONGEST_IN_THE_LOG)
     }
 }
 
@@ -128,7 +139,9 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
     let moves = moves(&awake, limits);
     let staying =
         awake.into_iter().filter(|(index, _)| moves.iter().all(|(moved, _)| moved != index));
-    let staying = staying.filter(|(_, it)| it.owed_bytes > 0 || it.has_borrowed).collect();
+    let staying = staying
+        .filter(|(_, it)| it.owed_bytes > 0 || it.has_borrowed || it.must_expire(limits))
+        .collect();
     let mut kinds = [checkpoints(staying, unattended_bytes, limits), sleeps, moves];
     kinds.rotate_left((round % 3) as usize);
     let mut jobs: Vec<_> =
@@ -193,6 +206,7 @@ fn checkpoints(
 ) -> Vec<(usize, Job)> {
     let (mut due, mut rest): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|(_, it)| {
         it.has_borrowed
+            || it.must_expire(limits)
             || it.uncheckpointed_bytes > limits.checkpoint_at_bytes
             || it.since_swap >= LONGEST_IN_THE_LOG
     });

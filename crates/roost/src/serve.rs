@@ -117,6 +117,10 @@ pub struct Args {
     // bucket that you will throw away. See journal/format-4.md.
     #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "3", hide = true)]
     test_format: roost_format::Format,
+    // Hidden until `roost upgrade` offers format 4, without which it does nothing. See journal/history.md.
+    /// How far back a database can be restored. 0 keeps nothing. Give every node the same
+    #[arg(long, env = "ROOST_RETAIN", value_name = "TIME", default_value = "24h", value_parser = humantime::parse_duration, hide = true)]
+    retain: Duration,
     #[command(flatten)]
     security: security::Args,
 }
@@ -282,6 +286,7 @@ impl Args {
         let mut config = Config {
             zone: self.zone.clone(),
             format: self.test_format,
+            retain: roost_node::Retention(self.retain),
             lease: self.lease,
             commit_target: self.commit_target,
             bucket_writes_per_s: self.bucket_writes_per_s,

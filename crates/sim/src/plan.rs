@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use roost_format::{Format, PART_BYTES, Ring};
-use roost_node::Config;
+use roost_node::{Config, Retention};
 use roost_protocol::packs::PackLimits;
 
 use crate::clients::{Hostile, Load};
@@ -94,10 +94,12 @@ impl Plan {
         // With dice of their own, so that the seeds which have failed keep the rest of their plans.
         let packs = draw_pack_limits(&Dice::new(cache_bytes));
         let format = Dice::new(!cache_bytes).pick(&[Format::V3, Format::V3, Format::V4]);
+        let retain = Dice::new(cache_bytes << 1).pick(&[0, 4, 8, 8, 15, 30, 60, 86_400]);
         Self {
             nodes,
             config: Config {
                 format: chosen_format().unwrap_or(format),
+                retain: Retention(Duration::from_secs(retain)),
                 lease,
                 ring,
                 packs,

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use roost_format::{DatabaseName, Format, TermId};
 
 use crate::check::require;
-use crate::clients::{Clients, Effect, Manner, Pair};
+use crate::clients::{Clients, Effect, Manner, Pair, Rewinder};
 use crate::plan::Plan;
 use crate::{Fleet, Logs, Report, Sim};
 
@@ -20,6 +20,9 @@ const COLLECTED_WITHIN: Duration = Duration::from_secs(400);
 const LATE_WRITES: Duration = Duration::from_secs(50);
 /// A round may take several requests in a row, each of which may have been under way at the healing.
 const ROUND_ENDS_WITHIN: Duration = Duration::from_secs(90);
+const SHORT_RETENTION: Duration = Duration::from_secs(60);
+/// Twice that, and the wait for a visit that is made again.
+const EXPIRED_WITHIN: Duration = Duration::from_secs(600);
 const KEYS_REPEATED: usize = 10;
 
 pub fn run_seed(seed: u64, logs: Logs) -> Report {
@@ -44,6 +47,11 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
             let run = pair.clone().run(sim.now() + plan.storm);
             (pair, sim.call(sim.new_process("pair"), None, run))
         });
+        let rewinder = (plan.config.format >= Format::V4).then(|| {
+            let rewinder = Rewinder::new(&fleet, plan.config.retain, plan.faults.clocks_stop);
+            let run = rewinder.clone().run(sim.now() + plan.storm);
+            (rewinder, sim.call(sim.new_process("rewinder"), None, run))
+        });
         if let Some(wait) = plan.upgrade_after {
             let fleet = fleet.clone();
             let upgrade = async move {
@@ -64,12 +72,29 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
         if sim.dice().chance(0.4) {
             garbage_goes(&fleet).await;
         }
-        let Some((pair, run)) = pair else { return reckon(&plan, &fleet, &clients).await };
-        let has_ended = sim.within(ROUND_ENDS_WITHIN, run).await.is_some();
+        let ((pair, pairs_run), (rewinder, rewinders_run)) = (pair.unzip(), rewinder.unzip());
+        let runs = join(OptionFuture::from(pairs_run), OptionFuture::from(rewinders_run));
+        let has_ended = sim.within(ROUND_ENDS_WITHIN, runs).await.is_some();
         sim.uphold("a healed fleet moves whole databases", require(has_ended, String::new));
         reckon(&plan, &fleet, &clients).await;
-        pair.read_back().await;
+        if let Some(pair) = pair {
+            pair.read_back().await;
+        }
+        if let Some(rewinder) = rewinder {
+            rewinder.read_back().await;
+            if plan.config.retain.0 <= SHORT_RETENTION && sim.dice().chance(0.2) {
+                history_goes(&fleet).await;
+            }
+        }
     })
+}
+
+async fn history_goes(fleet: &Fleet) {
+    let Fleet { sim, audit, .. } = fleet;
+    garbage_goes(fleet).await;
+    sim.eventually(EXPIRED_WITHIN, || audit.history_is_gone().is_ok()).await;
+    sim.uphold("history expires", audit.history_is_gone());
+    garbage_goes(fleet).await;
 }
 
 pub(crate) async fn storm(plan: &Plan, fleet: &Arc<Fleet>) {

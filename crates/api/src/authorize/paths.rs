@@ -15,6 +15,8 @@ pub enum Route {
     /// A client asking whether we speak a version of Hrana.
     Version,
     Describe(DatabaseName),
+    History(DatabaseName),
+    Restore(DatabaseName),
     Whole(Operation, DatabaseName),
     Health,
     Ready,
@@ -41,7 +43,9 @@ impl Route {
             ["db", name, "", "", ""] if !name.is_empty() => Self::Describe(name.parse()?),
             ["db", "", "", "", ""] => Self::Fleet(List),
             ["db", name, "record", "", ""] => Self::Fleet(Record(name.parse()?)),
-            ["db", name, "file", "", ""] => Self::Whole(Operation::Export, name.parse()?),
+            ["db", name, "file", "", ""] => Self::Whole(Operation::Export(None), name.parse()?),
+            ["db", name, "history", "", ""] => Self::History(name.parse()?),
+            ["db", name, "restore", "", ""] => Self::Restore(name.parse()?),
             ["db", name, "fork", "", ""] => Self::Whole(Operation::Fork, name.parse()?),
             // The condition is in the path, since a node or a proxy may ignore an unknown header.
             ["db", name, "txid", txid, ""] => {
@@ -80,8 +84,11 @@ impl Route {
     fn by(self, method: &Method) -> Result<Self, Problem> {
         use Operation::{Delete, DeleteAt, Export, Fork, Import};
         let allowed = match (self, method) {
-            (route @ (Self::Hrana(..) | Self::Whole(Fork, _)), &Method::POST) => return Ok(route),
-            (Self::Hrana(..) | Self::Whole(Fork, _), _) => "POST",
+            (
+                route @ (Self::Hrana(..) | Self::Restore(_) | Self::Whole(Fork, _)),
+                &Method::POST,
+            ) => return Ok(route),
+            (Self::Hrana(..) | Self::Restore(_) | Self::Whole(Fork, _), _) => "POST",
             (route @ (Self::Fleet(Lift(_)) | Self::Whole(DeleteAt(_), _)), &Method::DELETE) => {
                 return Ok(route);
             }
@@ -95,7 +102,7 @@ impl Route {
             (route, &Method::GET | &Method::HEAD) => return Ok(route),
             (Self::Describe(name), &Method::DELETE) => return Ok(Self::Whole(Delete, name)),
             (Self::Describe(_), _) => "GET, HEAD, DELETE",
-            (Self::Whole(Export, name), &Method::PUT) => return Ok(Self::Whole(Import, name)),
+            (Self::Whole(Export(_), name), &Method::PUT) => return Ok(Self::Whole(Import, name)),
             (Self::Whole(..), _) => "GET, HEAD, PUT",
             _ => "GET, HEAD",
         };

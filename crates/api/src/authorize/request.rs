@@ -24,6 +24,7 @@ use crate::admit::admission::Received;
 use crate::base::access::{Access, Denied};
 use crate::base::connections::{Connection, OpenRequest};
 use crate::base::job::{FleetHead, Job, Operation, Pass, ROOST_ROUTE, SqlHead};
+use crate::base::point;
 use crate::base::problem::Problem;
 use crate::base::reply::{Reply, json_reply};
 
@@ -106,9 +107,19 @@ impl Authorizer {
                 let pass = pass(name, Access::read)?;
                 Job::Describe(pass, wait_in(head.uri.query().unwrap_or_default())?)
             }
-            Route::Whole(operation, name) => {
+            Route::History(name) => Job::History(pass(name, Access::read)?),
+            Route::Restore(name) => {
+                let pass = pass(name, Access::rewind)?;
+                let key = idempotency_key(headers, &pass.access)?;
+                Job::Restore(pass, key)
+            }
+            Route::Whole(mut operation, name) => {
+                if let Operation::Export(point) = &mut operation {
+                    *point = point::in_query(head.uri.query().unwrap_or_default())?;
+                }
                 let pass = match operation {
-                    Operation::Export | Operation::Fork => pass(name, Access::read),
+                    Operation::Export(None) | Operation::Fork => pass(name, Access::read),
+                    Operation::Export(Some(_)) => pass(name, Access::rewind),
                     Operation::Delete | Operation::DeleteAt(_) | Operation::Import => {
                         pass(name, Access::replace)
                     }

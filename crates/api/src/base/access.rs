@@ -111,6 +111,12 @@ impl Access {
         }
     }
 
+    /// For reading its earlier states, which hold rows that have been deleted since.
+    pub fn rewind(&self, name: &DatabaseName) -> Result<Account, Denied> {
+        let account = self.read(name)?;
+        if self.mode == Mode::ReadWrite { Ok(account) } else { Err(Denied::NoPast) }
+    }
+
     /// Whether SQL writes is known only as it runs, so the engine is told who is asking.
     pub fn sql(&self, name: &DatabaseName) -> Result<(Caller, Tenant), Denied> {
         Ok((self.caller, self.read(name)?.tenant))
@@ -146,6 +152,8 @@ pub enum Denied {
     ReadOnly,
     #[error("this token is for SQL alone, and may not delete, import or fork")]
     SqlOnly,
+    #[error("a token that is read-only, or for SQL alone, reaches no earlier state of a database")]
+    NoPast,
     #[error("this path takes an admin token; `roost token create --admin` makes one")]
     NotAdmin,
     #[error(

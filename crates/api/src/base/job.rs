@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::{HeaderName, Method};
-use roost_format::{DatabaseName, Tenant, TokenId, TxId};
+use roost_format::{DatabaseName, Point, Tenant, TokenId, TxId};
 use roost_hrana::Endpoint;
 use roost_node::Attempt;
 use roost_protocol::scheduler::memory::Holder;
@@ -20,7 +20,9 @@ pub enum Job {
     Answered(Reply),
     Sql(Pass, SqlHead),
     Describe(Pass, Option<Wait>),
-    /// With its idempotency key.
+    History(Pass),
+    /// With its idempotency key, as is the next.
+    Restore(Pass, Option<String>),
     Whole(Pass, Operation, Option<String>),
     Fleet(Access, FleetRoute, FleetHead),
 }
@@ -51,6 +53,7 @@ impl Job {
         matches!(
             self,
             Self::Sql(..)
+                | Self::Restore(..)
                 | Self::Whole(_, Operation::Import | Operation::Fork, _)
                 | Self::Fleet(.., FleetHead { method: Method::PUT | Method::PATCH, .. })
         )
@@ -61,7 +64,8 @@ impl Job {
 pub enum Operation {
     Delete,
     DeleteAt(TxId),
-    Export,
+    /// Of an earlier state, if it names one.
+    Export(Option<Point>),
     Import,
     Fork,
 }

@@ -9,5 +9,6 @@ pub mod body;
 pub mod connections;
 pub mod job;
 pub mod limits;
+pub mod point;
 pub mod problem;
 pub mod reply;

@@ -2,7 +2,7 @@
 
 use http::header::{ALLOW, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
-use roost_format::BadName;
+use roost_format::{BadName, BadTime};
 use roost_hrana::socket::Refusal;
 use roost_node::Failure;
 use serde_json::json;
@@ -45,6 +45,10 @@ pub enum Problem {
         MAX_WAIT.as_secs()
     )]
     BadWait,
+    #[error(r#"name one state, by its txid or its time, as in {{"txid": 7}} or {{"at": "2030-01-31T09:30:00Z"}}"#)]
+    BadPoint,
+    #[error(transparent)]
+    BadTime(#[from] BadTime),
     #[error("/fleet takes only the parameters load and history=SECONDS")]
     BadSurvey,
     #[error("that is no rule: {0}")]
@@ -94,6 +98,8 @@ impl Problem {
             Self::BadFork
             | Self::BadTxId
             | Self::BadWait
+            | Self::BadPoint
+            | Self::BadTime(_)
             | Self::BadListing
             | Self::BadSurvey
             | Self::BadRule(_) => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),
@@ -167,7 +173,7 @@ fn status_of(code: &str) -> StatusCode {
         | Failure::DATABASE_QUOTA
         | Failure::STORAGE_QUOTA => StatusCode::FORBIDDEN,
         Failure::RATE_LIMITED => StatusCode::TOO_MANY_REQUESTS,
-        Failure::REPLY_DELETED => StatusCode::GONE,
+        Failure::REPLY_DELETED | Failure::HISTORY_EXPIRED => StatusCode::GONE,
         Failure::FILE_TOO_LARGE | Failure::BODY_TOO_LARGE | Failure::TOO_LARGE_FOR_NODE => {
             StatusCode::PAYLOAD_TOO_LARGE
         }

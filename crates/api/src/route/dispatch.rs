@@ -21,6 +21,10 @@ impl Routes {
             Job::Sql(pass, head) => self.hrana(pass, head, body, connection).await,
             // Boxed, so that its size is not added to that of every request's task.
             Job::Describe(pass, wait) => Box::pin(self.describe(pass, wait)).await,
+            Job::History(pass) => Box::pin(self.history(pass)).await,
+            Job::Restore(pass, key) => {
+                Box::pin(self.restore(pass, key.as_deref(), body, connection)).await
+            }
             Job::Whole(pass, operation, key) => {
                 Box::pin(self.whole(pass, operation, key.as_deref(), body, connection)).await
             }

@@ -22,6 +22,7 @@ use super::routes::Routes;
 use crate::base::body::{self, RequestBody};
 use crate::base::connections::Connection;
 use crate::base::job::{Operation, Pass};
+use crate::base::point::point;
 use crate::base::problem::Problem;
 use crate::base::reply::{ROOST_TXID, Reply, json_reply};
 
@@ -37,6 +38,8 @@ const UPLOAD_STEP_BYTES: usize = 1 << 20;
 #[serde(deny_unknown_fields)]
 struct Fork {
     to: String,
+    txid: Option<u64>,
+    at: Option<String>,
 }
 
 impl Routes {
@@ -61,9 +64,9 @@ impl Routes {
             if operation != Operation::Fork {
                 return Ok(None);
             }
-            let Fork { to } =
+            let Fork { to, txid, at } =
                 body::read_json(&holder, connection, body).await?.or(Err(Problem::BadFork))?;
-            Ok(Some(to.parse()?))
+            Ok(Some((to.parse()?, point(txid, at.as_deref())?)))
         };
         let target = self.count_while(account, read_target).await?;
         self.confirm(&access, Some(&name)).await?;
@@ -84,11 +87,15 @@ impl Routes {
                 }
             }
             Operation::Fork => {
-                name = target.expect("a fork's has been read");
-                self.node.fork(account, &access.replace(&name)?, caller, key).await?;
+                let point;
+                (name, point) = target.expect("a fork's has been read");
+                if point.is_some() {
+                    access.rewind(&account.database)?;
+                }
+                self.node.fork_at((account, point), &access.replace(&name)?, caller, key).await?;
             }
-            Operation::Export => {
-                let file = self.node.export(account).await?;
+            Operation::Export(point) => {
+                let file = self.node.export_at(account, point).await?;
                 drop(transfer);
                 // A client that has stopped reading does not count as using its connection.
                 let connection = connection.clone();

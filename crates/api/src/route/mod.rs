@@ -10,6 +10,7 @@ mod admin;
 mod dispatch;
 mod errors;
 mod files;
+mod history;
 mod listing;
 pub mod routes;
 mod rules;

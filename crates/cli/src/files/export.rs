@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 use futures::TryStreamExt;
 use indicatif::{HumanBytes, ProgressBar};
 use reqwest::{Method, RequestBuilder};
-use roost_format::DatabaseName;
+use roost_format::{DatabaseName, Point};
 use roost_node::{Damaged, Failure, Inspector, StoredState};
 use serde_json::json;
 
 use super::erase::{erase_unused_bytes, purge};
+use super::history::When;
 use super::{TRANSFER, log_beside};
 use crate::bucket::Direct;
 use crate::client::{Client, Connection, Miss};
@@ -37,6 +38,8 @@ pub struct Args {
     /// The file to write or to replace
     file: PathBuf,
     #[command(flatten)]
+    when: When,
+    #[command(flatten)]
     connection: Connection,
     #[command(flatten)]
     direct: Direct,
@@ -56,7 +59,7 @@ pub struct Draft<'a> {
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
-    let Args { db, file, connection, direct, allow_older } = args;
+    let Args { db, file, when, connection, direct, allow_older } = args;
     if file.exists() && !file.is_file() {
         return Err(Error::failed(format!("{} is not an ordinary file; name one", file.display())));
     }
@@ -80,7 +83,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
                 .await?
                 .filter(StoredState::exists)
             {
-                Some(state) => {
+                Some(mut state) => {
+                    if let Some(point) = when.point() {
+                        state = inspector.state_at(state, point).await?;
+                    }
                     draft.export_from_bucket(inspector, state, temporary.path(), output).await
                 }
                 None => {
@@ -90,7 +96,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
             };
             place.inspect(pace, read).await?
         }
-        None => unless_interrupted(draft.fill_from_node(&connection.open()?, &db)).await?,
+        None => unless_interrupted(draft.fill_from_node(&connection.open()?, &db, when)).await?,
     };
     let size_bytes = temporary.as_file().metadata().map_err(&unwritable)?.len();
     drop(draft);
@@ -110,7 +116,11 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
 
 impl Draft<'_> {
     /// Returns the file's last transaction.
-    async fn fill_from_node(&self, client: &Client, db: &DatabaseName) -> Result<u64> {
+    async fn fill_from_node(&self, client: &Client, db: &DatabaseName, when: When) -> Result<u64> {
+        if when.point().is_some() {
+            // An older node refuses this, where it would ignore the query and give the latest state.
+            client.get::<serde_json::Value>(&format!("db/{db}/history")).await?;
+        }
         let attempt = async |request: RequestBuilder| {
             let mut response = client.while_alive(client.send(request)).await??;
             let txid = response
@@ -129,7 +139,7 @@ impl Draft<'_> {
             }
             Ok(txid)
         };
-        client.persist(Method::GET, &format!("db/{db}/file"), attempt).await
+        client.persist(Method::GET, &format!("db/{db}/file{}", when.query()), attempt).await
     }
 
     /// Leaves no deleted data in the file, which is at `temporary`. Returns the file's last transaction.
@@ -165,6 +175,9 @@ impl Draft<'_> {
                 return Ok(Err(damaged));
             }
             state = match inspector.state(&state.record.name).await {
+                Ok(Some(newer)) if newer.exists() && state.is_chosen() => {
+                    inspector.state_at(newer, Point::TxId(state.record.txid)).await?
+                }
                 Ok(Some(newer)) if newer.exists() => newer,
                 Ok(_) => return Err(Failure::no_database(&state.record.name).into()),
                 Err(damaged) => return Ok(Err(damaged)),

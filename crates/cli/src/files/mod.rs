@@ -2,6 +2,7 @@
 
 mod erase;
 pub mod export;
+pub mod history;
 pub mod import;
 mod reindex;
 
@@ -30,6 +31,8 @@ pub struct Fork {
     /// A name that no database has
     to: DatabaseName,
     #[command(flatten)]
+    when: history::When,
+    #[command(flatten)]
     connection: Connection,
 }
 
@@ -50,9 +53,9 @@ pub struct Delete {
     connection: Connection,
 }
 
-pub async fn fork(Fork { from, to, connection }: Fork, output: Output) -> Result<()> {
+pub async fn fork(Fork { from, to, when, connection }: Fork, output: Output) -> Result<()> {
     let (client, progress) = (connection.open()?, output.progress("{spinner} copying, {elapsed}"));
-    let body = json!({"to": to}).to_string();
+    let body = when.added_to(json!({"to": to}));
     let attempt = async |request: reqwest::RequestBuilder| {
         let began = Instant::now();
         let may_be_under_way =

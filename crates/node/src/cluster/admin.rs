@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use roost_engine::Caller;
 use roost_format::v1::FormerKey;
-use roost_format::{DatabaseRecord, Epoch, LayerRef, PackedPage, PageNo, RequestKey, Tenant, TxId};
+use roost_format::{
+    DatabaseRecord, Epoch, History, LayerRef, PackedPage, PageNo, RequestKey, Tenant, TxId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::request::Failure;
@@ -68,6 +70,7 @@ pub(crate) enum AdminKind {
     /// A deletion that spares a database with any other `txid`. It is a kind of its own so that an
     /// owner which knows of no conditions cannot decode it, and so cannot ignore the condition.
     DeleteAt(TxId),
+    Restore,
 }
 
 impl AdminKind {
@@ -89,6 +92,7 @@ impl Replacement {
             AdminKind::Delete | AdminKind::DeleteAt(_) => !0,
             AdminKind::Import => !1,
             AdminKind::Fork => !2,
+            AdminKind::Restore => !3,
         };
         let seed = caller.seed(payer) ^ endpoint;
         let request = xxhash_rust::xxh3::xxh3_64_with_seed(source, seed);
@@ -127,7 +131,11 @@ impl Pin {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    Snapshot(Box<DatabaseRecord>),
+    /// A record travels without its life, so its history comes beside it.
+    Snapshot(
+        Box<DatabaseRecord>,
+        #[serde(deserialize_with = "roost_format::appended")] Box<History>,
+    ),
     Ready(Pin),
     Done,
     Missing,
@@ -135,4 +143,6 @@ pub(crate) enum Answer {
     Refused(Failure),
     /// No copy of the request has been applied, or ever can be.
     EpochOver,
+    /// As `Done`, with the transaction that a restore has made.
+    Restored(TxId),
 }

@@ -51,7 +51,11 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     };
     let answer = match what {
         AdminOp::Snapshot if !database.exists() => Answer::Missing,
-        AdminOp::Snapshot => Answer::Snapshot(snapshot(term, &database).await?.into()),
+        AdminOp::Snapshot => {
+            let record = snapshot(term, &database).await?;
+            let history = record.history().clone();
+            Answer::Snapshot(record.into(), history.into())
+        }
         AdminOp::Stay(pin) | AdminOp::Announce(pin)
             if !database.timeline.pins().extend(*pin, term.tasks.now()) =>
         {

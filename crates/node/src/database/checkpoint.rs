@@ -47,7 +47,7 @@ pub(super) async fn checkpoint(
         hoarding::look_again_later(quota);
     }
     match checkpoint.finish().await? {
-        Checkpointed::Released(released) => return Ok(Some(released)),
+        Checkpointed::Released(released) => return Ok(Some(*released)),
         Checkpointed::Kept(next) => database.rebase(next, term.tasks.now()),
         Checkpointed::Overtaken => {}
     }

@@ -12,7 +12,7 @@ use super::serve::{Origin, admit, pass_gate};
 use super::table::{Absent, IfUnused};
 use super::wake::confirm_unused;
 use crate::cluster::messages::{Call, Outcome};
-use crate::request::{Description, Failure};
+use crate::request::{Description, Extent, Failure};
 use crate::runtime::tasks::{unless, until};
 use crate::timeline::marker;
 use crate::world::Condition;
@@ -37,7 +37,8 @@ pub(super) async fn describe(
             && (!exists || Some(txid) > after)
         {
             let size_bytes = size_bytes(page_count);
-            let asleep = Description { owner: None, epoch, txid, size_bytes, exists };
+            let extent = Some(Extent::of(&record, term.service.backend.clock.now()));
+            let asleep = Description { owner: None, epoch, txid, size_bytes, exists, extent };
             return Ok(Outcome::Described(asleep));
         }
         // A term that has never had a read lease is trusted to own nothing.
@@ -54,6 +55,8 @@ pub(super) async fn describe(
         // Its epoch may have ended meanwhile.
         database = enter().await?;
     }
+    // First, so that the gate covers its newest transaction.
+    let extent = Some(database.timeline.extent(&term.service.backend));
     let (page_count, txid) = database.engine.page_count_and_txid();
     let read_lease = term.wal.log.need_read_lease(false);
     pass_gate(term, &database, Some(txid), read_lease, call.needs_confirmation).await;
@@ -64,6 +67,7 @@ pub(super) async fn describe(
         txid,
         size_bytes: size_bytes(page_count),
         exists,
+        extent,
     }))
 }
 

@@ -118,6 +118,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
             uncheckpointed_bytes: backlog.uncheckpointed_bytes,
             owed_bytes: backlog.uncheckpointed_bytes + backlog.logged_bytes,
             has_borrowed: backlog.has_borrowed,
+            is_expiry_overdue: database.timeline.is_expiry_overdue(&term.service.backend),
             is_in_maintenance: standing.is_in_maintenance,
             may_sleep: !standing.is_pinned
                 && (must_end || !database.engine.has_open_transactions())

@@ -8,7 +8,7 @@
 //! ```text
 //! state       open, table, glanced, term
 //! coming      home, wake, enter
-//! going       checkpoint, replace, handover, abandoned, orphans
+//! going       checkpoint, replace, handover, abandoned, orphans, visits
 //! a request   commit, repeats, foreign_keys, execute, glance, serve, describe, admin, dispatch
 //! upkeep      reclaim, rebalance, maintenance, start
 //! ```
@@ -44,6 +44,7 @@ mod serve;
 mod start;
 mod table;
 mod term;
+pub(crate) mod visits;
 mod wake;
 
 pub(crate) use self::abandoned::settle;

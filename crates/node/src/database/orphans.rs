@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{DatabaseName, PartId};
+use roost_format::{Damage, DatabaseName, PartId};
+use roost_protocol::ownership::is_ruled_out;
 
 use super::Service;
 use super::abandoned::release;
@@ -22,7 +23,9 @@ pub(crate) async fn remove(service: &Arc<Service>, name: &DatabaseName) -> bool 
     for _ in 0..TRIES {
         match try_to_remove(service, name).await {
             Ok(true) => return true,
-            Ok(false) => service.tasks.sleep_about(PAUSE).await,
+            Ok(false) | Err(Damaged { damage: Damage::Changing, .. }) => {
+                service.tasks.sleep_about(PAUSE).await
+            }
             Err(damaged) => {
                 service
                     .store
@@ -36,10 +39,12 @@ pub(crate) async fn remove(service: &Arc<Service>, name: &DatabaseName) -> bool 
 
 async fn try_to_remove(service: &Arc<Service>, name: &DatabaseName) -> Result<bool, Damaged> {
     let found = orphans::find(&service.store, name).await?;
-    let Some(Strays { parts, mut record, when }) = found else { return Ok(true) };
+    let Some(Strays { mut parts, mut record, when }) = found else { return Ok(true) };
     if let Some(owner) = record.owner
         && let Some(owner) = service.cluster.peer(owner).await
     {
+        // The owner reads no closed span. An object that is newer than this record may be in one by now.
+        parts.retain(|part| is_ruled_out(part.layer, &record));
         return Ok(ask(service, &owner, name, parts).await);
     }
     // Until this has won, a sealed owner's swap or a claim's could still land and name one of them.

@@ -22,6 +22,7 @@ pub(super) fn check_target(
 ) -> Result<(), Failure> {
     match replacement.kind {
         AdminKind::Fork if database.exists() => Err(Failure::database_exists(&database.name)),
+        AdminKind::Restore if !database.exists() => Err(Failure::no_database(&database.name)),
         AdminKind::DeleteAt(txid) if database.exists() && database.engine.txid() != txid => {
             Err(Failure::database_changed(&database.name, txid))
         }
@@ -52,9 +53,9 @@ pub(super) async fn replace(
     deadline: Instant,
 ) -> Result<Answer, Failure> {
     let _memory = memory_to_carry_replies(&database, replacement)?;
-    let has_layers = !database.timeline.image().layers.is_empty();
+    let has_objects = database.timeline.has_objects();
     let gc_intent =
-        if has_layers { Some(term.writer.gc.begin(&database.name).await) } else { None };
+        if has_objects { Some(term.writer.gc.begin(&database.name).await) } else { None };
     if contents.page_count == 0 {
         database.timeline.announce_deletion(&term.service.store).await;
     }
@@ -63,7 +64,10 @@ pub(super) async fn replace(
     }
     term.service.policy.authorize(replacement.caller, Some(payer))?;
     let existed = database.close_if(|| check_target(&database, replacement))?;
-    let new = NewContents::new(replacement, contents, existed);
+    let mut new = NewContents::new(replacement, contents, existed);
+    if replacement.kind == AdminKind::Restore {
+        new.idempotency_record.txid = Some(database.engine.txid().next());
+    }
     let mut is_certain = false;
     let release = async {
         let cut = || database.engine.cut();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roost_format::Format;
 
 use super::maintenance::maintain;
 use super::rebalance::rebalance;
@@ -33,6 +34,9 @@ impl Term {
         service.set_term(Some(term.clone()));
         // Listed before it writes anything else, so that whatever it leaves is swept one day.
         mark_member(&service.cluster, term.id).await;
+        if service.config.format >= Format::V4 {
+            term.tasks.spawn(Runtime::Log, follow_store_clock(term.clone()));
+        }
         service.cluster.roster.learn(reserved.record);
         term.wal.start();
         term.tasks.spawn(Runtime::Background, maintain(term.clone()));
@@ -40,6 +44,11 @@ impl Term {
         term.tasks.spawn(Runtime::Background, rebalance(term.clone()));
         term
     }
+}
+
+async fn follow_store_clock(term: Arc<Term>) {
+    let Service { backend, store, config, .. } = &*term.service;
+    backend.clock.follow(store, &term.wal, config.retain.look_every(), term.began).await;
 }
 
 async fn collect_layers(term: Arc<Term>) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use roost_breaks::broken;
-use roost_format::{DatabaseRecord, TermId, keys};
+use roost_format::{DatabaseRecord, Format, TermId, keys};
 use roost_protocol::ownership;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::bucket::LONGEST_WAIT_OF_PATIENCE;
@@ -49,6 +49,9 @@ pub(super) async fn wake(
     };
     let home = may_claim.then(|| Home::of(term, &account.database));
     let wake = Wake { term, account, home };
+    if term.service.config.format >= Format::V4 {
+        term.service.backend.clock.is_set.cancelled().await;
+    }
     loop {
         let mut steps = Steps::begin(&term.service.tasks);
         let (mut record, when) = match released.take() {

@@ -17,7 +17,7 @@ use roost_format::{DatabaseName, DatabaseRecord, TermId, TermRecord, TermState, 
 use roost_protocol::ownership::{accounts_for, is_orphan};
 
 use super::sweep::sweep;
-use crate::database::{Service, orphans};
+use crate::database::{Service, orphans, visits};
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::PAGE_KEYS;
 use crate::timeline::deferred::FIRST_WAIT;
@@ -89,6 +89,9 @@ impl Walk {
 async fn scrub_layers(service: &Arc<Service>, name: &DatabaseName, listed: &[String]) {
     let read = service.store.read::<DatabaseRecord>(Purpose::Cleanup, &keys::database(name)).await;
     let Ok(Some((record, _))) = read else { return };
+    if let Some(term) = service.term() {
+        visits::replace_lost_note(&term, &record);
+    }
     let parts =
         |keys: &[String]| Vec::from_iter(keys.iter().filter_map(|it| keys::part_of(name, it)));
     if !parts(listed).iter().any(|part| is_orphan(part.layer, &record)) {

@@ -9,7 +9,7 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::suspicion::sweeper;
 
 use super::sweep::{DATABASES_AT_ONCE, sweep};
-use crate::database::{Service, Term, orphans};
+use crate::database::{Term, orphans, visits};
 use crate::runtime::purpose::Purpose;
 use crate::tenants::hoarding;
 use crate::timeline::deferred::{FIRST_WAIT, defer_next};
@@ -28,19 +28,20 @@ pub(crate) async fn make_deferred_searches(term: Arc<Term>) {
         term.tasks.sleep_about(LIST_EVERY).await;
         // They are listed in the order in which they are due.
         let listed = service.store.list_page(Purpose::Cleanup, keys::SEARCHES, None).await;
-        let now_s = term.tasks.wall_clock().as_secs();
+        let now_s = service.backend.clock.now().since_1970().as_secs();
         let ids = listed.iter().filter_map(|key| keys::search_of(key));
         for id in ids.filter(|id| id.due_s <= now_s && is_ours(id)) {
-            make(service, id).await;
+            make(&term, id).await;
         }
     }
 }
 
-async fn make(service: &Arc<Service>, id: SearchId) {
+async fn make(term: &Arc<Term>, id: SearchId) {
+    let service = &term.service;
     let key = keys::search(id);
     match service.store.read::<DeferredSearch>(Purpose::Cleanup, &key).await {
         Ok(Some((found, _))) => {
-            if search(service, &found.subject).await {
+            if search(term, &found.subject).await {
                 defer_next(&service.backend, id, found).await;
             }
         }
@@ -52,8 +53,8 @@ async fn make(service: &Arc<Service>, id: SearchId) {
 }
 
 /// Returns whether another should follow. What fails, or takes until that could be due, is left for it.
-async fn search(service: &Arc<Service>, subject: &Subject) -> bool {
-    let tasks = &service.tasks;
+async fn search(term: &Arc<Term>, subject: &Subject) -> bool {
+    let (service, tasks) = (&term.service, &term.service.tasks);
     match subject {
         Subject::Layers(names) => {
             let remove = |name| tasks.within(FIRST_WAIT, orphans::remove(service, name));
@@ -62,6 +63,10 @@ async fn search(service: &Arc<Service>, subject: &Subject) -> bool {
             stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).count().await;
         }
         Subject::Term(dead) => _ = tasks.within(FIRST_WAIT, sweep(service, *dead)).await,
+        Subject::Visits(names) => {
+            visits::visit_all(term, names).await;
+            return false;
+        }
         Subject::Quota(tenant, name) => {
             let account = Account { tenant: tenant.clone(), database: name.clone() };
             return !hoarding::look_again(&service.quotas, account).await;

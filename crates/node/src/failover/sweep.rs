@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use roost_breaks::broken;
-use roost_format::{Damage, Slot, Stored, Subject, TermId, TermRecord, TermState, keys};
+use roost_format::{
+    Damage, DatabaseName, Format, Slot, Stored, Subject, TermId, TermRecord, TermState, keys,
+};
 use roost_protocol::custody::Newest;
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::sweeper;
@@ -27,7 +29,7 @@ use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::{LATE_WRITES, Written};
-use crate::timeline::deferred::{FIRST_WAIT, defer};
+use crate::timeline::deferred::{FIRST_WAIT, defer, defer_visits};
 use crate::wal::recovery::is_dropped;
 use crate::world::{Condition, Instant, Runtime};
 
@@ -204,6 +206,8 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
     let garbage = [packs, segments, overflow].concat();
     // Most second sweeps find nothing.
     if !garbage.is_empty() || !record.packs.is_empty() {
+        let names = newest.iter().map(|(name, _)| name).chain(&record.gc_intents);
+        leave_notes(service, names.cloned().collect()).await;
         let mut swept = TermRecord { packs: Vec::new(), ..record.revised() };
         swept.superseded.add_swept(dead, newest.iter().map(|(name, logged)| (name, logged.epoch)));
         let (key, when) = (keys::term(dead), Condition::Matches(version));
@@ -215,6 +219,18 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
     }
     tracing::info!(term = %dead, databases = newest.iter().len(), "swept");
     Ok(!searched.contains(&false))
+}
+
+/// The dead term may have owed a note for any of these databases, and a replay of its log leaves none. One
+/// visit comes soon, and one after the latest time that their records can name.
+async fn leave_notes(service: &Service, names: BTreeSet<DatabaseName>) {
+    let (backend, retain) = (&service.backend, service.config.retain);
+    if service.cluster.format() >= Format::V4 && !retain.keeps_nothing() && !names.is_empty() {
+        let now = backend.clock.now();
+        for due in [now, retain.expiry_of(now)] {
+            defer_visits(backend, names.iter().cloned().collect(), due + retain.step()).await;
+        }
+    }
 }
 
 /// Follows the list of members, and sweeps the sealed terms on it when they are due.

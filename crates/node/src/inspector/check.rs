@@ -108,7 +108,7 @@ impl Inspector {
         Ok(())
     }
 
-    /// The database's record, its creation marker, its layers, and its commits in its owner's log.
+    /// The database's record, its creation marker, its layers, its history, and its commits in its owner's log.
     pub async fn check_database(&self, name: &DatabaseName) -> Verdict {
         let (state, mut damaged) = match self.state(name).await {
             Ok(None) => return Verdict { state: None, damaged: Vec::new() },
@@ -144,6 +144,9 @@ impl Inspector {
                 found.push(damaged);
             }
         }
+        found.extend(
+            Box::pin(self.check_history(record)).await.err().filter(|it| !found.contains(it)),
+        );
         found
     }
 

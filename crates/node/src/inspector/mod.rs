@@ -5,6 +5,7 @@
 //! that names them. So whatever seems wrong counts only if that record still says the same afterwards.
 
 mod check;
+mod history;
 mod listing;
 mod log;
 mod outline;
@@ -16,7 +17,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use quick_cache::UnitWeighter;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PackedPage, TermId, keys,
+    Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PackedPage, TermId, TxId, keys,
 };
 use roost_protocol::scheduler::Account;
 
@@ -64,11 +65,18 @@ pub struct StoredState {
     pub is_superseded: bool,
     /// Until then its owner may not know that the last commits have landed, and let reads pass over them.
     passed_over_until: Instant,
+    /// If it was chosen by a point: the transaction that was the latest then.
+    chosen_at: Option<TxId>,
 }
 
 impl StoredState {
     pub fn exists(&self) -> bool {
         self.record.exists_with(self.record.page_count)
+    }
+
+    /// Whether it was [asked for](Inspector::state_at), so that no later state can stand in for it.
+    pub fn is_chosen(&self) -> bool {
+        self.chosen_at.is_some()
     }
 
     pub fn file_bytes(&self) -> u64 {
@@ -127,6 +135,7 @@ impl Inspector {
                     commits_in_log: 0,
                     is_superseded: false,
                     passed_over_until: Instant::default(),
+                    chosen_at: None,
                 };
                 return Ok(is_used.then_some(state));
             };
@@ -141,6 +150,7 @@ impl Inspector {
                 let wait = PASSED_OVER_FOR * u32::from(is_recent) * 10 / 9;
                 return Ok(Some(StoredState {
                     passed_over_until: self.tasks.now() + wait,
+                    chosen_at: None,
                     record,
                     commits_in_log: commits.len(),
                     is_superseded,
@@ -175,6 +185,9 @@ impl Inspector {
     pub async fn has_moved_on(&self, state: &StoredState, damaged: &Damaged) -> bool {
         let name = &state.record.name;
         match keys::part_of(name, &damaged.key) {
+            Some(_) if state.chosen_at > Some(state.record.txid) => {
+                self.has_expired(&state.record).await
+            }
             Some(part) => self.has_dropped(name, part.layer).await,
             None => false,
         }

@@ -21,6 +21,7 @@ pub(crate) fn own_record(replacement: &Replacement, existed: bool) -> Idempotenc
 pub(crate) fn recall(idempotency_record: &IdempotencyRecord) -> Answer {
     match &idempotency_record.reply[..] {
         WAS_MISSING => Answer::Missing,
+        DONE => idempotency_record.txid.map_or(Answer::Done, Answer::Restored),
         _ => Failure::recorded_in(idempotency_record).map_or(Answer::Done, Answer::Refused),
     }
 }

@@ -15,8 +15,8 @@ use futures::future::join3;
 use futures::{Stream, TryFutureExt};
 use roost_engine::{Caller, Engine};
 use roost_format::{
-    Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Format, Reason,
-    Tenant, TxId,
+    Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Format, Point,
+    Reason, Tenant, TxId,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Ledger;
@@ -35,7 +35,7 @@ use crate::frontend::door::Attempt;
 use crate::frontend::files::Export;
 use crate::inspector;
 use crate::inspector::{Listing, ListingQuery, Outline};
-use crate::request::{Damaged, Description, Failure, Request, Response};
+use crate::request::{Damaged, Description, Extent, Failure, Request, Response};
 use crate::runtime::metrics::Metrics;
 use crate::runtime::scheduler::watch_load;
 use crate::runtime::tasks::Tasks;
@@ -220,7 +220,32 @@ impl Node {
     }
 
     pub async fn export(&self, account: &Account) -> Result<Export, Failure> {
-        self.0.frontend.export(account).await
+        self.export_at(account, None).await
+    }
+
+    /// Exports an earlier state, if given a point.
+    pub async fn export_at(
+        &self,
+        account: &Account,
+        point: Option<Point>,
+    ) -> Result<Export, Failure> {
+        self.0.frontend.export(account, point).await
+    }
+
+    /// How far back the database can be restored. One that is asleep stays so.
+    pub async fn history(&self, account: &Account) -> Result<Extent, Failure> {
+        self.0.frontend.history(account).await
+    }
+
+    /// Puts an earlier state back, as one more transaction, and returns that.
+    pub async fn restore(
+        &self,
+        account: &Account,
+        point: Point,
+        caller: Caller,
+        key: Option<&str>,
+    ) -> Result<TxId, Failure> {
+        self.0.frontend.restore(account, point, caller, key).await
     }
 
     /// Whatever is held for a client outside the node, such as a body, is to be charged here.
@@ -254,6 +279,17 @@ impl Node {
     pub async fn fork(
         &self,
         from: &Account,
+        to: &Account,
+        caller: Caller,
+        key: Option<&str>,
+    ) -> Result<(), Failure> {
+        self.fork_at((from, None), to, caller, key).await
+    }
+
+    /// Forks an earlier state, if given a point.
+    pub async fn fork_at(
+        &self,
+        from: (&Account, Option<Point>),
         to: &Account,
         caller: Caller,
         key: Option<&str>,

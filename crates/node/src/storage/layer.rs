@@ -131,6 +131,11 @@ impl Layer {
         Damaged { key: keys::layer_at(&self.account.database, &self.reference, offset), damage }
     }
 
+    /// Only history names it now, so the disk has better uses for its room.
+    pub fn leave_disk(&self) {
+        self.on_disk.discard();
+    }
+
     /// A swap of ours has taken it out of the record. `delete` is called when its last reader is done.
     pub fn retire(&self, delete: impl Fn(&LayerRef) + Send + Sync + 'static) {
         self.on_disk.discard();

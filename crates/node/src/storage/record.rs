@@ -18,7 +18,7 @@ use crate::runtime::tasks::Tasks;
 use crate::world::{Condition, Version};
 
 /// Replaying this many commits takes about a millisecond.
-const COMMITS_PER_TURN: usize = 128;
+pub(super) const COMMITS_PER_TURN: usize = 128;
 
 /// Compressing this many pages takes about a millisecond.
 const PAGES_PER_TURN: usize = 64;
@@ -93,16 +93,20 @@ pub(crate) async fn replay(
     log: &[LogRecord],
 ) -> Result<(), Damage> {
     let (mut pages, mut idempotency_records) = (BTreeMap::new(), IdempotencyIndex::default());
+    let (mut stamped, mut last) = (Vec::new(), (record.page_count, record.txid, record.age));
     for (count, logged) in (1..).zip(log) {
-        let commit = logged.commit_under(record.life_key())?;
+        let packed = logged.packed_under(record.life_key())?;
+        let (commit, stamp) = packed.unpack()?;
+        if record.life.is_some() && !broken!(AReplayKeepsNoHistory) {
+            stamped.push((stamp.unwrap_or_default(), packed));
+        }
         if let Some(life) = &mut record.life
             && let list @ Some(_) = Life::unused_offs_in(&commit.idempotency_record)
         {
             life.unused_offs = list;
         }
         let applied = Changes::from_bytes(commit.changes).apply(&mut pages);
-        record.page_count = applied.map_err(|_| Damage::Malformed)?;
-        (record.txid, record.age) = (logged.txid, commit.age);
+        last = (applied.map_err(|_| Damage::Malformed)?, logged.txid, commit.age);
         if !broken!(KeysDroppedAtAFailover) {
             idempotency_records
                 .insert(commit.idempotency_record.of_commit(logged.txid), commit.age);
@@ -111,6 +115,10 @@ pub(crate) async fn replay(
             tasks.yield_now().await;
         }
     }
+    let mut history = record.history_mut().map(std::mem::take).unwrap_or_default();
+    history.extend(record, stamped);
+    record.set_history(history);
+    (record.page_count, record.txid, record.age) = last;
     assert!(record.txid >= record.last_txid(), "a replay takes in all that was borrowed");
     record.borrowed.clear();
     idempotency_records.close_block();

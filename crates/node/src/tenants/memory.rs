@@ -173,5 +173,7 @@ pub(crate) fn image_bytes(record: &DatabaseRecord) -> usize {
         let bytes = layer.plain_index_bytes() as usize;
         INDEX_GROWTH * if layer.has_key_table() { bytes.min(most) } else { bytes }
     };
-    DATABASE_BYTES + pages.chain(record.layers.iter().map(index)).sum::<usize>()
+    DATABASE_BYTES
+        + record.history().inline_bytes()
+        + pages.chain(record.layers.iter().map(index)).sum::<usize>()
 }

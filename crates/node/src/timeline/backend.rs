@@ -8,6 +8,7 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Ledger;
 use tokio::sync::Mutex;
 
+use super::clock::StoreClock;
 use crate::cluster::Cluster;
 use crate::config::Config;
 use crate::runtime::purpose::Purpose;
@@ -30,6 +31,7 @@ pub(crate) struct Backend {
     pub cluster: Arc<Cluster>,
     pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
+    pub clock: StoreClock,
     /// The latest look for `fleet`: when it ended, and whether it found it.
     fleet_sighting: Mutex<Option<(Instant, bool)>>,
 }
@@ -40,6 +42,7 @@ impl Backend {
             config: cluster.config.clone(),
             tasks: storage.tasks.clone(),
             store: storage.store.clone(),
+            clock: StoreClock::new(storage.tasks.clone()),
             storage,
             cluster,
             memory,

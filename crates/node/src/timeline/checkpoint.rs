@@ -9,16 +9,19 @@
 //! is given up before the swap has won: only then may the log drop the commits, and are the merged
 //! layers retired. A checkpoint that is cut short leaves at most an orphan, under a GC intent.
 
+use futures::future::join_all;
 use roost_breaks::broken;
 use roost_engine::Cut;
 use roost_format::{DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, PackedPage, PageNo};
 use roost_protocol::merge::{MAX_MERGE_BYTES, MAX_RELEASE_MERGE_BYTES, Merge};
+use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, OverShare};
 
 use super::compaction::{
     ExpiredReplies, Stock, affordable_merge, budget_to_shed, hoarded_bytes, live_pages, mergeable,
     replies_left_after, sheds_expired_replies, sheds_returned_pages, stored_bytes, take_stock,
 };
+use super::expiry::Expired;
 use super::gc::GcIntent;
 use super::spill::Spill;
 use super::state::{AtCut, Base, NextBase, Timeline};
@@ -31,6 +34,9 @@ use crate::storage::image::Image;
 use crate::storage::layer::Layer;
 use crate::storage::record::{is_new_to, pack_pages};
 
+/// Each takes a read, and the checkpoint waits for those.
+const MAX_SPANS_EXPIRED: usize = 8;
+
 /// What becomes of the database after a checkpoint.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Then {
@@ -42,10 +48,23 @@ pub(crate) enum Then {
     HandOver,
 }
 
+impl Then {
+    /// The priorities of the checkpoint's writes, and of its reads.
+    ///
+    /// Requests queue behind a release, so it cannot be left to take its time. Its turn was for a write
+    /// or two, and a merge may need hundreds of reads.
+    fn purposes(self, account: &Account) -> (Purpose<'_>, Purpose<'_>) {
+        match self {
+            Self::Release | Self::HandOver => (Purpose::InTurn, Purpose::Client(account)),
+            Self::Keep => (Purpose::Upkeep, Purpose::Background(account)),
+        }
+    }
+}
+
 /// How a checkpoint ended.
 pub(crate) enum Checkpointed {
     Kept(NextBase),
-    Released(Released),
+    Released(Box<Released>),
     /// It was a release, and someone has claimed the database already.
     Overtaken,
 }
@@ -64,6 +83,7 @@ pub(crate) struct Checkpoint<'a> {
     first_inline_block: u32,
     /// Held if a layer is written or dropped.
     gc_intent: Option<GcIntent>,
+    expired: Expired,
     /// The idempotency records of the new layer, as the owner is to hold them.
     written_blocks: Vec<IdempotencyBlock>,
 }
@@ -78,7 +98,7 @@ impl Timeline {
         cut: impl FnOnce() -> Cut,
     ) -> Checkpoint<'a> {
         let may_merge = self.unread_layers().is_empty();
-        let (mut cut, at_cut) = self.cut(cut);
+        let (mut cut, mut at_cut) = self.cut(cut);
         let (old, first_inline_block) = (&at_cut.base.image, at_cut.base.first_inline_block);
         cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
         let changed = cut.pages.into_iter().map(|(number, _, page)| (number, page)).collect();
@@ -111,6 +131,20 @@ impl Timeline {
         };
         record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));
         marker::make_sure(&writer.backend, &mut record).await;
+        let mut expired = Expired::default();
+        if record.life.is_some() {
+            let backend = &writer.backend;
+            let (history, has_dropped) =
+                std::mem::take(&mut at_cut.unsaved).added_to(backend, &old.record);
+            record.set_history(history);
+            if then != Then::HandOver {
+                let ((_, why), horizon) = (then.purposes(&self.account), self.horizon(backend));
+                expired =
+                    Box::pin(Expired::take(backend, why, &mut record, horizon, MAX_SPANS_EXPIRED))
+                        .await;
+            }
+            expired.needs_search |= has_dropped;
+        }
 
         let layers = take_stock(&at_cut.base, &record);
         Checkpoint {
@@ -123,6 +157,7 @@ impl Timeline {
             layers,
             first_inline_block,
             gc_intent: None,
+            expired,
             written_blocks: Vec::new(),
         }
     }
@@ -144,15 +179,22 @@ impl<'a> Checkpoint<'a> {
         let may_stay = (expired == ExpiredReplies::Shed)
             .then(|| replies_left_after(&self.layers, age, budget_to_shed(&self.layers, age)));
         let spilled = self.pages_for_layer(expired, budget);
-        if spilled.is_some() || self.layers.len() < self.at_cut.base.image.layers.len() {
+        self.record.layers = self.layers.iter().map(|stock| stock.layer.reference).collect();
+        if spilled.is_some()
+            || self.layers.len() < self.at_cut.base.image.layers.len()
+            || self.must_flush()
+            || self.expired.leaves_garbage(&self.record)
+        {
             let gc_intent = self.writer.gc.begin(&self.record.name).await;
+            let (mut layer, mut _memory) = (None, None);
             if let Some(pages) = spilled {
                 let new_bytes = stored_bytes(&pages, &self.record.idempotency_records);
                 let sizes = mergeable(&self.layers, age, expired);
-                let (merge, _memory) = affordable_merge(memory_for, new_bytes, &sizes, budget);
-                let (layer, first_block) = self.merge(pages, &merge, expired).await;
-                self.add_layer(&gc_intent, layer, first_block).await?;
+                let merge;
+                (merge, _memory) = affordable_merge(memory_for, new_bytes, &sizes, budget);
+                layer = Some(self.merge(pages, &merge, expired).await);
             }
+            self.write(&gc_intent, layer).await?;
             self.gc_intent = Some(gc_intent);
         }
         self.record.layers = self.layers.iter().map(|stock| stock.layer.reference).collect();
@@ -168,13 +210,22 @@ impl<'a> Checkpoint<'a> {
     /// Swaps the record.
     pub async fn finish(self) -> Result<Checkpointed, Contradicted> {
         let (why, _) = self.purposes();
-        let Self { timeline, writer, then, at_cut, record, layers, gc_intent, .. } = self;
+        let Self { timeline, writer, then, at_cut, mut record, layers, gc_intent, expired, .. } =
+            self;
         let Base { image: old, version, .. } = at_cut.base;
         if broken!(DeleteBeforeTheSwap)
             && let Some(gc_intent) = &gc_intent
         {
             let dropped = old.record.layers.iter().filter(|layer| !record.names(layer.id));
             dropped.for_each(|layer| gc_intent.delete(layer));
+        }
+        if broken!(ExpiryDeletesBeforeTheSwap)
+            && let Some(gc_intent) = &gc_intent
+        {
+            expired.garbage(&record).for_each(|object| gc_intent.delete(object));
+        }
+        if let Some(due) = writer.backend.plan_visit(&mut record) {
+            writer.gc.visit_at(&record.name, due);
         }
         writer.backend.store.charge(&timeline.account, 1);
         let swapped = writer.swap(why, &record, version).await?;
@@ -185,11 +236,13 @@ impl<'a> Checkpoint<'a> {
             return Ok(Checkpointed::Overtaken);
         };
         if let Some(gc_intent) = &gc_intent {
-            let dropped = old.layers.iter().filter(|layer| !record.names(layer.reference.id));
-            dropped.for_each(|layer| gc_intent.retire(layer));
+            gc_intent.retire_dropped(&old.layers, &record);
+            expired.collect(&writer.backend, gc_intent, &record, |object| {
+                timeline.layer_in_use(object.id).inspect(|layer| gc_intent.retire(layer)).is_some()
+            });
         }
         if then != Then::Keep {
-            return Ok(Checkpointed::Released(Released { record, version }));
+            return Ok(Checkpointed::Released(Box::new(Released { record, version })));
         }
         let (layers, first_blocks) =
             layers.into_iter().map(|it| (it.layer, it.first_block)).unzip();
@@ -208,16 +261,8 @@ impl<'a> Checkpoint<'a> {
         }))
     }
 
-    /// The priorities of its writes, and of its reads.
-    ///
-    /// Requests queue behind a release, so it cannot be left to take its time. Its turn was for a write
-    /// or two, and a merge may need hundreds of reads.
     fn purposes(&self) -> (Purpose<'a>, Purpose<'a>) {
-        let account = &self.timeline.account;
-        match self.then {
-            Then::Release | Then::HandOver => (Purpose::InTurn, Purpose::Client(account)),
-            Then::Keep => (Purpose::Upkeep, Purpose::Background(account)),
-        }
+        self.then.purposes(&self.timeline.account)
     }
 
     /// The most bytes that may be taken from older layers.
@@ -300,21 +345,46 @@ impl<'a> Checkpoint<'a> {
         (layer, first_block)
     }
 
-    /// Writes `new`, and puts it on top of the other layers.
-    async fn add_layer(
+    fn must_flush(&self) -> bool {
+        let backend = &self.writer.backend;
+        backend.must_flush(&self.record)
+            && (self.then != Then::HandOver || Spill::is_needed(&self.record, &backend.config))
+    }
+
+    /// Writes the `new` layer, if there is one, and puts it on top of the others. The record's history
+    /// goes into the same object, or if it must into one of its own.
+    async fn write(
         &mut self,
         gc_intent: &GcIntent,
-        new: NewLayer,
-        first_block: u32,
+        mut new: Option<(NewLayer, u32)>,
     ) -> Result<(), Contradicted> {
         let ((why, _), account) = (self.purposes(), &self.timeline.account);
         let Writer { backend, wal, .. } = self.writer;
-        // Each part is written now, and deleted one day.
-        backend.store.charge(account, 2 * new.parts().count());
-        if !self.writer.write_layer(gc_intent, why, &new).await {
+        let history_bytes = self.record.history().inline_bytes();
+        let mut objects = Vec::from_iter(new.as_mut().map(|(layer, _)| {
+            match backend.config.retain.shares_object(layer.bytes.len(), history_bytes) {
+                true => backend.flush_behind(&mut self.record, layer),
+                false => layer.object(),
+            }
+        }));
+        if self.must_flush()
+            && let Some(life) = &mut self.record.life
+        {
+            // An object bears a revision, so a second one takes the next.
+            self.record.revision += objects.len() as u64;
+            let id = LayerId { epoch: self.record.epoch, number: self.record.revision };
+            objects.push(backend.flush_alone(&mut life.history, id));
+        }
+        for object in &objects {
+            // Each part is written now, and deleted one day.
+            backend.store.charge(account, 2 * object.parts().count());
+        }
+        let writes = objects.iter().map(|object| self.writer.write_object(gc_intent, why, object));
+        if join_all(writes).await.contains(&false) {
             wal.give_up("a layer's key was taken");
             return Err(Contradicted);
         }
+        let Some((new, first_block)) = new else { return Ok(()) };
         let layer = Layer::written(&backend.storage, account, new, self.then == Then::Keep).await;
         self.layers.insert(0, Stock::fresh(layer, first_block));
         Ok(())

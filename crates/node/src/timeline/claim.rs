@@ -21,6 +21,7 @@ use roost_protocol::{misses, ownership};
 
 use super::backend::Backend;
 use super::existence::settle_creation;
+use super::history::MAX_INLINE_HISTORY_BYTES;
 use super::marker;
 use super::replay::{Replayed, inherit};
 use super::spill::Spill;
@@ -226,6 +227,10 @@ fn borrow(
     let (bytes, time) = config.borrow_from;
     let is_slow =
         replayed.inline_bytes().saturating_sub(found.inline_bytes()) >= bytes && reading >= time;
+    // Unlike their pages, the commits themselves take room in proportion to their number.
+    let is_slow = is_slow
+        || replayed.history().inline_bytes()
+            > found.history().inline_bytes() + MAX_INLINE_HISTORY_BYTES;
     (is_slow && (1..=MOST_LENDERS).contains(&found.borrowed.len())).then_some(found)
 }
 

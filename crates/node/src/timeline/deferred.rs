@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use roost_format::{DeferredSearch, SearchId, Stored, Subject, keys};
+use roost_format::{DatabaseName, DeferredSearch, SearchId, Stored, Subject, Timestamp, keys};
 
 use super::backend::Backend;
 use crate::runtime::purpose::Purpose;
@@ -14,13 +14,25 @@ use crate::world::Condition;
 
 /// The second search then ends within the 15 minutes in which deleted data must go.
 pub(crate) const FIRST_WAIT: Duration = Duration::from_secs(390);
+/// A visitor must find that the record's `visit_due` has passed, even if its clock has just been set back.
+const VISIT_MARGIN_S: u64 = 10;
 const LAST_AGE: Duration = Duration::from_secs(30 * 3600);
 
 /// Returns once the bucket holds it.
 pub(crate) async fn defer(backend: &Backend, subject: Subject, wait: Duration) {
-    let due_s = (backend.tasks.wall_clock() + wait).as_secs();
+    let due_s = (backend.clock.now() + wait).since_1970().as_secs();
     let id = SearchId { due_s, number: backend.tasks.random() };
     write(backend, id, &DeferredSearch { subject, age: wait }).await;
+}
+
+/// Has the databases visited no sooner than `due`. Returns once the bucket holds the note.
+pub(crate) async fn defer_visits(backend: &Backend, names: Vec<DatabaseName>, due: Timestamp) {
+    let id = SearchId {
+        due_s: due.since_1970().as_secs() + VISIT_MARGIN_S,
+        number: backend.tasks.random(),
+    };
+    write(backend, id, &DeferredSearch { subject: Subject::Visits(names), age: Duration::ZERO })
+        .await;
 }
 
 /// Leaves the search that follows one which has been made. Whoever does so writes the same object.

@@ -15,11 +15,11 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{DatabaseName, LayerRef, PartId, Subject, keys};
+use roost_format::{DatabaseName, DatabaseRecord, ObjectRef, PartId, Subject, Timestamp, keys};
 use roost_protocol::scheduler::Account;
 
 use super::backend::Backend;
-use super::deferred::{FIRST_WAIT, defer};
+use super::deferred::{FIRST_WAIT, defer, defer_visits};
 use crate::runtime::purpose::Purpose;
 use crate::storage::layer::Layer;
 use crate::wal::Wal;
@@ -59,6 +59,8 @@ struct LeftToDo {
     search_at: Option<Instant>,
     /// It has been deleted or replaced since it was last given a deferred search.
     was_replaced: bool,
+    /// It needs a note that brings a visitor at this time.
+    visit_at: Option<Timestamp>,
 }
 
 impl GarbageCollector {
@@ -115,6 +117,16 @@ impl GarbageCollector {
     pub fn note_replacement(&self, name: &DatabaseName) {
         let listed = self.list(&mut self.intents.lock(), name);
         listed.inspect(|gc_intent| gc_intent.0.left.lock().was_replaced = true);
+    }
+
+    /// Has a note left that brings a visitor. Of two times, the later stands. It does not wait, so if the
+    /// list is full the database is left to its next checkpoint, or to the scrubber.
+    pub fn visit_at(&self, name: &DatabaseName, due: Timestamp) {
+        let listed = self.list(&mut self.intents.lock(), name);
+        if let Some(gc_intent) = listed.filter(|_| !broken!(ASleeperIsNotVisited)) {
+            let visit_at = &mut gc_intent.0.left.lock().visit_at;
+            *visit_at = Some(due).max(*visit_at);
+        }
     }
 
     fn list(
@@ -175,7 +187,9 @@ impl GarbageCollector {
             if is_crowded && self.backend.store.is_failing_to_delete() {
                 let now = self.wal.tasks.now();
                 let give_up = |gc_intent: &GcIntent| {
-                    let is_stuck = gc_intent.is_idle(now) && gc_intent.has_work_left();
+                    let is_stuck = gc_intent.is_idle(now)
+                        && gc_intent.has_work_left()
+                        && gc_intent.0.left.lock().visit_at.is_none();
                     if is_stuck {
                         *gc_intent.0.left.lock() = LeftToDo::default();
                         self.backend.storage.metrics.garbage_unlisted.inc();
@@ -189,6 +203,7 @@ impl GarbageCollector {
                 let was_replaced =
                     |it: &GcIntent| std::mem::take(&mut it.0.left.lock().was_replaced);
                 self.defer_searches(was_replaced, FIRST_WAIT).await;
+                self.leave_notes().await;
             }
             let (now, mut gc_intents) = (self.wal.tasks.now(), self.intents.lock());
             let before = gc_intents.len();
@@ -198,6 +213,19 @@ impl GarbageCollector {
                     .lease
                     .amend(|record| record.gc_intents = gc_intents.keys().cloned().collect());
             }
+        }
+    }
+
+    /// Visits that are due at about the same time share a note, for the last of those times.
+    async fn leave_notes(&self) {
+        let take = |it: &GcIntent| Some((it.0.left.lock().visit_at.take()?, it.0.name.clone()));
+        let mut visits = Vec::from_iter(self.intents.lock().values().filter_map(take));
+        visits.sort();
+        while let Some(&(due, _)) = visits.last() {
+            let earlier =
+                visits.partition_point(|(at, _)| *at + self.backend.config.retain.step() < due);
+            let names = visits.drain(earlier..).map(|(_, name)| name).collect();
+            defer_visits(&self.backend, names, due).await;
         }
     }
 
@@ -218,15 +246,22 @@ impl GcIntent {
         &self.0.name
     }
 
-    /// A swap of this term's has dropped the layer, and nothing reads it any more.
-    pub(super) fn delete(&self, layer: &LayerRef) {
-        self.0.left.lock().deletions.extend(layer.parts());
+    /// A swap of this term's has dropped the object, and nothing reads it any more.
+    pub(super) fn delete(&self, object: impl Into<ObjectRef>) {
+        self.0.left.lock().deletions.extend(object.into().parts());
     }
 
     /// A swap of this term's has dropped the layer. It is deleted once nothing reads it.
     pub(super) fn retire(&self, layer: &Layer) {
         let intent = self.clone();
         layer.retire(move |dropped| intent.delete(dropped));
+    }
+
+    /// A swap of this term's has put `record` in the place of one that had these layers.
+    pub(super) fn retire_dropped(&self, layers: &[Arc<Layer>], record: &DatabaseRecord) {
+        for layer in layers.iter().filter(|layer| !record.has_layer(layer.reference.id)) {
+            if record.names(layer.reference.id) { layer.leave_disk() } else { self.retire(layer) }
+        }
     }
 
     /// For when it is not known which layers to delete. Of two times, the later stands.
@@ -243,7 +278,10 @@ impl GcIntent {
 
     fn has_work_left(&self) -> bool {
         let left = self.0.left.lock();
-        !left.deletions.is_empty() || left.search_at.is_some() || left.was_replaced
+        !left.deletions.is_empty()
+            || left.search_at.is_some()
+            || left.was_replaced
+            || left.visit_at.is_some()
     }
 
     fn take_deletions(&self) -> Vec<String> {

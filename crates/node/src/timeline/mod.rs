@@ -11,6 +11,9 @@
 //!  or spill)    └──────► replace      other contents take the place of all that         replacement
 //! ```
 //!
+//! From format 4 on, a checkpoint and a replacement also keep the earlier states (`history`), until
+//! they are older than the retention (`expiry`) by the store's own `clock`.
+//!
 //! This module knows nothing of tenants, quotas, SQL or clients' requests, and `tests/layers.rs`
 //! keeps it so. An `Account` passes through only as the label by which the scheduler queues and
 //! charges work.
@@ -26,10 +29,13 @@
 mod backend;
 mod checkpoint;
 mod claim;
+mod clock;
 mod compaction;
 pub(crate) mod deferred;
 mod existence;
+mod expiry;
 mod gc;
+mod history;
 mod key_tables;
 mod life;
 pub(crate) mod marker;
@@ -45,6 +51,7 @@ pub(crate) use self::backend::Backend;
 pub(crate) use self::checkpoint::{Checkpointed, Then};
 pub(crate) use self::claim::{Claim, Claimed, release_unowned};
 pub(crate) use self::compaction::ExpiredReplies;
+pub(crate) use self::expiry::Expired;
 pub(crate) use self::gc::GcIntent;
 pub(crate) use self::pins::Pins;
 pub(crate) use self::replacement::NewContents;

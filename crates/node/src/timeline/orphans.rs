@@ -7,16 +7,20 @@
 //! timeline [is done with it](super::Timeline::is_done_with), or by whoever has won a swap that ends
 //! the epoch of the record that it was held against.
 
-use roost_format::{Damage, DatabaseName, DatabaseRecord, PartId, keys};
+use futures::TryStreamExt;
+use roost_breaks::broken;
+use roost_format::{Damage, DatabaseName, DatabaseRecord, LayerId, PartId, keys};
 use roost_protocol::ownership::is_orphan;
+use rustc_hash::FxHashSet;
 
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
+use crate::storage::history::HistoryReader;
 use crate::storage::record::read_record;
 use crate::storage::store::Store;
 use crate::world::Condition;
 
-/// The parts of layers that a record does not name.
+/// The parts of layers that neither a record nor its history names.
 pub(crate) struct Strays {
     pub parts: Vec<PartId>,
     /// It was read after the parts were listed.
@@ -38,7 +42,37 @@ pub(crate) async fn find(store: &Store, name: &DatabaseName) -> Result<Option<St
         return Err(Damaged::at(&keys::database(name))(Damage::Older));
     }
     parts.retain(|part| is_orphan(part.layer, &record));
+    if !broken!(ASearchOverlooksClosedSpans)
+        && let Err(damaged) = Box::pin(spare_history(store, &record, &mut parts)).await
+    {
+        let (now, _) = read_record(store, Purpose::Cleanup, name).await?;
+        let has_expired = now.history().oldest() != record.history().oldest();
+        return Err(if has_expired {
+            Damaged { damage: Damage::Changing, ..damaged }
+        } else {
+            damaged
+        });
+    }
     Ok((!parts.is_empty()).then_some(Strays { parts, record, when }))
+}
+
+/// Takes out of `parts` those that a span names.
+async fn spare_history(
+    store: &Store,
+    record: &DatabaseRecord,
+    parts: &mut Vec<PartId>,
+) -> Result<(), Damaged> {
+    let id = |object: LayerId| (object.epoch, object.number);
+    let mut unnamed = FxHashSet::from_iter(parts.iter().map(|part| id(part.layer)));
+    let reader = HistoryReader { store, why: Purpose::Cleanup, name: &record.name };
+    let mut spans = std::pin::pin!(reader.spans(record.history()));
+    while !unnamed.is_empty()
+        && let Some(span) = spans.try_next().await?
+    {
+        span.objects().for_each(|object| _ = unnamed.remove(&id(object.id)));
+    }
+    parts.retain(|part| unnamed.contains(&id(part.layer)));
+    Ok(())
 }
 
 pub(crate) async fn delete(store: &Store, name: &DatabaseName, parts: Vec<PartId>) {

@@ -1,6 +1,7 @@
 //! The transfers that a database is kept awake for, and the layers that they read and write.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_format::RequestKey;
 
@@ -12,6 +13,8 @@ use crate::world::Instant;
 
 /// Transfers that began between the same two checkpoints share one.
 const MAX_PINS: usize = 64;
+/// Transfers that follow each other may keep one pin for ever, and must not keep the history so.
+const LONGEST_HOLD: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(crate) struct Pins {
@@ -22,6 +25,7 @@ pub(crate) struct Pins {
 struct Held {
     /// Its layers are not deleted while it is held.
     image: Arc<Image>,
+    began: Instant,
     until: Instant,
     /// The key of the replacement that it is for, unless any other transfer has it too.
     only_for: Option<RequestKey>,
@@ -57,7 +61,12 @@ impl Pins {
         }
         let has_room = self.open.len() < MAX_PINS;
         let until = now + Pin::LASTS;
-        self.open.extend(has_room.then(|| Held { image: image.clone(), until, only_for }));
+        self.open.extend(has_room.then(|| Held {
+            image: image.clone(),
+            began: now,
+            until,
+            only_for,
+        }));
         has_room
     }
 
@@ -71,6 +80,11 @@ impl Pins {
         let held = self.open.iter_mut().find(|it| Pin::to(&it.image.record) == pin)?;
         held.until = now + Pin::LASTS;
         Some(held)
+    }
+
+    /// How long the expiry of history should be put off.
+    pub(super) fn held_for(&self, now: Instant) -> Duration {
+        self.open.iter().map(|it| now - it.began).max().unwrap_or_default().min(LONGEST_HOLD)
     }
 
     pub fn end_for(&mut self, key: RequestKey) {

@@ -31,7 +31,7 @@ pub(crate) struct NewContents<'a> {
 
 impl Timeline {
     /// Ends the epoch with `new` in the place of all commits up to the engine's last `cut`. The engine
-    /// must be closed, and `gc_intent` is needed if the database has layers.
+    /// must be closed, and `gc_intent` is needed if the database has objects.
     ///
     /// Returns false if a later epoch has begun, and it is not known whether the swap landed first.
     pub async fn replace(
@@ -41,7 +41,7 @@ impl Timeline {
         new: &NewContents<'_>,
         gc_intent: Option<&GcIntent>,
     ) -> Result<bool, Contradicted> {
-        let (cut, AtCut { base, end_block, .. }) = self.cut(cut);
+        let (cut, AtCut { base, end_block, unsaved, .. }) = self.cut(cut);
         if !broken!(NoGateOnReplacements) {
             self.gate.pass(cut.txid).await;
         }
@@ -66,12 +66,24 @@ impl Timeline {
                 .report_damage(&damaged, "some keys are kept without their replies");
         }
         let mut record = new.record_after(writer, last).await;
+        let keeps_past = new.existed && !new.is_deletion && old.life.is_some();
+        record.set_history(unsaved.replaced_by(&writer.backend, old, &record, keeps_past));
+        if let Some(due) = writer.backend.plan_visit(&mut record) {
+            writer.gc.visit_at(&record.name, due);
+        }
+        // A spill may flush the span that has just been closed, and so hide which layers that names.
+        let unspilled = record.clone();
         let spill = Spill::write(writer, why, &mut record).await;
         let has_won = writer.swap(why, &record, base.version).await?.is_some();
         if has_won {
             spill.map(Spill::named);
             if let Some(gc_intent) = gc_intent {
-                base.image.layers.iter().for_each(|layer| gc_intent.retire(layer));
+                gc_intent.retire_dropped(&base.image.layers, &unspilled);
+                let has_dropped =
+                    record.history().open.is_none() && old.history().may_name_objects();
+                if has_dropped && !broken!(ADeletionLeavesTheHistory) {
+                    gc_intent.search_at(writer.tasks.now());
+                }
             }
             if !new.contents.layers.is_empty() && new.contents.was_written_once {
                 self.pins().account_for_layers();

@@ -49,7 +49,7 @@ impl Drop for Unnamed {
 impl Spill {
     /// The margin is for the encoding, which `inline_bytes` does not count.
     pub fn is_needed(record: &DatabaseRecord, config: &Config) -> bool {
-        record.inline_bytes() > config.part_bytes as usize / 4 * 3
+        record.inline_bytes() + record.history().inline_bytes() > config.part_bytes as usize / 4 * 3
     }
 
     /// Moves the idempotency records and the colder pages of an oversized record to a new layer, on top of
@@ -63,8 +63,10 @@ impl Spill {
         if !Self::is_needed(record, &backend.config) {
             return None;
         }
-        let (pages, idempotency_records) =
-            (record.spill()?, std::mem::take(&mut record.idempotency_records));
+        let (pages, idempotency_records) = (
+            record.spill().or_else(|| record.life.as_ref().map(|_| Vec::new()))?,
+            std::mem::take(&mut record.idempotency_records),
+        );
         let gc_intent = gc.begin(&record.name).await;
         let unnamed = Unnamed { gc_intent: Some(gc_intent.clone()), tasks: tasks.clone() };
         let (id, secret) = (LayerId::drawn(record.epoch, 0), backend.secret_for_layer(record));
@@ -72,9 +74,12 @@ impl Spill {
             .in_parts_of(backend.config.part_bytes);
         loop {
             layer.reference.id = LayerId::drawn(record.epoch, tasks.random());
-            if writer.write_layer(&gc_intent, why, &layer).await {
+            let unflushed = record.history().clone();
+            let object = backend.flush_behind(record, &mut layer);
+            if writer.write_object(&gc_intent, why, &object).await {
                 break;
             }
+            record.set_history(unflushed);
         }
         record.layers.insert(0, layer.reference);
         Some(Self { layer, idempotency_records, unnamed })

@@ -18,15 +18,19 @@ use roost_breaks::broken;
 use roost_engine::Cut;
 use roost_format::{
     Age, Commit, CommitCipher, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, LayerId,
-    Life, LogRecord, MAX_INLINE_BYTES, RequestKey, TxId,
+    Life, LogRecord, MAX_INLINE_BYTES, RequestKey, Timestamp, TxId,
 };
 use roost_protocol::ownership::is_ruled_out;
+use roost_protocol::retention::first_end;
 use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
+use super::backend::Backend;
+use super::history::Unsaved;
 use super::pins::Pins;
 use super::writer::Writer;
 use crate::replies::{Found, KeptReplies};
+use crate::request::Extent;
 use crate::storage::Storage;
 use crate::storage::image::Image;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
@@ -56,6 +60,7 @@ struct State {
     dropped: Vec<Weak<Layer>>,
     replies: KeptReplies,
     pins: Pins,
+    unsaved: Unsaved,
     backlog: Backlog,
     /// As of the last time that replies were expired.
     stored_reply_bytes: u64,
@@ -95,6 +100,8 @@ pub(crate) struct Footprint {
     pub uncheckpointed_bytes: usize,
     /// The same commits, as the log's records.
     pub logged_bytes: usize,
+    /// The same commits again, as they are kept for the history.
+    pub history_bytes: usize,
     pub reply_bytes: usize,
     /// The live replies that take none, because they have been left in layers.
     pub stored_reply_bytes: u64,
@@ -103,7 +110,7 @@ pub(crate) struct Footprint {
 impl Footprint {
     /// What a checkpoint would give back.
     pub fn commit_bytes(self) -> usize {
-        self.uncheckpointed_bytes + self.logged_bytes
+        self.uncheckpointed_bytes + self.logged_bytes + self.history_bytes
     }
 }
 
@@ -113,6 +120,7 @@ pub(super) struct AtCut {
     /// The first block of idempotency records that came after the cut.
     pub end_block: u32,
     pub footprint: Footprint,
+    pub unsaved: Unsaved,
     unused_offs: Option<Bytes>,
 }
 
@@ -145,6 +153,7 @@ impl State {
         Footprint {
             uncheckpointed_bytes: self.backlog.uncheckpointed_bytes as usize,
             logged_bytes: self.backlog.logged_bytes as usize,
+            history_bytes: self.unsaved.bytes,
             reply_bytes: self.replies.memory_bytes(),
             stored_reply_bytes: self.stored_reply_bytes,
         }
@@ -195,6 +204,7 @@ impl Timeline {
                 dropped: Vec::new(),
                 replies,
                 pins: Pins::default(),
+                unsaved: Unsaved::default(),
                 backlog: Backlog {
                     last_swap: now,
                     uncheckpointed_bytes,
@@ -267,16 +277,26 @@ impl Timeline {
         let mut state = self.state.lock();
         let (cut, end_block) = (cut(), state.replies.close_block());
         let (base, unused_offs) = (state.base.clone(), state.unused_offs.clone());
-        (cut, AtCut { base, end_block, footprint: state.footprint(), unused_offs })
+        (
+            cut,
+            AtCut {
+                base,
+                end_block,
+                footprint: state.footprint(),
+                unsaved: state.unsaved.clone(),
+                unused_offs,
+            },
+        )
     }
 
     pub fn rebase(&self, next: NextBase, now: Instant) {
         let (NextBase { base, saved, written_blocks }, mut state) = (next, self.state.lock());
         state.replies.handle_written(base.first_inline_block, written_blocks);
         state.stored_reply_bytes = stored_reply_bytes(&base.image.record, self.age(now));
-        let State { base: old, dropped, .. } = &mut *state;
+        let State { base: old, dropped, unsaved, .. } = &mut *state;
+        unsaved.forget(base.image.record.txid.0 - old.image.record.txid.0);
         dropped.retain(|layer| layer.strong_count() > 0);
-        let is_dropped = |layer: &&Arc<Layer>| !base.image.record.names(layer.reference.id);
+        let is_dropped = |layer: &&Arc<Layer>| !base.image.record.has_layer(layer.reference.id);
         dropped.extend(old.image.layers.iter().filter(is_dropped).map(Arc::downgrade));
         *old = base;
         let uncheckpointed_bytes =
@@ -293,12 +313,44 @@ impl Timeline {
             && state.dropped.iter().filter_map(Weak::upgrade).all(|layer| layer.reference.id != id)
     }
 
+    pub fn has_objects(&self) -> bool {
+        let record = &self.state.lock().base.image.record;
+        !record.layers.is_empty() || record.history().may_name_objects()
+    }
+
+    /// A layer that the base has had, if anything still reads it.
+    pub(super) fn layer_in_use(&self, id: LayerId) -> Option<Arc<Layer>> {
+        let State { base, dropped, .. } = &*self.state.lock();
+        let mut layers = dropped.iter().filter_map(Weak::upgrade).chain(base.image.layers.clone());
+        layers.find(|layer| layer.reference.id == id)
+    }
+
+    /// The states that can be restored, once the newest is durable.
+    pub fn extent(&self, backend: &Backend) -> Extent {
+        let State { base, unsaved, .. } = &*self.state.lock();
+        unsaved.extent(&base.image.record, backend.clock.now())
+    }
+
+    /// The history that ended up to this time may expire. It stands still for a transfer, which may be reading that.
+    pub(super) fn horizon(&self, backend: &Backend) -> Timestamp {
+        let held_for = self.pins().held_for(backend.tasks.now());
+        backend.config.retain.horizon(backend.clock.passed() - held_for)
+    }
+
+    /// Whether history has waited too long for a checkpoint that would expire it.
+    pub fn is_expiry_overdue(&self, backend: &Backend) -> bool {
+        let ended = first_end(self.state.lock().base.image.record.history());
+        ended.is_some_and(|ended| ended + backend.config.retain.step() <= self.horizon(backend))
+    }
+
     /// Whether a checkpoint made now might write or drop a layer.
     pub fn may_change_layers(&self) -> bool {
         let state = self.state.lock();
         let record = &state.base.image.record;
         let bytes = record.inline_bytes() + state.replies.memory_bytes();
         !record.layers.is_empty()
+            || record.history().open.is_some()
+            || state.unsaved.bytes > 0
             || bytes + state.backlog.uncheckpointed_bytes as usize > MAX_INLINE_BYTES
     }
 
@@ -367,8 +419,12 @@ impl Append<'_> {
         {
             state.unused_offs = list;
         }
+        let life = state.base.image.record.life.as_ref();
+        let stamp = life.map(|life| state.unsaved.next_stamp(&writer.backend, &life.history));
+        let packed = commit.pack(stamp);
+        stamp.inspect(|&stamp| state.unsaved.push(txid, stamp, &packed));
         let record =
-            LogRecord::under(cipher.as_ref(), account.database.clone(), *epoch, txid, commit);
+            LogRecord::under(cipher.as_ref(), account.database.clone(), *epoch, txid, &packed);
         state.backlog.logged_bytes += record.stored_bytes() as u64;
         writer.wal.append(account, record, gate.clone());
     }

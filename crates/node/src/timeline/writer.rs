@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_format::{Damage, DatabaseRecord, NewLayer, Stored, TermId, keys};
+use roost_format::{Damage, DatabaseRecord, NewObject, Stored, TermId, keys};
 use roost_protocol::ownership::LostSwap;
 
 use super::backend::Backend;
@@ -39,14 +39,14 @@ impl Writer {
         self.wal.log.until_leased(self.wal.log.need_read_lease(true)).await;
     }
 
-    /// Writes a layer of the database that `gc_intent` is for. False if something else has its key.
-    pub(super) async fn write_layer(
+    /// Writes an object of the database that `gc_intent` is for. False if something else has its key.
+    pub(super) async fn write_object(
         &self,
         gc_intent: &GcIntent,
         why: Purpose<'_>,
-        layer: &NewLayer,
+        object: &NewObject,
     ) -> bool {
-        let written = self.backend.store.write_layer(why, gc_intent.database(), layer).await;
+        let written = self.backend.store.write_object(why, gc_intent.database(), object).await;
         if written.was_repeated {
             gc_intent.search_at(self.tasks.now() + LATE_WRITES);
         }

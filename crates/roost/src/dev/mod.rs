@@ -55,6 +55,9 @@ pub struct Args {
     keys: Option<PathBuf>,
     #[command(flatten)]
     sites: Sites,
+    // The same switch as that of `roost serve`, which says when to set it. See journal/format-4.md.
+    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "3", hide = true)]
+    test_format: roost_format::Format,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -115,6 +118,7 @@ async fn start_node(args: &Args, index: u16, bucket: SocketAddr) -> Result<Child
         "--peer-listen=127.0.0.1:0",
         "--sqlite-vec",
         &format!("--name={name}"),
+        &format!("--test-format={}", args.test_format as u8),
     ];
     let keys = args.keys.as_ref().map(|file| format!("--keys={}", file.display()));
     let origins = args.sites.allow_origin.iter().map(|site| format!("--allow-origin={site}"));

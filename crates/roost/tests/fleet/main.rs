@@ -13,6 +13,7 @@ mod door;
 mod failover;
 mod full_memory;
 mod harness;
+mod history;
 mod hostile_sql;
 mod idempotency;
 mod keyless;

@@ -19,7 +19,7 @@ pub fn is_collected(ledger: &Ledger, alive: &[TermId]) -> Finding {
     if let Some(term) = writers.find(|&term| ledger.is_sealed(term)) {
         return Err(format!("the sweep of {term} left a segment, a pack or an overflow object"));
     }
-    if let Some(layer) = ledger.layers.iter().find(|key| !ledger.refers_to(key)) {
+    if let Some(layer) = ledger.layers.keys().find(|key| !ledger.refers_to(key)) {
         return Err(format!("{layer} is an orphan"));
     }
     alive.iter().try_for_each(|&term| {
@@ -29,5 +29,13 @@ pub fn is_collected(ledger: &Ledger, alive: &[TermId]) -> Finding {
         require(is_bounded, || {
             format!("{term} has {segments} segments above its watermark and {packs} packs")
         })
+    })
+}
+
+/// For when the retention has passed since the last commit.
+pub fn history_is_gone(ledger: &Ledger) -> Finding {
+    ledger.databases.values().try_for_each(|record| {
+        let oldest = record.history().oldest();
+        require(oldest.is_none(), || format!("{} still has {oldest:?}", record.name))
     })
 }

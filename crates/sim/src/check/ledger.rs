@@ -86,7 +86,9 @@ pub struct Ledger {
     pub cells: BTreeMap<(TermId, Cell), Slot>,
     pub seals: BTreeSet<(TermId, Cell)>,
     pub packs: BTreeMap<String, Bundle>,
-    pub layers: BTreeSet<String>,
+    pub layers: BTreeMap<String, Bytes>,
+    /// The keys that each record's history names.
+    pub histories: BTreeMap<DatabaseName, BTreeSet<String>>,
     pub overflow: BTreeMap<String, Bytes>,
     /// The latest revision of the rules that has a copy.
     pub copied_rules: u64,
@@ -99,7 +101,11 @@ impl Ledger {
             runs: index.runs.into_iter().map(|(run, _)| run).collect(),
         };
         match change {
-            Change::Database(record) => drop(self.databases.insert(record.name.clone(), record)),
+            Change::Database(record) => {
+                self.histories
+                    .insert(record.name.clone(), self.history_of(&record).unwrap_or_default());
+                self.databases.insert(record.name.clone(), record);
+            }
             Change::Birth(name) => drop(self.births.insert(name)),
             Change::Term(record) => {
                 if record.state == TermState::Sealed {
@@ -118,7 +124,7 @@ impl Ledger {
                 self.seals.insert((term, cell));
             }
             Change::Pack(key, index) => drop(self.packs.insert(key.to_owned(), bundle(index))),
-            Change::Layer(key) => drop(self.layers.insert(key.to_owned())),
+            Change::Layer(key) => drop(self.layers.insert(key.to_owned(), bytes.clone())),
             Change::Overflow(key) => drop(self.overflow.insert(key.to_owned(), bytes.clone())),
             Change::Member(term) => drop(self.members.insert(term)),
             Change::Rules(revision) => self.copied_rules = self.copied_rules.max(revision),
@@ -142,6 +148,11 @@ impl Ledger {
             self.segments.remove(&(term, slot));
         }
         self.seals.remove(&(term, cell));
+    }
+
+    /// The error is the key of a manifest that cannot be read.
+    pub fn history_of(&self, record: &DatabaseRecord) -> Result<BTreeSet<String>, String> {
+        layout::keys_in_history(record, |key| self.layers.get(key))
     }
 
     pub fn is_sealed(&self, term: TermId) -> bool {
@@ -214,6 +225,7 @@ impl Ledger {
             Some(layout::LAYERS) => self.databases.values().any(|database| {
                 let mut parts = database.layers.iter().flat_map(LayerRef::parts);
                 parts.any(|part| keys::part(&database.name, part) == key)
+                    || self.histories[&database.name].contains(key)
             }),
             // Whether a commit that is still needed points to it shows in what is `recoverable`.
             Some(layout::OVERFLOW) => false,

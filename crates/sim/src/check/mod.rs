@@ -79,6 +79,10 @@ impl Audit {
         garbage::is_collected(&self.books.lock().ledger, alive)
     }
 
+    pub fn history_is_gone(&self) -> Finding {
+        garbage::history_is_gone(&self.books.lock().ledger)
+    }
+
     pub(crate) fn stop(&self) {
         self.books.lock().is_stopped = true;
     }

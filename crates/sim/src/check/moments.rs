@@ -52,6 +52,12 @@ pub enum Moment {
     KeyTableMerged,
     LayersMerged,
     LayerDeleted,
+    /// A record names a run that has left it for an object.
+    RunWritten,
+    SpanClosed,
+    /// By the database's owner, and by a visitor.
+    SpanExpired,
+    Visited,
     Shrunk,
     /// A swap of the record of a database whose first idempotency records have expired.
     Aged,
@@ -114,7 +120,14 @@ fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
     let (is_claim, is_held) = (new.epoch != old.epoch, new.owner.is_some());
     let is_sealed =
         |record: &DatabaseRecord| record.owner.is_some_and(|term| ledger.is_sealed(term));
+    let first = |record: &DatabaseRecord| record.history().oldest();
+    let has_lost_a_span = first(old).is_some() && first(new) != first(old);
+    let opens = old.history().open.as_ref().zip(new.history().open.as_ref());
     let moments = [
+        (Moment::RunWritten, opens.is_some_and(|(old, new)| new.runs.len() > old.runs.len())),
+        (Moment::SpanClosed, opens.is_some_and(|(old, new)| new.first != old.first)),
+        (Moment::SpanExpired, has_lost_a_span && !is_claim),
+        (Moment::Visited, has_lost_a_span && is_claim),
         (Moment::Claimed, is_claim && is_held),
         (Moment::Inherited, is_claim && is_held && new.last_txid() > old.txid),
         (Moment::Borrowed, is_claim && !new.borrowed.is_empty()),
@@ -126,7 +139,8 @@ fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
         (Moment::KeyTable, top.is_some_and(|layer| layer.has_key_table())),
         (
             Moment::KeyTableMerged,
-            top.is_some() && old.layers.iter().any(|it| it.has_key_table() && !new.names(it.id)),
+            top.is_some()
+                && old.layers.iter().any(|it| it.has_key_table() && !new.has_layer(it.id)),
         ),
         (Moment::ClaimedFromOwnTerm, is_claim && is_held && new.owner == old.owner),
         (Moment::ClaimedBySealedTerm, is_claim && is_sealed(new)),

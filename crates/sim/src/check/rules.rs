@@ -85,7 +85,8 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
         Change::Database(new) => (new.layers.iter())
             .flat_map(LayerRef::parts)
             .map(|part| keys::part(&new.name, part))
-            .find(|key| !ledger.layers.contains(key)),
+            .chain(ledger.history_of(new)?)
+            .find(|key| !ledger.layers.contains_key(key)),
         Change::Term(new) => (new.packs.iter())
             .map(|pack| keys::pack(pack.id))
             .find(|key| !ledger.packs.contains_key(key)),
@@ -123,8 +124,18 @@ fn wakes(ledger: &Ledger, change: &Change<'_>) -> Finding {
 fn tidiness(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let Change::Database(new) = change else { return Ok(()) };
     let Some(old) = ledger.databases.get(&new.name) else { return Ok(()) };
-    let Some(owner) = old.owner.filter(|_| new.layers != old.layers) else { return Ok(()) };
     let lists_it = |term: &TermRecord| term.gc_intents.contains(&new.name);
+    let named_by = |record: &DatabaseRecord| {
+        let parts = record.layers.iter().flat_map(LayerRef::parts);
+        let mut named = ledger.history_of(record)?;
+        named.extend(parts.map(|part| keys::part(&record.name, part)));
+        Ok::<_, String>(named)
+    };
+    // A visitor's swap does not say whose it is.
+    require(ledger.terms.values().any(lists_it) || named_by(old)? == named_by(new)?, || {
+        brief(new)
+    })?;
+    let Some(owner) = old.owner.filter(|_| new.layers != old.layers) else { return Ok(()) };
     let is_listed = if new.epoch == old.epoch {
         lists_it(&ledger.terms[&owner])
     } else {

@@ -22,6 +22,7 @@ mod glances;
 mod handover;
 mod health;
 mod hidden_pauses;
+mod history;
 mod inspecting;
 mod key_tables;
 mod large;

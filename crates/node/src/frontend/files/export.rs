@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_engine::Eraser;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, Page, TxId, keys,
+    Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, Page, Point, TxId, keys,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder};
@@ -20,12 +20,14 @@ use tokio::sync::mpsc;
 
 use super::download::{Download, PAGES_PER_CHUNK};
 use super::limits::size_buffer;
-use super::{ask, refused, stay};
+use super::past::state_at;
+use super::{ask, in_background, refused, stay};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
 use crate::frontend::Frontend;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
+use crate::storage::history::HistoryReader;
 use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages};
 use crate::tenants::memory::image_bytes;
 use crate::world::Runtime;
@@ -50,16 +52,29 @@ pub(super) struct Snapshot {
     pub frontend: Arc<Frontend>,
     account: Account,
     pub record: DatabaseRecord,
+    source: Source,
     pub pages: Arc<StoredPages>,
     read_ahead_bytes: usize,
     _memory: Charge,
 }
 
+#[derive(Clone)]
+struct Source {
+    name: DatabaseName,
+    /// The state's transaction, if it was read from the history.
+    earlier: Option<TxId>,
+}
+
 impl Frontend {
-    pub async fn export(self: &Arc<Self>, account: &Account) -> Result<Export, Failure> {
+    pub async fn export(
+        self: &Arc<Self>,
+        account: &Account,
+        point: Option<Point>,
+    ) -> Result<Export, Failure> {
+        point.map_or(Ok(()), |_| self.check_has_history())?;
         let turn = self.transfers.take(&self.tasks, account).await?;
         let holder = self.service.memory.holder(account);
-        let snapshot = Snapshot::take(self, account, &holder).await?;
+        let snapshot = Snapshot::take(self, account, point, &holder).await?;
         let txid = snapshot.record.txid;
         let (sender, receiver) = mpsc::channel(CHUNKS_QUEUED);
         let (announce, announced) = oneshot::channel();
@@ -118,13 +133,23 @@ impl Snapshot {
     pub async fn take(
         frontend: &Arc<Frontend>,
         account: &Account,
+        point: Option<Point>,
         holder: &Holder,
     ) -> Result<Self, Failure> {
         let name = &account.database;
-        let record = match ask(frontend, account, AdminOp::Snapshot).await? {
-            Answer::Snapshot(record) => *record,
+        let (mut record, history) = match ask(frontend, account, AdminOp::Snapshot).await? {
+            Answer::Snapshot(record, history) => (*record, history),
             other => return Err(refused(name, &other)),
         };
+        let latest = record.txid;
+        if let Some(point) = point {
+            let (node, account, holder) = (frontend.clone(), account.clone(), holder.clone());
+            let read =
+                async move { state_at(&node, &account, &holder, (record, &history), point).await };
+            record = in_background(frontend, read).await?;
+        }
+        let source =
+            Source { name: name.clone(), earlier: (record.txid < latest).then_some(record.txid) };
         let file_bytes = record.page_count as usize * PAGE_BYTES;
         let held = |read_ahead: usize| image_bytes(&record) + read_ahead.min(file_bytes);
         let (read_ahead_bytes, memory) =
@@ -136,11 +161,12 @@ impl Snapshot {
                 frontend: frontend.clone(),
                 account: account.clone(),
                 record,
+                source,
                 pages: Arc::new(pages),
                 read_ahead_bytes,
                 _memory: memory,
             }),
-            Err(damaged) => Err(explain(frontend.clone(), name.clone(), damaged).await),
+            Err(damaged) => Err(explain(frontend.clone(), source, damaged).await),
         }
     }
 
@@ -165,12 +191,12 @@ impl Snapshot {
 
     /// Gives up on a read that stalls, and explains one that fails.
     fn watch(&self, stretches: Stretches<Damaged>) -> Stretches<Failure> {
-        let start = (stretches, self.frontend.clone(), self.record.name.clone());
+        let start = (stretches, self.frontend.clone(), self.source.clone());
         let next =
-            async |(mut stretches, frontend, name): (BoxStream<'static, _>, Arc<Frontend>, _)| {
+            async |(mut stretches, frontend, source): (BoxStream<'static, _>, Arc<Frontend>, _)| {
                 match frontend.tasks.within(STALLED, stretches.next()).await.ok_or_else(stalled)? {
-                    Some(Ok(stretch)) => Ok(Some((stretch, (stretches, frontend, name)))),
-                    Some(Err(damaged)) => Err(explain(frontend, name, damaged).await),
+                    Some(Ok(stretch)) => Ok(Some((stretch, (stretches, frontend, source)))),
+                    Some(Err(damaged)) => Err(explain(frontend, source, damaged).await),
                     None => Ok(None),
                 }
             };
@@ -183,9 +209,23 @@ pub(super) fn stalled() -> Failure {
 }
 
 /// A layer that is missing is damage only if the database's record still names it.
-async fn explain(frontend: Arc<Frontend>, name: DatabaseName, damaged: Damaged) -> Failure {
+async fn explain(
+    frontend: Arc<Frontend>,
+    Source { name, earlier }: Source,
+    damaged: Damaged,
+) -> Failure {
     if damaged.damage != Damage::Missing {
         return damaged.into();
+    }
+    if let Some(txid) = earlier {
+        let reader = HistoryReader { store: &frontend.store, why: Purpose::Upkeep, name: &name };
+        let explained =
+            reader.explain(damaged, Point::TxId(txid), frontend.service.backend.clock.now());
+        return frontend
+            .tasks
+            .within(frontend.config.patience, explained)
+            .await
+            .unwrap_or_else(stalled);
     }
     let key = keys::database(&name);
     let reread = frontend.store.read::<DatabaseRecord>(Purpose::Upkeep, &key);

@@ -9,7 +9,7 @@ use futures::future::{Either, ready, select};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_engine::{Caller, ImportError, Imported, Spool as _};
-use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage};
+use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage, Point};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
@@ -115,25 +115,30 @@ impl Frontend {
             let read = || ready(seen.hand_over().map(|()| pack(&frontend, &spool, page_count)));
             replace(&frontend, &account, replacement, read).await?;
             frontend.policy.release_database(&name).await;
-            Ok(())
+            Ok(None)
         };
         match (in_background(self, work).await, watch.settled.get()) {
             // The probe itself was refused, and has bound the key.
             (Err(_), Some(refusal)) if *refusal != Failure::outlived_key() => {
                 Err(refusal.clone().into())
             }
-            (ended, _) => Ok(confirm(self, &target, replacement, ended).await?),
+            (ended, _) => Ok(confirm(self, &target, replacement, ended).await.map(drop)?),
         }
     }
 
-    /// Copies one state of `from` to `to`, which must not exist. The key belongs to `to`.
+    /// Copies the latest state of `from`, or an earlier one, to `to`, which must not exist. The key belongs to `to`.
     pub async fn fork(
         self: &Arc<Self>,
-        from: &Account,
+        (from, point): (&Account, Option<Point>),
         to: &Account,
         caller: Caller,
         key: Option<&str>,
     ) -> Result<(), Failure> {
+        let mut source = from.database.to_string();
+        if let Some(point) = point {
+            self.check_has_history()?;
+            source = format!("{source} at {point}");
+        }
         let (frontend, from, target, to) = (self.clone(), from.clone(), to, to.clone());
         let turn = self.transfers.take(&self.tasks, &from).await?;
         let replacement = Replacement::new(
@@ -141,13 +146,13 @@ impl Frontend {
             &from.tenant,
             frontend.request_keys(key),
             AdminKind::Fork,
-            from.database.as_str().as_bytes(),
+            source.as_bytes(),
         );
         let work = async move {
             let _turn = turn;
-            replace(&frontend, &to, replacement, || copy(&frontend, &from, &to)).await
+            replace(&frontend, &to, replacement, || copy(&frontend, &from, point, &to)).await
         };
-        confirm(self, target, replacement, in_background(self, work).await).await
+        confirm(self, target, replacement, in_background(self, work).await).await.map(drop)
     }
 }
 
@@ -184,14 +189,16 @@ async fn until_stopped(frontend: &Frontend, account: &Account, caller: Caller) -
 }
 
 /// The pages are copied as they are packed, and no layer is shared, so each database's are its own to delete.
-async fn copy(
+pub(super) async fn copy(
     frontend: &Arc<Frontend>,
     from: &Account,
+    point: Option<Point>,
     to: &Account,
 ) -> Result<Stretches, Failure> {
     // The copy would crash a node too.
     frontend.policy.holds().check_database(&from.database)?;
-    let snapshot = Snapshot::take(frontend, from, &frontend.service.memory.holder(to)).await?;
+    let snapshot =
+        Snapshot::take(frontend, from, point, &frontend.service.memory.holder(to)).await?;
     let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches_from(1));
     let staying = async move { snapshot.while_staying(std::future::pending()).await };
     Ok(Stretches { page_count, pages, meanwhile: Box::pin(staying) })

@@ -1,4 +1,4 @@
-//! Whole databases: delete, export, import and fork, at the node that took the request.
+//! Whole databases: delete, export, import, fork and restore, at the node that took the request.
 //!
 //! The bytes go straight between this node and the bucket. The owner only names a state to be read,
 //! or swaps a new one in, so a large transfer costs it nothing and does not end with it.
@@ -7,6 +7,8 @@ mod download;
 mod export;
 mod import;
 mod limits;
+mod past;
+mod restore;
 mod space;
 mod spool;
 mod stage;
@@ -118,8 +120,8 @@ async fn confirm(
     frontend: &Arc<Frontend>,
     account: &Account,
     replacement: Replacement,
-    ended: Result<(), Failure>,
-) -> Result<(), Failure> {
+    ended: Result<Option<TxId>, Failure>,
+) -> Result<Option<TxId>, Failure> {
     match ended {
         Err(refusal) if refusal.is_final() && !replacement.key.is_made_up() => {
             let answer = ask(frontend, account, AdminOp::Refuse(replacement, refusal)).await?;
@@ -129,10 +131,11 @@ async fn confirm(
     }
 }
 
-/// What an answer that ends a request means to its client.
-fn conclude(name: &DatabaseName, answer: &Answer) -> Result<(), Failure> {
+/// What an answer that ends a request means to its client. A restore is told its transaction.
+fn conclude(name: &DatabaseName, answer: &Answer) -> Result<Option<TxId>, Failure> {
     match answer {
-        Answer::Done => Ok(()),
+        Answer::Done => Ok(None),
+        Answer::Restored(txid) => Ok(Some(*txid)),
         refusal => Err(refused(name, refusal)),
     }
 }

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use futures::future::{Either, select};
 use futures::stream::BoxStream;
 use roost_format::{
-    DatabaseRecord, Format, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
+    DatabaseRecord, Format, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, TxId, keys,
 };
 use roost_protocol::scheduler::Account;
 
@@ -46,7 +46,7 @@ pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
     account: &Account,
     replacement: Replacement,
     read: impl Fn() -> F,
-) -> Result<(), Failure> {
+) -> Result<Option<TxId>, Failure> {
     let name = &account.database;
     for _ in 0..MAX_TRIES {
         let pin = match ask(frontend, account, AdminOp::Prepare(replacement)).await? {
@@ -67,7 +67,10 @@ pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
         let written = std::mem::take(&mut stage.unoffered);
         let answer = ask(frontend, account, AdminOp::Replace(replacement, contents.into())).await;
         // Any other ending says that no attempt has been applied, or ever can be.
-        if !matches!(answer, Ok(Answer::Done) | Err(Failure::OutcomeUnknown(_))) {
+        if !matches!(
+            answer,
+            Ok(Answer::Done | Answer::Restored(_)) | Err(Failure::OutcomeUnknown(_))
+        ) {
             stage.unoffered = written;
         }
         match answer? {

@@ -52,7 +52,6 @@ impl Store {
     }
 
     /// One piece of a section, decrypted. `piece` is its place in the section.
-    #[allow(dead_code, reason = "runs and manifests are about to be read by it")]
     pub async fn read_piece(
         &self,
         why: Purpose<'_>,

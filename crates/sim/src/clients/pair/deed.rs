@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use roost_format::DatabaseName;
+use roost_format::{DatabaseName, Point};
 use roost_hrana::Endpoint;
+pub use roost_node::Response as Told;
 use roost_node::{Account, Caller, Failure, Node, Request};
 
 use crate::record::Logs;
@@ -19,6 +20,10 @@ pub enum Deed {
     Export,
     Import(Bytes),
     Fork { to: DatabaseName },
+    History,
+    ExportAt(Point),
+    ForkAt(Point, DatabaseName),
+    Restore(Point),
 }
 
 #[derive(Clone)]
@@ -34,6 +39,11 @@ pub type Answer = Result<Bytes, String>;
 
 impl Errand {
     pub async fn insist(&self, fleet: &Fleet) -> Answer {
+        self.hear(fleet).await.map(|told| told.body)
+    }
+
+    /// The same, with the transaction that the answer names.
+    pub async fn hear(&self, fleet: &Fleet) -> Result<Told, String> {
         let (sim, dice) = (&fleet.sim, fleet.sim.dice());
         loop {
             let may_hang_up = dice.chance(0.25);
@@ -54,16 +64,25 @@ impl Errand {
         }
     }
 
-    async fn attempt(self, node: Node) -> Result<Bytes, Failure> {
+    async fn attempt(self, node: Node) -> Result<Told, Failure> {
         let Self { name, deed, key, strict } = self;
+        let (account, caller) = (Account::own(&name), Caller::ANY_WRITER);
+        let export = async |point| {
+            let export = node.export_at(&account, point).await?;
+            let file = export.chunks.try_collect::<Vec<_>>().await?.concat();
+            assert_eq!(file.len() as u64, export.len_bytes);
+            Ok(Told { body: file.into(), txid: Some(export.txid) })
+        };
+        let mut told = Told { body: Bytes::new(), txid: None };
         match deed {
             Deed::Sql(body) => {
                 let (endpoint, idempotency_key) = (Endpoint::PipelineV3, Some(key));
+                let tenant = name.clone().into();
                 return node
-                    .request(Request {
-                        tenant: name.clone().into(),
+                    .respond(Request {
+                        tenant,
                         name,
-                        caller: Caller::ANY_WRITER,
+                        caller,
                         endpoint,
                         body,
                         idempotency_key,
@@ -71,34 +90,29 @@ impl Errand {
                     })
                     .await;
             }
-            Deed::Export => {
-                let export = node.export(&Account::own(&name)).await?;
-                let file = export.chunks.try_collect::<Vec<_>>().await?.concat();
-                assert_eq!(file.len() as u64, export.len_bytes);
-                return Ok(file.into());
+            Deed::Export => return export(None).await,
+            Deed::ExportAt(point) => return export(Some(point)).await,
+            Deed::Describe => {
+                drop(node.describe(&account).await?.ok_or(Failure::no_database(&name))?)
             }
-            Deed::Describe => drop(
-                node.describe(&Account::own(&name)).await?.ok_or(Failure::no_database(&name))?,
-            ),
-            Deed::Delete => {
-                node.delete(&Account::own(&name), Caller::ANY_WRITER, Some(&key)).await?
-            }
+            Deed::History => told.body = node.history(&account).await?.to_json().to_string().into(),
+            Deed::Delete => node.delete(&account, caller, Some(&key)).await?,
             Deed::Fork { to } => {
-                node.fork(&Account::own(&name), &Account::own(&to), Caller::ANY_WRITER, Some(&key))
-                    .await?
+                node.fork(&account, &Account::own(&to), caller, Some(&key)).await?
+            }
+            Deed::ForkAt(point, to) => {
+                node.fork_at((&account, Some(point)), &Account::own(&to), caller, Some(&key))
+                    .await?;
+            }
+            Deed::Restore(point) => {
+                told.txid = Some(node.restore(&account, point, caller, Some(&key)).await?)
             }
             Deed::Import(file) => {
-                let pieces: Vec<_> =
-                    file.chunks(50_000).map(|piece| file.slice_ref(piece)).collect();
-                node.import(
-                    &Account::own(&name),
-                    Caller::ANY_WRITER,
-                    Some(&key),
-                    stream::iter(pieces.into_iter().map(Ok::<_, Failure>)),
-                )
-                .await?;
+                let pieces = Vec::from_iter(file.chunks(50_000).map(|piece| file.slice_ref(piece)));
+                let pieces = stream::iter(pieces.into_iter().map(Ok::<_, Failure>));
+                node.import(&account, caller, Some(&key), pieces).await?;
             }
         }
-        Ok(Bytes::new())
+        Ok(told)
     }
 }

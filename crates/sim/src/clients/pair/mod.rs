@@ -4,6 +4,7 @@
 
 mod deed;
 mod items;
+mod rewinder;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use roost_format::DatabaseName;
 use roost_node::Failure;
 
 use self::deed::{Answer, Deed, Errand};
+pub use self::rewinder::Rewinder;
 use super::REPEATED_WITHIN;
 use super::sql::Reply;
 use crate::check::orders::{Event, Orders};

@@ -1,0 +1,44 @@
+//! A database's earlier states: how far back they reach, and reading one.
+
+use std::sync::Arc;
+
+use roost_format::{DatabaseRecord, Format, History, Point};
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{Holder, Use};
+
+use super::export::{STALLED, stalled};
+use crate::frontend::Frontend;
+use crate::request::{Extent, Failure};
+use crate::runtime::purpose::Purpose;
+use crate::storage::history::HistoryReader;
+
+impl Frontend {
+    /// A database that is asleep stays so.
+    pub async fn history(self: &Arc<Self>, account: &Account) -> Result<Extent, Failure> {
+        self.check_has_history()?;
+        let found = self.describe(account).await?;
+        let found = found.ok_or_else(|| Failure::no_database(&account.database))?;
+        found.extent.ok_or_else(Failure::no_history)
+    }
+
+    pub(super) fn check_has_history(&self) -> Result<(), Failure> {
+        if self.cluster.format() >= Format::V4 { Ok(()) } else { Err(Failure::no_history()) }
+    }
+}
+
+/// The state at `point`, given a record with all that was committed. It keeps that record's version.
+pub(super) async fn state_at(
+    frontend: &Frontend,
+    account: &Account,
+    holder: &Holder,
+    (latest, history): (DatabaseRecord, &History),
+    point: Point,
+) -> Result<DatabaseRecord, Failure> {
+    let why = Purpose::Background(account);
+    let reader = HistoryReader { store: &frontend.store, why, name: &account.database };
+    let now = frontend.service.backend.clock.now();
+    let memory_for = |bytes| Ok(holder.try_charge_oversized(Use::Checkpoints, bytes)?);
+    let read = reader.state_at(&frontend.tasks, (latest, history), point, now, memory_for);
+    // Enough for the largest span at half a megabyte a second.
+    frontend.tasks.within(STALLED * 3, Box::pin(read)).await.ok_or_else(stalled)?
+}

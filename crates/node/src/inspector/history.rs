@@ -1,0 +1,76 @@
+//! A database's earlier states, from the bucket alone: reading one, and checking them all.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+
+use futures::TryStreamExt;
+use roost_format::{DatabaseRecord, FleetRecord, Format, LayerRef, Point, keys};
+
+use super::{Inspector, StoredState, WHY};
+use crate::request::{Damaged, Extent, Failure};
+use crate::storage::history::HistoryReader;
+use crate::storage::record::read_record;
+
+impl Inspector {
+    /// How far back the database can be restored.
+    pub async fn history(&self, latest: &StoredState) -> Result<Extent, Failure> {
+        let fleet = self.store.read::<FleetRecord>(WHY, keys::FLEET).await?;
+        if latest.record.life.is_none() && fleet.is_none_or(|(it, _)| it.format < Format::V4) {
+            return Err(Failure::no_history());
+        }
+        Ok(Extent::of(&latest.record, self.tasks.wall_clock().into()))
+    }
+
+    /// The state at `point`, given the `latest`.
+    pub async fn state_at(
+        &self,
+        latest: StoredState,
+        point: Point,
+    ) -> Result<StoredState, Failure> {
+        let newest = self.history(&latest).await?.newest;
+        let (record, now) = (&latest.record, self.tasks.wall_clock().into());
+        let from = (record.clone(), record.history());
+        let record =
+            self.reader(record).state_at(&self.tasks, from, point, now, |_| Ok(())).await?;
+        Ok(StoredState { chosen_at: Some(newest.txid), record, ..latest })
+    }
+
+    /// Whether the bucket no longer keeps the state of `earlier`.
+    pub(super) async fn has_expired(&self, earlier: &DatabaseRecord) -> bool {
+        let reread = read_record(&self.store, WHY, &earlier.name).await;
+        reread.is_ok_and(|(now, _)| now.history().oldest().is_none_or(|it| it.txid > earlier.txid))
+    }
+
+    /// Reads every base and replays every commit. Of several faults, it finds one.
+    pub(super) async fn check_history(&self, record: &DatabaseRecord) -> Result<(), Damaged> {
+        let mut record = record.clone();
+        while let Err(damaged) = self.check_spans(&record).await {
+            let (now, _) = read_record(&self.store, WHY, &record.name).await?;
+            if now.history().oldest() == record.history().oldest() {
+                return Err(damaged);
+            }
+            record = now;
+        }
+        Ok(())
+    }
+
+    async fn check_spans(&self, record: &DatabaseRecord) -> Result<(), Damaged> {
+        let id = |layer: &LayerRef| (layer.id.epoch, layer.id.number);
+        let mut checked = BTreeSet::from_iter(record.layers.iter().map(id));
+        let mut spans = pin!(self.reader(record).spans(record.history()));
+        while let Some(span) = spans.try_next().await? {
+            for layer in &span.layers {
+                if checked.insert(id(layer)) {
+                    self.check_layer(&record.name, layer).await?;
+                }
+            }
+            let last = Point::TxId(span.last);
+            self.reader(record).state(&self.tasks, span, last).await?;
+        }
+        Ok(())
+    }
+
+    fn reader<'a>(&'a self, record: &'a DatabaseRecord) -> HistoryReader<'a> {
+        HistoryReader { store: &self.store, why: WHY, name: &record.name }
+    }
+}

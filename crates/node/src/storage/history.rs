@@ -1,0 +1,179 @@
+//! Reading a database's [history](roost_format::History). It needs a record and the bucket, and no node.
+//!
+//! Objects never change, and each piece proves itself, so a read gives the right state or none. A piece
+//! that is missing is damage only if the record, read again afterwards, still has its span.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{ready, try_join_all};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use roost_breaks::broken;
+use roost_format::{
+    Changes, Closed, Damage, DatabaseName, DatabaseRecord, History, Manifest, Moment, Point, Run,
+    RunRef, Span, Timestamp, keys,
+};
+use roost_protocol::retention::entry_with;
+
+use super::record::{COMMITS_PER_TURN, is_new_to, pack_pages, read_record};
+use super::store::Store;
+use crate::request::{Damaged, Extent, Failure};
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
+
+const READS_AT_ONCE: usize = 8;
+/// A client whose clock is ahead by this much may still ask for the state "now".
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+pub(crate) struct HistoryReader<'a> {
+    pub store: &'a Store,
+    pub why: Purpose<'a>,
+    pub name: &'a DatabaseName,
+}
+
+impl<'a> HistoryReader<'a> {
+    pub async fn manifest(self, closed: &Closed) -> Result<Manifest, Damaged> {
+        let plain = match closed.piece() {
+            Some((section, start)) => {
+                self.store.read_piece(self.why, self.name, section, start..section.bytes).await?
+            }
+            None => Bytes::new(),
+        };
+        closed.manifest(&plain).map_err(|damage| self.malformed(damage))
+    }
+
+    /// The span that has the state at `point`. `None` if that is before the history.
+    pub async fn span_with(self, history: &History, point: Point) -> Result<Option<Span>, Damaged> {
+        if let Some(open) = history.open.as_ref().filter(|open| point.includes(open.first)) {
+            return Ok(Some(open.clone()));
+        }
+        let mut entry = entry_with(&history.closed, point).cloned();
+        while let Some(closed) = entry {
+            entry = match self.manifest(&closed).await? {
+                Manifest::Span(span) => return Ok(Some(*span)),
+                Manifest::Group(entries) => entry_with(&entries, point).cloned(),
+            };
+        }
+        Ok(None)
+    }
+
+    /// Every span, in no order.
+    pub fn spans(self, history: &History) -> impl Stream<Item = Result<Span, Damaged>> + use<'a> {
+        let next = move |mut unread: Vec<Closed>| async move {
+            let batch = unread.split_off(unread.len().saturating_sub(READS_AT_ONCE));
+            let mut spans = Vec::new();
+            for manifest in try_join_all(batch.iter().map(|it| self.manifest(it))).await? {
+                match manifest {
+                    Manifest::Span(span) => spans.push(Ok(*span)),
+                    Manifest::Group(entries) => unread.extend(entries),
+                }
+            }
+            Ok((!batch.is_empty()).then_some((stream::iter(spans), unread)))
+        };
+        let closed = stream::try_unfold(history.closed.clone(), next).try_flatten();
+        stream::iter(history.open.clone().map(Ok)).chain(closed)
+    }
+
+    /// The state at `point`, given a record with all that was committed up to `now`. It keeps that
+    /// record's version. `memory_for` grants the memory for a replay.
+    pub async fn state_at<M>(
+        self,
+        tasks: &Tasks,
+        (latest, history): (DatabaseRecord, &History),
+        point: Point,
+        now: Timestamp,
+        memory_for: impl FnOnce(usize) -> Result<M, Failure>,
+    ) -> Result<DatabaseRecord, Failure> {
+        let Extent { oldest, newest } = Extent::new(latest.txid, history, now - CLOCK_TOLERANCE);
+        let is_to_come = match point {
+            Point::TxId(txid) => txid > newest.txid,
+            Point::At(at) => at > now.max(newest.at) + CLOCK_TOLERANCE,
+        };
+        if is_to_come {
+            return Err(Failure::in_the_future(self.name, point, newest.txid, now));
+        }
+        if point.includes(newest) {
+            return Ok(latest);
+        }
+        let damaged = match self.span_with(history, point).await {
+            Ok(None) => return Err(Failure::history_expired(self.name, point, oldest)),
+            Ok(Some(span)) => {
+                // The runs, the pages that they change, and those packed again.
+                let _memory = memory_for((span.commit_bytes as usize).saturating_mul(2))?;
+                let DatabaseRecord { epoch, revision, .. } = latest;
+                match self.state(tasks, span, point).await {
+                    Ok(state) => return Ok(DatabaseRecord { epoch, revision, ..state }),
+                    Err(damaged) => damaged,
+                }
+            }
+            Err(damaged) => damaged,
+        };
+        Err(self.explain(damaged, point, now).await)
+    }
+
+    /// Tells damage to the state at `point` from its expiry, or its database's deletion.
+    pub async fn explain(self, damaged: Damaged, point: Point, now: Timestamp) -> Failure {
+        let reread = read_record(self.store, self.why, self.name).await;
+        match reread.map(|(record, _)| Extent::of(&record, now).oldest) {
+            Ok(oldest) if !point.includes(oldest) && !broken!(ExpiryIsTakenForDamage) => {
+                Failure::history_expired(self.name, point, oldest)
+            }
+            _ => damaged.into(),
+        }
+    }
+
+    /// The state at `point`, which `span` includes, as a record that is never written.
+    pub async fn state(
+        self,
+        tasks: &Tasks,
+        span: Span,
+        point: Point,
+    ) -> Result<DatabaseRecord, Damaged> {
+        let Span {
+            first: Moment { mut txid, .. }, last, mut page_count, layers, runs, tail, ..
+        } = span;
+        let reads = Vec::from_iter(runs.into_iter().map(|run| self.run(run)));
+        let stored = stream::iter(reads).buffered(READS_AT_ONCE);
+        let mut runs = pin!(stored.chain(stream::once(ready(Ok(tail)))));
+        let (mut base, mut changed) = (Vec::new(), BTreeMap::new());
+        'replay: while let Some(Run { pages, commits }) = runs.try_next().await? {
+            base.extend(pages);
+            for packed in commits {
+                let (commit, stamp) = packed.unpack().map_err(|damage| self.malformed(damage))?;
+                let at = stamp.ok_or_else(|| self.malformed(Damage::Malformed))?.at;
+                if !point.includes(Moment { txid: txid.next(), at }) && !broken!(AReplayOvershoots)
+                {
+                    break 'replay;
+                }
+                txid = txid.next();
+                let applied = Changes::from_bytes(commit.changes).apply(&mut changed);
+                page_count = applied.map_err(|_| self.malformed(Damage::Malformed))?;
+                if txid.0.is_multiple_of(COMMITS_PER_TURN as u64) {
+                    tasks.yield_now().await;
+                }
+            }
+        }
+        if txid > last || matches!(point, Point::TxId(wanted) if txid < wanted) {
+            return Err(self.malformed(Damage::Malformed));
+        }
+        let mut pages = pack_pages(tasks, changed.into_iter().collect()).await;
+        pages.append(&mut base);
+        let mut is_new = is_new_to(page_count);
+        pages.retain(|(number, _)| is_new(*number));
+        let unused = DatabaseRecord::unused(self.name.clone());
+        Ok(DatabaseRecord { txid, page_count, layers, pages, ..unused })
+    }
+
+    async fn run(self, RunRef { section, bytes }: RunRef) -> Result<Run, Damaged> {
+        let plain = self.store.read_piece(self.why, self.name, &section, 0..bytes).await?;
+        Run::decode(&plain).map_err(|damage| self.malformed(damage))
+    }
+
+    /// A piece that has been decrypted is as it was written, so the record that leads to it is blamed.
+    fn malformed(self, damage: Damage) -> Damaged {
+        Damaged { key: keys::database(self.name), damage }
+    }
+}

@@ -1,0 +1,125 @@
+//! Expiring history: taking the oldest spans out of a record, and finding the objects that only they named.
+//!
+//! It is a draft, as a checkpoint is. Nothing is deleted until a swap to that record is known to have won,
+//! and a GC intent is published before the swap is sent. An owner does it with a checkpoint. For a
+//! sleeper, a *visitor* does, whom a note under `searches/` brings.
+
+use roost_format::{DatabaseRecord, History, Manifest, ObjectRef, Point, Timestamp};
+use roost_protocol::retention::{first_end, garbage};
+
+use super::backend::Backend;
+use super::gc::GcIntent;
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+use crate::storage::history::HistoryReader;
+
+/// What a draft has taken out of a history.
+#[derive(Default)]
+pub(crate) struct Expired {
+    /// No span that is left names these, but the record's own layers may.
+    objects: Vec<ObjectRef>,
+    /// Spans were dropped unread, so only a search for orphans can find their objects.
+    pub(super) needs_search: bool,
+    damaged: Option<Damaged>,
+}
+
+impl Expired {
+    /// Takes out of `record` up to `most` spans that ended no later than `horizon`.
+    pub async fn take(
+        backend: &Backend,
+        why: Purpose<'_>,
+        record: &mut DatabaseRecord,
+        horizon: Timestamp,
+        most: usize,
+    ) -> Self {
+        let (name, mut expired) = (record.name.clone(), Self::default());
+        if let Some(history) = record.history_mut() {
+            let reader = HistoryReader { store: &backend.store, why, name: &name };
+            for _ in 0..most {
+                if first_end(history).is_none_or(|ended| ended > horizon) {
+                    break;
+                }
+                expired.take_first(reader, history, horizon).await;
+            }
+            expired.spare_what_is_shared(reader, history).await;
+        }
+        expired
+    }
+
+    async fn take_first(
+        &mut self,
+        reader: HistoryReader<'_>,
+        history: &mut History,
+        horizon: Timestamp,
+    ) {
+        if history.closed.is_empty() {
+            return self.objects.extend(history.open.take().iter().flat_map(|span| span.objects()));
+        }
+        let mut first = history.closed.remove(0);
+        match reader.manifest(&first).await {
+            Ok(Manifest::Span(span)) => self.objects.extend(span.objects()),
+            Ok(Manifest::Group(entries)) => drop(history.closed.splice(..0, entries)),
+            Err(damaged) => {
+                self.damaged = Some(damaged);
+                // It may yet be put back, so a group stays until all of it has expired.
+                first.first_ended = history.oldest().map_or(horizon, |next| next.at);
+                if first.first_ended > horizon {
+                    history.closed.insert(0, first);
+                } else {
+                    self.needs_search = true;
+                }
+            }
+        }
+    }
+
+    async fn spare_what_is_shared(&mut self, reader: HistoryReader<'_>, history: &History) {
+        let named = std::mem::take(&mut self.objects);
+        let next = match history.oldest().filter(|_| !named.is_empty()) {
+            Some(first) => reader.span_with(history, Point::TxId(first.txid)).await,
+            None => Ok(None),
+        };
+        match next {
+            Ok(next) => self.objects = garbage(named, next.as_ref()),
+            Err(damaged) => (self.damaged, self.needs_search) = (Some(damaged), true),
+        }
+    }
+
+    /// Whether the swap to `record` needs a GC intent on its account.
+    pub(super) fn leaves_garbage(&self, record: &DatabaseRecord) -> bool {
+        self.needs_search || self.garbage(record).next().is_some()
+    }
+
+    pub(super) fn garbage(&self, record: &DatabaseRecord) -> impl Iterator<Item = ObjectRef> {
+        self.objects.iter().copied().filter(|object| !record.names(object.id))
+    }
+
+    /// The swap to `record` has won. `is_retired` may take over the deletion of an object that is still read.
+    pub fn collect(
+        &self,
+        backend: &Backend,
+        gc_intent: &GcIntent,
+        record: &DatabaseRecord,
+        is_retired: impl Fn(&ObjectRef) -> bool,
+    ) {
+        self.garbage(record).filter(|it| !is_retired(it)).for_each(|it| gc_intent.delete(it));
+        if self.needs_search {
+            gc_intent.search_at(backend.tasks.now());
+        }
+        // Only now is it known that no successor had expired the same span.
+        if let Some(damaged) = &self.damaged {
+            backend.store.report_damage(damaged, "some of a database's history is lost");
+        }
+    }
+}
+
+impl Backend {
+    /// Sets the time of the record's next visit, unless one is coming or none is needed. If it returns
+    /// that time, the caller must [leave a note](super::gc::GarbageCollector::visit_at) before its swap.
+    pub fn plan_visit(&self, record: &mut DatabaseRecord) -> Option<Timestamp> {
+        let history = record.history_mut()?;
+        let now = self.clock.now();
+        history.visit_due =
+            self.config.retain.next_visit(history, now).filter(|_| history.visit_due <= now)?;
+        Some(history.visit_due)
+    }
+}

@@ -1,0 +1,229 @@
+//! Earlier states: that they are kept, that they expire, and what becomes of their objects.
+
+use futures::TryStreamExt;
+use roost_format::{Format, Point, TxId, keys};
+use roost_layout as layout;
+use roost_node::{Account, Caller, Config, Failure, Inspector, Node, Retention};
+use roost_sim::Unanswered;
+use roost_sim::check::Moment;
+use roost_sim::world::Machine;
+use rusqlite::{Connection, MAIN_DB};
+
+use crate::stage::{Stage, name, play, play_seeds, seconds, sleepy};
+
+const OPERATOR: Machine = Machine(9);
+const DAY_S: u64 = 24 * 3600;
+
+fn keeping(retain_s: u64) -> Config {
+    Config { format: Format::V4, retain: Retention(seconds(retain_s)), ..sleepy() }
+}
+
+fn account() -> Account {
+    Account::own(&name(0))
+}
+
+fn version_in(file: &[u8]) -> u64 {
+    let mut stock = Connection::open_in_memory().unwrap();
+    stock.deserialize_read_exact(MAIN_DB, file, file.len(), true).unwrap();
+    let sql = "SELECT version FROM t, pragma_integrity_check WHERE integrity_check = 'ok'";
+    stock.query_row(sql, [], |row| row.get::<_, u32>(0)).unwrap().into()
+}
+
+impl Stage {
+    /// Replaces all of the database's contents, so that its old layers are dropped.
+    async fn write_version(&self, version: u64, bytes: usize) -> TxId {
+        let create = format!("CREATE TABLE t AS SELECT {version} AS version, randomblob({bytes})");
+        self.run(0, &["BEGIN", "DROP TABLE IF EXISTS t", &create, "COMMIT"]).await;
+        self.oldest_and_newest().await.1
+    }
+
+    /// One to each wake, with a `pause_s` after it.
+    async fn write_versions(&self, count: u64, bytes: usize, pause_s: u64) -> Vec<TxId> {
+        let mut txids = Vec::new();
+        for version in 0..count {
+            txids.push(self.write_version(version, bytes).await);
+            self.until_asleep(0).await;
+            self.sim.sleep(seconds(pause_s)).await;
+        }
+        txids
+    }
+
+    async fn oldest_and_newest(&self) -> (TxId, TxId) {
+        let ask = async |node: Node| node.history(&account()).await;
+        let extent = self.call(self.running()[0], ask).await.unwrap();
+        (extent.oldest.txid, extent.newest.txid)
+    }
+
+    /// The error is a refusal's code, or the message about damage.
+    async fn version_at(&self, txid: TxId) -> Result<u64, String> {
+        let export = async move |node: Node| {
+            let export = node.export_at(&account(), Some(Point::TxId(txid))).await?;
+            export.chunks.try_collect::<Vec<_>>().await
+        };
+        match self.call(self.running()[0], export).await {
+            Ok(chunks) => Ok(version_in(&chunks.concat())),
+            Err(Unanswered::Failed(Failure::BadRequest { code, .. } | Failure::Damaged(code))) => {
+                Err(code)
+            }
+            Err(other) => panic!("{other:?}"),
+        }
+    }
+
+    async fn expect_versions(&self, txids: &[TxId]) {
+        for (version, &txid) in (0..).zip(txids) {
+            assert_eq!(self.version_at(txid).await, Ok(version));
+        }
+    }
+
+    async fn verify(&self) -> Vec<String> {
+        let check = async |inspector: Inspector| inspector.check_database(&name(0)).await.damaged;
+        self.inspect(OPERATOR, 1000.0, check).await.into_iter().map(|it| it.key).collect()
+    }
+
+    /// Whether the bucket has no object of the database but its present layers.
+    fn has_only_the_present(&self) -> bool {
+        let record = self.audit.record(&name(0)).unwrap();
+        record.history().oldest().is_none()
+            && self.bucket.keys(layout::LAYERS).iter().all(|key| record.names_key(key))
+    }
+}
+
+#[test]
+fn a_sleepers_history_is_kept_for_the_retention_and_then_costs_nothing() {
+    play(2, keeping(600), async |stage| {
+        let txids = stage.write_versions(4, 400_000, 120).await;
+        stage.expect_versions(&txids).await;
+        let wakes = stage.times(Moment::Claimed);
+        assert!(stage.sim.eventually(seconds(900), || stage.has_only_the_present()).await);
+        assert!(stage.times(Moment::Claimed) == wakes && stage.times(Moment::Visited) <= 4);
+        stage.until(|| stage.bucket.keys(layout::SEARCHES).is_empty()).await;
+        assert_eq!(stage.version_at(txids[2]).await, Err(Failure::HISTORY_EXPIRED.into()));
+        assert_eq!(stage.version_at(txids[3]).await, Ok(3));
+    });
+}
+
+#[test]
+fn the_bytes_of_a_database_that_never_sleeps_level_off() {
+    play_seeds(1, 1, Config { sleep_after: seconds(20), ..keeping(200) }, async |stage| {
+        let mut stored = Vec::new();
+        for version in 0..300 {
+            stage.write_version(version, 100_000).await;
+            stage.sim.sleep(seconds(10)).await;
+            let objects = stage.bucket.keys(layout::LAYERS);
+            stored.push(objects.iter().map(|key| stage.bucket.bytes(key).len()).sum::<usize>());
+        }
+        // A checkpoint takes 8 MB of the 30.
+        assert!(stored.iter().all(|&bytes| bytes < 10 << 20), "{stored:?}");
+        assert_eq!(stage.times(Moment::Claimed), 1);
+    });
+}
+
+#[test]
+fn wrong_clocks_expire_nothing_early_and_keep_nothing_for_ever() {
+    play_seeds(6, 2, keeping(600), async |stage| {
+        let mut txids = Vec::new();
+        for version in 0..5 {
+            stage.running().into_iter().for_each(|it| stage.host(it).unwrap().jump_wall_clock());
+            txids.push(stage.write_version(version, 1000).await);
+            stage.sim.sleep(seconds(110)).await;
+        }
+        stage.expect_versions(&txids).await;
+        assert!(stage.sim.eventually(seconds(900), || stage.has_only_the_present()).await);
+    });
+}
+
+#[test]
+fn commits_that_only_a_dead_log_has_join_the_history_and_expire() {
+    play(2, keeping(300), async |stage| {
+        let txids = [stage.write_version(0, 300_000).await, stage.write_version(1, 300_000).await];
+        stage.crash(stage.owner(0));
+        let from_the_bucket = async move |inspector: Inspector| {
+            let latest = inspector.state(&name(0)).await.unwrap().unwrap();
+            let state = inspector.state_at(latest, Point::TxId(txids[0])).await.unwrap();
+            inspector.file(&state).await.unwrap().try_collect::<Vec<_>>().await.unwrap().concat()
+        };
+        assert_eq!(version_in(&stage.inspect(OPERATOR, 1000.0, from_the_bucket).await), 0);
+        stage.until_asleep(0).await;
+        assert_eq!(version_in(&stage.inspect(OPERATOR, 1000.0, from_the_bucket).await), 0);
+        assert!(stage.sim.eventually(seconds(700), || stage.has_only_the_present()).await);
+    });
+}
+
+/// Each restore closes a span.
+#[test]
+fn many_spans_leave_the_record_small_outlast_a_search_for_orphans_and_expire_in_order() {
+    play_seeds(1, 2, Config { part_bytes: 100_000, ..keeping(3000) }, async |stage| {
+        let mut txids = stage.write_versions(2, 200_000, 0).await;
+        for count in 0..80 {
+            let point = Point::TxId(txids[count]);
+            let restore =
+                async move |it: Node| it.restore(&account(), point, Caller::ANY_WRITER, None).await;
+            txids.push(stage.call(stage.running()[0], restore).await.unwrap());
+            stage.sim.sleep(seconds(25)).await;
+        }
+        let record = stage.audit.record(&name(0)).unwrap();
+        assert!(record.history().closed.len() < 25);
+        let stray = keys::layer(&name(0), roost_format::LayerId::drawn(record.epoch, 7));
+        stage.bucket.land_late(&stray, vec![0]);
+        stage.until(|| !stage.bucket.keys(layout::LAYERS).contains(&stray)).await;
+        assert_eq!(stage.verify().await, [""; 0]);
+
+        stage.sim.sleep(seconds(2000)).await;
+        let (oldest, _) = stage.oldest_and_newest().await;
+        assert!(txids[0] < oldest && oldest < txids[60], "{oldest} of {txids:?}");
+        for (count, txid) in (0..).zip(txids) {
+            let expected =
+                if txid < oldest { Err(Failure::HISTORY_EXPIRED.into()) } else { Ok(count % 2) };
+            assert_eq!(stage.version_at(txid).await, expected);
+        }
+        assert!(stage.sim.eventually(seconds(3000), || stage.has_only_the_present()).await);
+    });
+}
+
+#[test]
+fn a_deletion_takes_the_history_out_of_the_bucket() {
+    play(2, keeping(600), async |stage| {
+        let txids = stage.write_versions(3, 400_000, 160).await;
+        stage.delete(0).await.unwrap();
+        let is_empty = || stage.bucket.keys(layout::LAYERS).is_empty();
+        assert!(stage.sim.eventually(seconds(10), is_empty).await);
+        stage.write_version(9, 10).await;
+        assert_eq!(stage.version_at(txids[2]).await, Err(Failure::HISTORY_EXPIRED.into()));
+    });
+}
+
+#[test]
+fn a_node_that_keeps_nothing_drops_what_another_kept() {
+    play(1, keeping(DAY_S), async |stage| {
+        stage.write_versions(3, 400_000, 0).await;
+        let machine = stage.running()[0];
+        stage.crash(machine);
+        stage.start_with(machine, keeping(0));
+        stage.until(|| stage.has_settled()).await;
+        let txid = stage.write_version(3, 400_000).await;
+        assert_eq!(stage.oldest_and_newest().await, (txid, txid));
+        assert!(stage.sim.eventually(seconds(20), || stage.has_only_the_present()).await);
+    });
+}
+
+#[test]
+fn verify_finds_each_lost_object_of_the_history_and_the_present_does_without_them() {
+    play_seeds(1, 1, keeping(1200), async |stage| {
+        let txids = stage.write_versions(4, 400_000, 200).await;
+        let record = stage.audit.record(&name(0)).unwrap();
+        let mut old = stage.bucket.keys(layout::LAYERS);
+        old.retain(|key| !record.has_layer(keys::part_of(&name(0), key).unwrap().layer));
+        assert_eq!(old.len(), 3);
+        for key in &old {
+            let bytes = stage.bucket.bytes(key);
+            stage.bucket.tamper(key, |_| None);
+            assert_eq!(stage.verify().await, std::slice::from_ref(key));
+            stage.bucket.restore(key, bytes);
+        }
+        old.iter().for_each(|key| stage.bucket.tamper(key, |_| None));
+        assert!(stage.version_at(txids[0]).await.unwrap_err().contains("it is missing"));
+        let txid = stage.write_version(4, 400_000).await;
+        assert_eq!(stage.version_at(txid).await, Ok(4));
+        assert!(stage.sim.eventually(seconds(2400), || stage.has_only_the_present()).await);
+    });
+}
