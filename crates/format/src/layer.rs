@@ -196,6 +196,14 @@ impl LayerRef {
             + self.encrypted().map_or(0, |it| u64::from(it.pages) * ENTRY_BYTES)
     }
 
+    /// No more than the number of its pages, which for a plain layer only its index tells exactly.
+    pub fn least_pages(&self) -> u32 {
+        // No entry takes more than 10 bytes.
+        let of_plain =
+            if self.has_key_table() { 0 } else { self.index_bytes.saturating_sub(16) / 10 };
+        self.encrypted().map_or(of_plain, |it| it.pages)
+    }
+
     pub fn head_bytes(&self) -> u64 {
         u64::from(self.index_bytes) + u64::from(self.idempotency_bytes)
     }

@@ -14,7 +14,7 @@ use crate::runtime::steps::Steps;
 use crate::runtime::tasks::unless;
 use crate::storage::record::read_record;
 use crate::tenants::hoarding;
-use crate::timeline::{Spill, inherit, release_unowned};
+use crate::timeline::{Spill, inherit, keeps_returned_pages, release_unowned};
 use crate::wal::recovery::Unreadable;
 use crate::world::Condition;
 
@@ -50,9 +50,17 @@ pub(crate) async fn settle(
         {
             if record.owner.is_none_or(|owner| owner == dead) {
                 hoarding::wake_if_hoarding(&service.quotas, &record).await;
+                wake_to_merge(service, &record).await;
             }
             return Ok(true);
         }
+    }
+}
+
+/// Only an owner merges layers, and a database that has shrunk may never be used again.
+pub(super) async fn wake_to_merge(service: &Service, record: &DatabaseRecord) {
+    if let Some(ledgers) = service.quotas.ledgers().filter(|_| keeps_returned_pages(record)) {
+        ledgers.wake(Account::own(&record.name)).await;
     }
 }
 

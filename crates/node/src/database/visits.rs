@@ -13,12 +13,13 @@ use roost_format::{DatabaseName, DatabaseRecord, Timestamp};
 use roost_protocol::retention::first_end;
 
 use super::Term;
-use super::abandoned::release;
+use super::abandoned::{release, wake_to_merge};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::record::read_record;
 use crate::timeline::deferred::FIRST_WAIT;
 use crate::timeline::{Expired, GcIntent, release_unowned};
+use crate::world::Condition;
 
 const VISITS_AT_ONCE: usize = 32;
 /// Visits take at most one part in this many of the term's list of GC intents.
@@ -41,8 +42,19 @@ pub(crate) async fn visit_all(term: &Arc<Term>, names: &[DatabaseName]) {
 }
 
 async fn visit(term: &Term, name: &DatabaseName, gc_intent: &GcIntent) -> Result<(), Damaged> {
-    let (service, backend) = (&term.service, &term.service.backend);
-    let (mut record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
+    let (mut record, when) = read_record(&term.service.store, Purpose::Cleanup, name).await?;
+    expire(term, &mut record, when, gc_intent).await?;
+    wake_to_merge(&term.service, &record).await;
+    Ok(())
+}
+
+async fn expire(
+    term: &Term,
+    record: &mut DatabaseRecord,
+    when: Condition,
+    gc_intent: &GcIntent,
+) -> Result<(), Damaged> {
+    let (service, backend, name) = (&term.service, &term.service.backend, &record.name.clone());
     let (retain, now) = (service.config.retain, backend.clock.now());
     let Some(next_visit) = retain.next_visit(record.history(), now) else { return Ok(()) };
     if record.history().visit_due > now {
@@ -55,17 +67,17 @@ async fn visit(term: &Term, name: &DatabaseName, gc_intent: &GcIntent) -> Result
         if let Some(owner) = record.owner
             && service.cluster.peer(owner).await.is_none()
         {
-            Box::pin(release(service, &mut record, when)).await?;
+            Box::pin(release(service, record, when)).await?;
         }
         term.writer.gc.visit_at(name, next_visit);
         return Ok(());
     }
-    let expired = Expired::take(backend, Purpose::Cleanup, &mut record, horizon, MAX_SPANS).await;
-    if let Some(due) = backend.plan_visit(&mut record) {
+    let expired = Expired::take(backend, Purpose::Cleanup, record, horizon, MAX_SPANS).await;
+    if let Some(due) = backend.plan_visit(record) {
         term.writer.gc.visit_at(name, due);
     }
-    if release_unowned(backend, &mut record, when).await || broken!(AVisitorDeletesAfterALostSwap) {
-        expired.collect(backend, gc_intent, &record, |_| false);
+    if release_unowned(backend, record, when).await || broken!(AVisitorDeletesAfterALostSwap) {
+        expired.collect(backend, gc_intent, record, |_| false);
     } else {
         // A copy of the swap may have landed all the same.
         gc_intent.search_at(term.tasks.now());

@@ -18,9 +18,11 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, OverShare};
 
 use super::compaction::{
-    ExpiredReplies, Stock, affordable_merge, budget_to_shed, hoarded_bytes, live_pages, mergeable,
-    replies_left_after, sheds_expired_replies, sheds_returned_pages, stored_bytes, take_stock,
+    ExpiredReplies, Stock, affordable_merge, budget_to_shed, hoarded_bytes, keeps_returned_pages,
+    live_pages, mergeable, replies_left_after, sheds_expired_replies, sheds_returned_pages,
+    stored_bytes, take_stock,
 };
+use super::deferred::FIRST_WAIT;
 use super::expiry::Expired;
 use super::gc::GcIntent;
 use super::spill::Spill;
@@ -226,6 +228,13 @@ impl<'a> Checkpoint<'a> {
         }
         if let Some(due) = writer.backend.plan_visit(&mut record) {
             writer.gc.visit_at(&record.name, due);
+        }
+        // Only just after it has shrunk, or a merge that can never be made would bring visitors for ever.
+        if record.life.is_some()
+            && record.page_count < old.record.page_count
+            && keeps_returned_pages(&record)
+        {
+            writer.gc.visit_at(&record.name, writer.backend.clock.now() + FIRST_WAIT);
         }
         writer.backend.store.charge(&timeline.account, 1);
         let swapped = writer.swap(why, &record, version).await?;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use roost_format::{
-    Age, DatabaseRecord, IdempotencyBlock, LayerRef, MAX_INLINE_BYTES, PackedPage, PageNo,
+    Age, DatabaseRecord, IdempotencyBlock, LayerRef, MAX_INLINE_BYTES, PAGE_BYTES, PackedPage,
+    PageNo,
 };
 use roost_protocol::merge::{LayerSize, MAX_MERGE_BYTES, MAX_RELEASE_MERGE_BYTES, Merge};
 use roost_protocol::scheduler::memory::{Charge, OverShare};
@@ -180,6 +181,12 @@ pub(super) fn sheds_returned_pages(layers: &[Stock], record: &DatabaseRecord, bu
     let absorbed = layers.iter().enumerate().filter(|&(rank, _)| merge.absorbs(rank));
     let returned: u64 = absorbed.map(|(_, stock)| stock.bytes_beyond(record.page_count)).sum();
     returned > merge.bytes.max(MAX_INLINE_BYTES as u64)
+}
+
+/// Whether most of the pages in the record's layers are beyond its database's size. It reads no index.
+pub(crate) fn keeps_returned_pages(record: &DatabaseRecord) -> bool {
+    let pages: u64 = record.layers.iter().map(|layer| u64::from(layer.least_pages())).sum();
+    pages > 3 * u64::from(record.page_count) + (MAX_INLINE_BYTES / PAGE_BYTES) as u64
 }
 
 /// Whether a merge is worth making for the expired replies that it would drop.

@@ -50,7 +50,7 @@ mod writer;
 pub(crate) use self::backend::Backend;
 pub(crate) use self::checkpoint::{Checkpointed, Then};
 pub(crate) use self::claim::{Claim, Claimed, release_unowned};
-pub(crate) use self::compaction::ExpiredReplies;
+pub(crate) use self::compaction::{ExpiredReplies, keeps_returned_pages};
 pub(crate) use self::expiry::Expired;
 pub(crate) use self::gc::GcIntent;
 pub(crate) use self::pins::Pins;

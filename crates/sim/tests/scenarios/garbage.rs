@@ -256,9 +256,7 @@ fn the_pages_that_a_database_gives_back_leave_the_bucket() {
     });
 }
 
-/// A known issue: a sweep releases the database without a merge.
 #[test]
-#[should_panic(expected = "the pages stay")]
 fn so_do_those_whose_owner_dies_first() {
     play_seeds(1, 2, sleepy(), async |stage| {
         let [kept, gone] = filling(100_000, 2_000_000);
