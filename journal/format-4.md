@@ -166,17 +166,19 @@ A read of a sleeper needs no claim if the record, read after the request arrived
 
 ## History
 
-A checkpoint keeps the commits that it takes in: in the record while they fit, and then as a run. It **closes the span** and begins another, whose base is its own layers and inline pages, once
+This section describes what is built. [history](history.md) says where that left the first design, and what it costs.
 
-- the span's runs are larger than both the database and 16 MB; or
-- the span is older than a quarter of the retention; or
-- it is an import or a restore, which has no commit to keep.
+A checkpoint or a replay keeps the commits that it takes in: in the record while they are under 256 KB, and then as a run, behind the checkpoint's layer if that is small.
+Before it adds them, a checkpoint **closes the span** and begins another, whose base is the layers and inline pages of the record that it replaces, if
 
-The closed span's manifest is a section of that checkpoint's object, or stays inline while it is small. Only a base keeps layers. Those that a merge makes and drops within a span are deleted at once, as today.
-So history takes the commits' bytes, at most as much again for the bases that their size calls for, and up to five more bases, which share their unchanged layers.
+- the span's commits are larger than both the database and 16 MB, or than 64 MB, or are in 128 runs; or
+- the span would cover more than a quarter of the retention.
+
+An import or a restore closes it too. The closed span's manifest stays in the record until the next run is written, and is then a section of that object. Sixteen of those become a *group*, and sixteen groups a larger one.
+Only a base keeps layers. Those that a merge makes and drops within a span are deleted at once, unless a run lies behind them.
 
 **The state at a transaction** is its span's base with the span's commits replayed up to it. That reads at most one span, however long the history is.
-Each commit has a time, which never falls within a life, so a time names a transaction.
+Each commit has a time, which only rises within a life, so a time names a transaction.
 
 **Options.**
 
@@ -190,41 +192,40 @@ Each commit has a time, which never falls within a life, so a time names a trans
 
 ### Time
 
-No node's wall clock is used. *Store time* is the store's own date on the node's term record, which the node renews every few seconds and looks at once a minute.
-A commit is stamped with the last such date, plus the monotonic time since. Expiry uses the last such date alone, which can only be too early, and allows a minute for the store's own clocks.
-The `Bucket` trait must come to return dates and sizes.
+*Store time* is the store's own date on the node's term record, which the node renews and then reads once a minute, or eight times in a shorter retention.
+A commit is stamped with the node's wall clock, held between the earliest and the latest time that this date and the monotonic time since allow. No database wakes before the first reading.
+Expiry uses the last date alone, which can only be too early, and allows a minute more, or a quarter of a shorter retention.
 
 ### Expiry
 
-1. The owner picks the oldest span, if it was closed more than the retention ago and has no hold. The open span of a database that has not been written for that long is closed first.
-2. It reads that span's manifest, the next one's, and those of later spans that a restore began. The garbage is what the first names, and none of the others, no live reply and no pin does.
-3. It swaps the record for one without the span. This rides on a checkpoint if one is due.
-4. Only if that swap is known to have won, it deletes the garbage, under a GC intent. Objects on loan are never deleted by the borrower.
+1. The owner picks the oldest span, if the next began more than the retention ago. The open span goes once its last commit is that old. While a transfer has a pin, that age is as of the pin's start.
+2. It reads that span's manifest and the next one's. The garbage is what the first names, and neither the next nor the record does.
+3. It swaps the record for one without the span. This rides on a checkpoint, and has one of its own only when it is well overdue.
+4. Only if that swap is known to have won, it deletes the garbage, under a GC intent.
 
-**Why step 2 is enough.** A base takes its layers from the base before it, or has new ones. So a layer that the next base lacks is in no later base, unless a restore has named it again.
+**Why step 2 is enough.** A base takes its layers from the base before it, or has new ones. So a layer that the next base lacks is in no later base.
 
-A search for orphans must now hold a listing against all manifests. To keep that short after a crash, it lists only from the dead term's epoch on. The scrubber does the rest, at its own pace.
+A search for orphans holds its listing against all manifests.
 
-**Sleepers.** A release that leaves history, and finds no `visit_due` in the future, sets one and leaves a note under `searches/`. The database keeps its GC intent until the note has landed, as a deleted one does today.
-One note serves all that a node released in 10 s. Later sleeps leave none. The visitor reads the record. If there is an owner it does nothing, since that owner's release will find `visit_due` past.
-Otherwise it expires what is due by a claim that releases at once, and leaves the next note if history remains. So a database is visited at most four times in a retention,
-however often it sleeps, and never again once its history is gone. A visit also makes any merge that is due.
+**Sleepers.** An owner's swap that leaves history, and finds no `visit_due` in the future, sets one and leaves a note under `searches/`. The database keeps its GC intent until the note has landed, and a sweep leaves the notes that a dead term owed.
+One note serves all that a node swapped in 10 s, and that is due at about the same time. The visitor reads the record, and leaves if `visit_due` is in the future, since another note is coming.
+If there is no owner it expires what is due, by a claim that releases at once. It leaves the next note if history remains. So a database is visited at most four times in a retention,
+however often it sleeps, and never again once its history is gone. A visitor wakes a database whose layers are mostly pages that it has given back, so that they are merged away.
 
-Rows that SQL deleted are in the history for up to one and a half times the retention. History is not counted in a quota of stored bytes, since a tenant at its limit could then not delete its way out.
-It is reported beside it.
+Rows that SQL deleted are in the history for less than twice the retention. History is not counted in a quota of stored bytes, since a tenant at its limit could then not delete its way out.
 
 ### Restore and export
 
-1. The owner checkpoints if the transaction is newer than its record, and puts a hold on the span. It refuses if the span is missing from the record **that it last sent**, and not only from the one that it last heard back about.
-2. The node that took the request reads the base and the runs, and renews the hold as it does a snapshot pin today. An export streams the pages, and ends here.
-3. For a restore it writes the pages that the commits changed as one layer, under the owner's epoch, as an import does.
-4. The owner checks **that the span is still in its record**. It then makes a replacement: one swap that names the new layer on top of the base's, closes the open span, adds a transaction and the idempotency record, and ends the epoch.
+1. The owner checkpoints and begins a pin, as for any export, and gives its record's history too.
+2. The node that took the request reads the span's runs, replays them in memory, and reads the base's layers. An export streams the pages, and ends here.
+3. For a restore or a fork it writes all the pages as new layers, under the target's epoch, as an import does.
+4. The owner makes a replacement: one swap that names the new layers, closes the open span, adds a transaction and the idempotency record, and ends the epoch.
 
 The state before a restore is the end of the span that it closed, so a restore can be undone.
 
-**Safety rests on no hold.** A hold dies with its owner. Expiry and a restore are swaps of the same record, so one comes first. If expiry does, step 4 fails, and the client gets 410 with nothing changed.
-If the restore does, expiry's step 2 finds its base. A reader that misses an object reads the record again: if the span has gone it says 410, or cuts the export short, and only otherwise is it damage.
-It can never read wrong bytes, since no key is used for a second object, and each chunk proves itself.
+**Safety rests on no pin.** A restore names no old object, so its span may expire once it has been read. It applies only in the epoch in which it began, so it cannot undo a deletion.
+A reader that misses an object reads the record again: if the span has gone it says 410, or cuts the export short, and only otherwise is it damage.
+It can never read wrong bytes, since no key is used for a second object, and each piece proves itself.
 
 ## Forks
 
