@@ -8,6 +8,7 @@ import {
   type Fleet,
   HOLD_PATIENCE_MS,
 } from "./fleet.js";
+import { fields, type History, moment, type Point, type WireHistory } from "./history.js";
 import type { Args, PipelineReply, Result, Statement } from "./hrana.js";
 import * as hrana from "./hrana.js";
 import { checkedName } from "./names.js";
@@ -44,6 +45,9 @@ export class Database {
       return fleet.json<PipelineReply>(
         { method: "POST", path, body, database: name, strict, ...options },
         "results",
+        (headers) => ({
+          txid: headers.has("Roost-Txid") ? Number(headers.get("Roost-Txid")) : null,
+        }),
       );
     };
   }
@@ -120,15 +124,31 @@ export class Database {
     return (await orNull(this.#change({ method: "DELETE", path: this.#path }))) !== null;
   }
 
-  /** Copies it to a name that does not exist. */
-  async fork(to: string): Promise<void> {
-    const body = JSON.stringify({ to: checkedName(to) });
+  /** How far back it can be restored. Earlier states need a fleet of storage format 4. */
+  async history(): Promise<History> {
+    const call: Call = { method: "GET", path: `${this.#path}/history` };
+    const { oldest, newest } = await this.#fleet.json<WireHistory>(call, "oldest");
+    return { oldest: moment(oldest), newest: moment(newest) };
+  }
+
+  /** Puts back the state at a txid or a time, as one more transaction. Returns its txid. */
+  async restore(to: Point): Promise<number> {
+    const call = { ...bulk("POST", `${this.#path}/restore`), body: JSON.stringify(fields(to)) };
+    return (await this.#fleet.json<{ txid: number }>(call, "txid")).txid;
+  }
+
+  /** Copies it, or an earlier state of it, to a name that does not exist. */
+  async fork(to: string, { asOf }: { asOf?: Point } = {}): Promise<void> {
+    const body = JSON.stringify({ to: checkedName(to), ...fields(asOf) });
     await this.#change({ ...bulk("POST", `${this.#path}/fork`), body });
   }
 
   /** The whole database, as an ordinary SQLite file in memory. */
-  exportFile(): Promise<Blob> {
-    return this.#fleet.call(bulk("GET", `${this.#path}/file`), ({ headers, body }) => {
+  async exportFile({ asOf }: { asOf?: Point } = {}): Promise<Blob> {
+    const [query = ""] = Object.entries(fields(asOf)).map(([name, value]) => `?${name}=${value}`);
+    // An older node refuses this, where it would ignore the query and give the latest state.
+    if (query) await this.history();
+    return this.#fleet.call(bulk("GET", `${this.#path}/file${query}`), ({ headers, body }) => {
       const file = new Blob(body, { type: "application/vnd.sqlite3" });
       // Through a proxy that states no length, a file that breaks off seems to have ended.
       return headers.get("Roost-Size") === String(file.size) ? file : undefined;

@@ -74,10 +74,12 @@ export class Fleet {
   }
 
   /** A node's reply has `field`. A proxy's own page can come with a 200 too. */
-  json<T>(call: Call, field: keyof T): Promise<T> {
+  json<T>(call: Call, field: keyof T, fromHeaders?: (headers: Headers) => Partial<T>): Promise<T> {
     return this.call(call, (reply) => {
       const body = jsonOf(reply);
-      return body && field in body ? (body as T) : undefined;
+      return body && field in body
+        ? (Object.assign(body, fromHeaders?.(reply.headers)) as T)
+        : undefined;
     });
   }
 

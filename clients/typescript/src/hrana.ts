@@ -15,12 +15,19 @@ export class Result {
   readonly rows: Value[][];
   readonly rowsAffected: number;
   readonly lastInsertRowid: number | bigint | null;
+  readonly #txid: number | null;
 
-  constructor(wire: WireResult) {
+  constructor(wire: WireResult, txid: number | null) {
+    this.#txid = txid;
     this.columns = wire.cols.map((column) => column.name);
     this.rows = wire.rows.map((row) => row.map(decode));
     this.rowsAffected = wire.affected_row_count;
     this.lastInsertRowid = wire.last_insert_rowid === null ? null : integer(wire.last_insert_rowid);
+  }
+
+  /** The last transaction that its request made or saw. Null if an older node served it. */
+  get txid(): number | null {
+    return this.#txid;
   }
 
   /** The rows, by the names of their columns. Only the query's author knows their type. */
@@ -59,6 +66,8 @@ type Outcome =
   | { type: "error"; error: WireError };
 
 export interface PipelineReply {
+  /** From its header. */
+  txid: number | null;
   baton: string | null;
   results: [Outcome, ...Outcome[]];
 }
@@ -89,14 +98,14 @@ export function endsTransaction(statement: Statement): boolean {
 }
 
 export function executeResult(reply: PipelineReply): Result {
-  return new Result(firstResult(reply) as WireResult);
+  return new Result(firstResult(reply) as WireResult, reply.txid);
 }
 
 export function chainResults(reply: PipelineReply): Result[] {
   const batch = firstResult(reply) as WireBatch;
   const error = batch.step_errors.find((error) => error !== null);
   if (error) throw decodeError(error);
-  return batch.step_results.map((result) => new Result(result));
+  return batch.step_results.map((result) => new Result(result, reply.txid));
 }
 
 /** For a pipeline that ended with `GET_AUTOCOMMIT`. */

@@ -15,6 +15,7 @@ export {
   TransactionLost,
 } from "./errors.js";
 export type { ClientOptions } from "./fleet.js";
+export type { History, Moment, Point } from "./history.js";
 export type { Args, Argument, Result, Statement, Value } from "./hrana.js";
 export { databaseName } from "./names.js";
 export type { Transaction } from "./transaction.js";

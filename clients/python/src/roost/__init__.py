@@ -13,6 +13,7 @@ from ._errors import (
     SqlError,
     TransactionLost,
 )
+from ._history import History, Moment, Point
 from ._hrana import Args, Result, Row, Statement, Value
 from ._names import database_name
 from ._operations import Description
@@ -29,8 +30,11 @@ __all__ = [
     "Database",
     "Description",
     "Error",
+    "History",
+    "Moment",
     "NotExecuted",
     "OutcomeUnknown",
+    "Point",
     "QuotaExceeded",
     "RateLimited",
     "Rejected",

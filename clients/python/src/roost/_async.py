@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Self
 
 from ._fleet import DEFAULT_DEADLINE_S, Fleet
+from ._history import History, Point
 from ._hrana import Args, Result, Statement
 from ._http.evented import EventedHttp
 from ._listing import Listing
@@ -124,13 +125,21 @@ class AsyncDatabase:
         """Deletes it, and says whether it was there."""
         return await self._client._run(self._operations.delete())
 
-    async def fork(self, to: str) -> None:
-        """Copies it to a name that does not exist."""
-        await self._client._run(self._operations.fork(to))
+    async def history(self) -> History:
+        """How far back it can be restored. Earlier states need a fleet of storage format 4."""
+        return await self._client._run(self._operations.history())
 
-    async def export_file(self, path: FilePath) -> None:
+    async def restore(self, to: Point) -> int:
+        """Puts back the state at a txid or a time, as one more transaction. Returns its txid."""
+        return await self._client._run(self._operations.restore(to))
+
+    async def fork(self, to: str, *, as_of: Point | None = None) -> None:
+        """Copies it, or an earlier state of it, to a name that does not exist."""
+        await self._client._run(self._operations.fork(to, as_of))
+
+    async def export_file(self, path: FilePath, *, as_of: Point | None = None) -> None:
         """Saves it as an ordinary SQLite file, which appears only once it is whole."""
-        await self._client._run(self._operations.export_file(path))
+        await self._client._run(self._operations.export_file(path, as_of))
 
     async def import_file(self, path: FilePath) -> None:
         """Replaces it with an ordinary SQLite file, which must not change meanwhile."""

@@ -5,7 +5,7 @@ import json
 import math
 import re
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeAlias
 
 from ._errors import Error, SqlError, TransactionLost
@@ -38,6 +38,8 @@ class Result:
     rows: list[Row]
     rows_affected: int
     last_insert_rowid: int | None
+    txid: int | None = field(default=None, compare=False)
+    """The last transaction that its request made or saw. None if an older node served it."""
 
     def dicts(self) -> list[dict[str, Any]]:
         """The rows, by the names of their columns."""
@@ -67,7 +69,7 @@ def chain(statements: Sequence[Statement]) -> Json:
 
 
 def execute_result(reply: Json) -> Result:
-    return _result(_first_result(reply))
+    return _result(_first_result(reply), reply.get("txid"))
 
 
 def is_in_transaction(reply: Json) -> bool:
@@ -81,7 +83,7 @@ def chain_results(reply: Json) -> list[Result]:
     for error in batch["step_errors"]:
         if error is not None:
             raise _error(error)
-    return [_result(result) for result in batch["step_results"]]
+    return [_result(result, reply.get("txid")) for result in batch["step_results"]]
 
 
 def _statement(statement: Statement) -> Json:
@@ -130,13 +132,14 @@ def _first_result(reply: Json) -> Any:
     return first["response"]["result"]
 
 
-def _result(result: Json) -> Result:
+def _result(result: Json, txid: int | None) -> Result:
     rowid = result["last_insert_rowid"]
     return Result(
         columns=tuple(column["name"] for column in result["cols"]),
         rows=[tuple(map(_decode, row)) for row in result["rows"]],
         rows_affected=result["affected_row_count"],
         last_insert_rowid=None if rowid is None else int(rowid),
+        txid=txid,
     )
 
 

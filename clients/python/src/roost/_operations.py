@@ -9,10 +9,12 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
+from urllib.parse import urlencode
 
 from . import _hrana as hrana
 from ._errors import NotExecuted, OutcomeUnknown, Rejected
 from ._fleet import FIRST_PATIENCE_S, FIRST_PAUSE_S, MAX_DEADLINE_S, Call, Deadline, Fleet
+from ._history import History, Point, fields
 from ._hrana import Json, Result, Statement
 from ._names import checked
 from ._plan import FilePath, Plan, Reply, Sleep
@@ -62,7 +64,11 @@ class Operations:
             deadline_s=deadline_s,
             may_commit=may_commit,
         )
-        return _reply((yield from self._fleet.call(call)), "results")
+        response = yield from self._fleet.call(call)
+        reply = _reply(response, "results")
+        if (txid := response.headers.get("Roost-Txid", "")).isdecimal():
+            reply["txid"] = int(txid)
+        return reply
 
     def execute(self, statement: Statement) -> Plan[Result]:
         body = hrana.pipeline([hrana.execute(statement), hrana.CLOSE], None)
@@ -120,19 +126,32 @@ class Operations:
             return bool(_reply(response, "name"))
         return bool(response.json()["code"] != _CHANGED)
 
-    def fork(self, to: str) -> Plan[None]:
-        body = json.dumps({"to": checked(to)}).encode()
+    def history(self) -> Plan[History]:
+        response = yield from self._fleet.call(Call("GET", f"{self._path}/history"))
+        return History.of(_reply(response, "oldest"))
+
+    def restore(self, to: Point) -> Plan[int]:
+        path, body = f"{self._path}/restore", json.dumps(fields(to)).encode()
+        call = Call("POST", path, body, patience_s=HOLD_PATIENCE_S, is_bulk=True)
+        return int(_reply((yield from self._fleet.call(call)), "txid")["txid"])
+
+    def fork(self, to: str, as_of: Point | None = None) -> Plan[None]:
+        body = json.dumps({"to": checked(to), **fields(as_of)}).encode()
         path = f"{self._path}/fork"
         call = Call("POST", path, body, patience_s=HOLD_PATIENCE_S, is_bulk=True)
         _reply((yield from self._fleet.call(call)), "name")
 
-    def export_file(self, path: FilePath) -> Plan[None]:
+    def export_file(self, path: FilePath, as_of: Point | None = None) -> Plan[None]:
         if log := _log_beside(Path(path)):
             message = f"SQLite would apply {log} to the new file; remove it, or choose another name"
             raise Rejected("BAD_FILE", message)
         # A part of a database must never lie where a whole one is expected.
         partial = Path(f"{os.fspath(path)}.{uuid.uuid4().hex[:8]}.partial")
         source = f"{self._path}/file"
+        if as_of is not None:
+            source += f"?{urlencode(fields(as_of))}"
+            # An older node refuses this, where it would ignore the query and give the latest state.
+            yield from self.history()
         try:
             with partial.open("x+b") as sink:
                 response = yield from self._fleet.call(

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Self
 
 from ._fleet import DEFAULT_DEADLINE_S, Fleet
+from ._history import History, Point
 from ._hrana import Args, Result, Statement
 from ._http.blocking import BlockingHttp
 from ._listing import Listing
@@ -121,13 +122,21 @@ class Database:
         """Deletes it, and says whether it was there."""
         return self._client._run(self._operations.delete())
 
-    def fork(self, to: str) -> None:
-        """Copies it to a name that does not exist."""
-        self._client._run(self._operations.fork(to))
+    def history(self) -> History:
+        """How far back it can be restored. Earlier states need a fleet of storage format 4."""
+        return self._client._run(self._operations.history())
 
-    def export_file(self, path: FilePath) -> None:
+    def restore(self, to: Point) -> int:
+        """Puts back the state at a txid or a time, as one more transaction. Returns its txid."""
+        return self._client._run(self._operations.restore(to))
+
+    def fork(self, to: str, *, as_of: Point | None = None) -> None:
+        """Copies it, or an earlier state of it, to a name that does not exist."""
+        self._client._run(self._operations.fork(to, as_of))
+
+    def export_file(self, path: FilePath, *, as_of: Point | None = None) -> None:
         """Saves it as an ordinary SQLite file, which appears only once it is whole."""
-        self._client._run(self._operations.export_file(path))
+        self._client._run(self._operations.export_file(path, as_of))
 
     def import_file(self, path: FilePath) -> None:
         """Replaces it with an ordinary SQLite file, which must not change meanwhile."""
