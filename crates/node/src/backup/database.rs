@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use roost_format::{Damage, DatabaseName, DatabaseRecord, Epoch, LayerRef, Stored, keys};
+use roost_format::{Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, keys};
 use roost_protocol::ownership;
 
 use super::layers::Layers;
@@ -146,6 +146,9 @@ impl<'a> Copier<'a> {
         record.epoch = Epoch(record.epoch.0 + EPOCH_LEAD);
         // The first two are held against terms' records, and the target has none.
         (record.serial, record.wakes, record.has_marker) = (0, 0, true);
+        // Only the present is copied, and the target has no note that would bring a visitor.
+        record
+            .set_history(History { written_at: record.history().written_at, ..History::default() });
         Ok((record, is_asleep))
     }
 

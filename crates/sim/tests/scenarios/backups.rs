@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use futures::future::{join, join_all, join3};
-use roost_format::TxId;
+use roost_format::{Format, TxId};
 use roost_layout as layout;
 use roost_node::backup::{Stopped, Totals};
-use roost_node::{Account, Inspector, Node};
+use roost_node::{Account, Config, Inspector, Node, Retention};
 use roost_sim::Fleet;
 use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Machine};
@@ -156,5 +156,28 @@ fn damage_in_the_backup_is_mended_and_damage_in_the_original_replaces_no_good_co
         spoil(&stage, &backup.bucket.keys(layout::LAYERS));
         assert_eq!(back_up(&stage, &backup, false).await.unwrap().unreadable, 1);
         assert_eq!(sound_txid(&backup, 0).await, txid);
+    });
+}
+
+#[test]
+fn a_backup_has_none_of_the_history_and_begins_its_own() {
+    let config = Config { format: Format::V4, retain: Retention(seconds(600)), ..sleepy() };
+    play(1, config, async |stage| {
+        let backup = fill(&stage, 1).await;
+        for _ in 0..3 {
+            stage.sim.sleep(seconds(160)).await;
+            stage.write(0, LARGE).await;
+            back_up(&stage, &backup, false).await.unwrap();
+            sound_txid(&backup, 0).await;
+        }
+        assert!(stage.audit.record(&name(0)).unwrap().history().may_name_objects());
+        let copied = sound_txid(&backup, 0).await;
+        serve(&stage, &backup).await;
+        assert_eq!(contents(&backup, 0).await, contents(&stage, 0).await);
+        let sql = json!({"requests": [{"type": "execute", "stmt": {"sql": "DELETE FROM blobs"}}]});
+        backup.request(Machine(20), pipeline(0, sql.to_string())).await.unwrap();
+        let ask = async |it: Node| it.history(&Account::own(&name(0))).await;
+        let extent = backup.call(Machine(20), ask).await.unwrap();
+        assert_eq!((extent.oldest.txid, extent.newest.txid), (copied, copied.next()));
     });
 }
