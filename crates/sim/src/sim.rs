@@ -52,6 +52,7 @@ struct State {
     processes: Vec<ProcessState>,
     running: Process,
     hiccups: f64,
+    max_time: Duration,
 }
 
 #[derive(Default)]
@@ -98,7 +99,12 @@ impl Sim {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let state = State { processes: Vec::new(), running: Process::WORLD, hiccups: 0.0 };
+        let state = State {
+            processes: Vec::new(),
+            running: Process::WORLD,
+            hiccups: 0.0,
+            max_time: MAX_TIME,
+        };
         let sim = Self(Arc::new(Shared {
             dice: Dice::new(seed),
             logs,
@@ -122,6 +128,11 @@ impl Sim {
         let processes = sim.0.state.lock().processes.len();
         (0..processes).rev().for_each(|process| sim.kill(Process(process)));
         report
+    }
+
+    /// For a story that is meant to last longer than any other may.
+    pub fn allow_more(&self, time: Duration) {
+        self.0.state.lock().max_time += time;
     }
 
     pub fn dice(&self) -> &Dice {
@@ -273,7 +284,9 @@ impl Sim {
                 return;
             }
             let timer = self.0.timers.lock().pop_first();
-            let Some(((due, _), waker)) = timer.filter(|((due, _), _)| *due < MAX_TIME) else {
+            let Some(((due, _), waker)) =
+                timer.filter(|((due, _), _)| *due < self.0.state.lock().max_time)
+            else {
                 return self.uphold("a run ends", Err("it waits for ever".into()));
             };
             if due > self.now() {

@@ -136,12 +136,14 @@ async fn the_commands_reach_earlier_states_with_or_without_a_node() {
     let mut fleet = Fleet::start_with_flags(1, FORMAT_4).await;
     fleet.db(0, "a").create_notes().await;
     let good = fleet.commit("INSERT INTO notes VALUES ('kept')").await.to_string();
-    let bad = fleet.commit("DELETE FROM notes").await;
+    fleet.commit("DELETE FROM notes").await;
     fleet.roost(&["restore", "a"]).await.fails(2, "--txid");
     fleet.roost(&["restore", "a", "--at", "noon"]).await.fails(2, "10m ago");
     fleet.roost(&["restore", "a", "--at", "10m ago"]).await.fails(1, "is not kept");
     fleet.roost(&["fork", "a", "b", "--at", "0s ago"]).await.ok();
     assert!(fleet.db(0, "b").notes().await.is_empty());
+    // Binding the refused restore's key took a transaction too.
+    let bad = fleet.look("history").executed().await.json()["newest"]["txid"].clone();
     let said = fleet.roost(&["restore", "a", "--txid", &good]).await.ok();
     assert!(said.contains(&format!("roost restore a --txid {bad}")), "{said}");
     let in_the_log = fleet.commit("INSERT INTO notes VALUES ('new')").await.to_string();

@@ -102,6 +102,33 @@ fn a_sleepers_history_is_kept_for_the_retention_and_then_costs_nothing() {
     });
 }
 
+/// The node runs for a minute or two a day, and its clock is wrong each time.
+#[test]
+fn a_month_is_kept_whole_and_what_is_older_goes() {
+    play_seeds(1, 1, keeping(30 * DAY_S), async |stage| {
+        stage.sim.allow_more(seconds(100 * DAY_S));
+        let (machine, mut txids) = (stage.running()[0], Vec::new());
+        let pass_a_day = async || {
+            stage.sim.sleep(seconds(60)).await;
+            stage.crash(machine);
+            stage.sim.sleep(seconds(DAY_S - 120)).await;
+            stage.start(machine).jump_wall_clock();
+            stage.until(|| stage.has_settled()).await;
+        };
+        for day in 0..50_usize {
+            txids.push(stage.write_version(day as u64, 200_000).await);
+            pass_a_day().await;
+            let oldest = day.saturating_sub(29);
+            assert_eq!(stage.version_at(txids[oldest]).await, Ok(oldest as u64), "on day {day}");
+        }
+        assert_eq!(stage.version_at(txids[5]).await, Err(Failure::HISTORY_EXPIRED.into()));
+        for _ in 0..40 {
+            pass_a_day().await;
+        }
+        assert!(stage.has_only_the_present());
+    });
+}
+
 #[test]
 fn the_bytes_of_a_database_that_never_sleeps_level_off() {
     play_seeds(1, 1, Config { sleep_after: seconds(20), ..keeping(200) }, async |stage| {
@@ -153,6 +180,7 @@ fn commits_that_only_a_dead_log_has_join_the_history_and_expire() {
 #[test]
 fn many_spans_leave_the_record_small_outlast_a_search_for_orphans_and_expire_in_order() {
     play_seeds(1, 2, Config { part_bytes: 100_000, ..keeping(3000) }, async |stage| {
+        stage.sim.allow_more(seconds(4000));
         let mut txids = stage.write_versions(2, 200_000, 0).await;
         for count in 0..80 {
             let point = Point::TxId(txids[count]);
