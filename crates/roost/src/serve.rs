@@ -81,12 +81,12 @@ pub struct Args {
     /// leaves as much free as it takes]
     #[arg(long, env = "ROOST_DISK_MB", value_name = "N")]
     disk_mb: Option<u32>,
-    /// The bucket writes a second that the whole fleet may make
-    #[arg(long, env = "ROOST_BUCKET_WRITES_PER_S", value_name = "N", default_value_t = 3500.0, value_parser = rate)]
-    bucket_writes_per_s: f64,
-    /// The bucket reads a second that the whole fleet may make
-    #[arg(long, env = "ROOST_BUCKET_READS_PER_S", value_name = "N", default_value_t = 5500.0, value_parser = rate)]
-    bucket_reads_per_s: f64,
+    /// The bucket writes a second that the whole fleet may make [default: 3500, or 1000 on gs://]
+    #[arg(long, env = "ROOST_BUCKET_WRITES_PER_S", value_name = "N", value_parser = rate)]
+    bucket_writes_per_s: Option<f64>,
+    /// The bucket reads a second that the whole fleet may make [default: 5500, or 5000 on gs://]
+    #[arg(long, env = "ROOST_BUCKET_READS_PER_S", value_name = "N", value_parser = rate)]
+    bucket_reads_per_s: Option<f64>,
     /// The p99 to aim for in commits, such as 250ms. The log makes the fewest writes that meet it
     /// [default: up to 50 writes a second, and more on a low-latency bucket]
     #[arg(long, env = "ROOST_COMMIT_TARGET", value_name = "TIME", value_parser = commit_target)]
@@ -283,14 +283,15 @@ impl Args {
     fn config(&self, peer_address: SocketAddr) -> Result<Config> {
         let address = self.advertise.clone().unwrap_or_else(|| peer_address.to_string());
         let name = self.name.clone().unwrap_or_else(|| address.clone());
+        let (writes_per_s, reads_per_s) = self.place.bucket.first_limits();
         let mut config = Config {
             zone: self.zone.clone(),
             format: self.test_format,
             retain: roost_node::Retention(self.retain),
             lease: self.lease,
             commit_target: self.commit_target,
-            bucket_writes_per_s: self.bucket_writes_per_s,
-            bucket_reads_per_s: self.bucket_reads_per_s,
+            bucket_writes_per_s: self.bucket_writes_per_s.unwrap_or(writes_per_s),
+            bucket_reads_per_s: self.bucket_reads_per_s.unwrap_or(reads_per_s),
             rebalance: self.rebalance,
             threads: self.threads().get(),
             ..Config::new(name, address)

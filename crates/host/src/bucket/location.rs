@@ -28,6 +28,14 @@ pub struct Location {
 pub struct BadLocation;
 
 impl Location {
+    /// The writes and the reads a second that its cloud gives a bucket which has had no traffic yet.
+    pub fn first_limits(&self) -> (f64, f64) {
+        match self.cloud {
+            Cloud::Google => (1000.0, 5000.0),
+            Cloud::Amazon | Cloud::Azure => (3500.0, 5500.0),
+        }
+    }
+
     /// Whether one of the two lies within the other, or they are the same.
     pub fn overlaps(&self, other: &Self) -> bool {
         (self.cloud, &self.bucket) == (other.cloud, &other.bucket)

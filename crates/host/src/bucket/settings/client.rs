@@ -34,7 +34,7 @@ enum Signer {
 /// A reply about an object, and how it was come by.
 pub(super) struct Reply {
     pub headers: HeaderMap,
-    bucket_url: String,
+    pub bucket_url: String,
     was_signed: bool,
     http: HttpClient,
 }

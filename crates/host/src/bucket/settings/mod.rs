@@ -39,6 +39,7 @@ pub struct Survey {
     location: Location,
     settings: Settings,
     samples: Vec<Sample>,
+    consistency: Option<Finding>,
 }
 
 /// An object to look at.
@@ -63,7 +64,14 @@ impl Survey {
             Cloud::Amazon | Cloud::Google => s3_settings(&client, &reply, attempts).await,
             Cloud::Azure => azure_settings(&client, &reply, &sample).await,
         };
-        Ok(Self { client, location: location.clone(), settings, samples: vec![sample] })
+        let consistency = review::consistency(&reply.bucket_url);
+        Ok(Self {
+            client,
+            location: location.clone(),
+            settings,
+            samples: vec![sample],
+            consistency,
+        })
     }
 
     /// Whether the lifecycle rules could not be read, though they might show in replies about objects.
@@ -81,7 +89,8 @@ impl Survey {
 
     /// Every key that the fleet depends on begins with one of `roots`.
     pub fn review(&self, roots: &[&str]) -> Review {
-        Review::of(&self.settings, &self.samples, &self.location.prefix, roots)
+        let review = Review::of(&self.settings, &self.samples, &self.location.prefix, roots);
+        Review { consistency: self.consistency.clone(), ..review }
     }
 }
 
