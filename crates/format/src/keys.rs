@@ -1,5 +1,8 @@
 //! Where each object lives, relative to the fleet's prefix.
 
+mod layout;
+
+pub use self::layout::{Layout, Place, Shard};
 use crate::{Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, SearchId, TermId};
 
 pub const FLEET: &str = "fleet";
@@ -110,17 +113,21 @@ pub fn term_of_log_object(key: &str) -> Option<TermId> {
     term_id(rest.split_once('/')?.0)
 }
 
+fn hash_of(name: &DatabaseName) -> u64 {
+    name.spread() >> 48
+}
+
 pub fn database(name: &DatabaseName) -> String {
-    format!("{DATABASES}{:04x}/{name}", name.spread() >> 48)
+    format!("{DATABASES}{:04x}/{name}", hash_of(name))
 }
 
 /// An empty marker, which says that the database has had a record.
 pub fn creation_marker(name: &DatabaseName) -> String {
-    format!("{CREATION_MARKERS}{:04x}/{name}", name.spread() >> 48)
+    format!("{CREATION_MARKERS}{:04x}/{name}", hash_of(name))
 }
 
 pub fn jumps(name: &DatabaseName) -> String {
-    format!("{JUMPS}{:04x}/{name}/", name.spread() >> 48)
+    format!("{JUMPS}{:04x}/{name}/", hash_of(name))
 }
 
 /// An empty marker, which says that the database's epoch has jumped to this one.
@@ -135,7 +142,7 @@ pub fn name_of(key: &str) -> Option<DatabaseName> {
 }
 
 pub fn layers(name: &DatabaseName) -> String {
-    format!("layers/{:04x}/{name}/", name.spread() >> 48)
+    format!("layers/{:04x}/{name}/", hash_of(name))
 }
 
 pub fn database_of_layer(key: &str) -> Option<DatabaseName> {

@@ -45,3 +45,15 @@ async fn a_batch_of_deletes_that_is_throttled_half_way_has_failed() {
     let deleted = client(&server, "s3://roost").delete(LANE, keys).await;
     assert!(matches!(deleted, Err(BucketError::Throttled)), "{deleted:?}");
 }
+
+#[tokio::test]
+async fn a_key_that_is_written_too_often_is_refused_alone_and_the_probe_still_passes() {
+    let config = BucketConfig { key_writes_per_s: Some(1.0), ..BucketConfig::inject_nothing() };
+    let (server, _data) = store(config).await;
+    let bucket = client(&server, "s3://roost");
+    let puts =
+        join_all((0..20).map(|_| bucket.put(LANE, "hot", Bytes::new(), Condition::Absent))).await;
+    assert!(puts.iter().any(|put| matches!(put, Put::TryAgain(BucketError::KeyThrottled))));
+    assert!(!puts.iter().any(|put| matches!(put, Put::TryAgain(BucketError::Throttled))));
+    roost_host::probe(std::sync::Arc::new(bucket)).await.unwrap();
+}

@@ -121,6 +121,31 @@ async fn every_reply_to_a_write_has_one_outcome_after_one_attempt() {
 }
 
 #[tokio::test]
+async fn a_limit_on_one_key_is_told_from_one_on_the_bucket() {
+    for (code, message, is_the_keys) in [
+        ("SlowDown", "The object exceeded the rate limit for object mutation operations", true),
+        ("ServiceUnavailable", "Reduce your concurrent request rate for the same object.", true),
+        ("SlowDown", "Please reduce your request rate.", false),
+    ] {
+        let body = format!("<Error><Code>{code}</Code><Message>{message}</Message></Error>");
+        match put(&always("s3://b", 429, &body).await, Condition::Absent).await {
+            Put::TryAgain(BucketError::KeyThrottled) if is_the_keys => {}
+            Put::TryAgain(BucketError::Throttled) if !is_the_keys => {}
+            other => panic!("{message}: {other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_runs_out_of_time_is_overloaded_and_may_have_made_the_write() {
+    for cloud in CLOUDS {
+        let (bucket, _) = canned(cloud, Some(500), "OperationTimedOut").await;
+        let put = put(&bucket, Condition::Absent).await;
+        assert!(matches!(put, Put::Unknown(BucketError::Throttled)), "{cloud}: {put:?}");
+    }
+}
+
+#[tokio::test]
 async fn each_cloud_gets_back_the_version_that_it_compares() {
     let expected = ["if-match: \"tag\"", "x-goog-if-generation-match: 42", "if-match: \"tag\""];
     for (cloud, header) in CLOUDS.into_iter().zip(expected) {

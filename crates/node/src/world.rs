@@ -155,6 +155,11 @@ pub trait Bucket: Send + Sync {
         Box::pin(async { Err(BucketError::Failed("the bucket cannot copy".into())) })
     }
 
+    /// Whether the store counts a listing against its limit on reads. Most count it as a write.
+    fn counts_listings_as_reads(&self) -> bool {
+        false
+    }
+
     /// For a while, gives each read a URL that no cache can have seen, if the store allows that.
     fn bypass_caches(&self) {}
 
@@ -285,6 +290,9 @@ pub enum Put {
 pub enum BucketError {
     #[error("the bucket asks us to slow down")]
     Throttled,
+    /// It says nothing of any other key.
+    #[error("the bucket asks us to write this key less often")]
+    KeyThrottled,
     /// The node's own verdict. A [`Bucket`] need not give it.
     #[error("no answer in time")]
     TimedOut,

@@ -185,6 +185,10 @@ impl Bucket for CloudBucket {
         })
     }
 
+    fn counts_listings_as_reads(&self) -> bool {
+        self.location.cloud == Cloud::Google
+    }
+
     fn bypass_caches(&self) {
         self.cache_busting.begin();
     }

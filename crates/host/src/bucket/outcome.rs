@@ -49,7 +49,10 @@ pub enum Verdict {
     PastTheEnd,
     /// The store itself turned the request away because of its rate.
     SlowDown,
-    /// A 429 or 503 that may be a proxy's, given after it had passed the request on.
+    /// The same, because of the rate of writes to this one key.
+    KeyIsBusy,
+    /// A sign of overload that leaves the request in doubt: Azure's own time limit, or a 429 or 503 that
+    /// may be a proxy's, given after it had passed the request on.
     Unavailable,
     /// Never sent, or rejected by the store for some other reason.
     NotApplied,
@@ -78,8 +81,11 @@ impl Verdict {
             // Azure's answer to a second create. Any other 409 is a race that decided nothing.
             (409, Some("BlobAlreadyExists")) => Self::ConditionFailed,
             (416, _) if request == Request::Read => Self::PastTheEnd,
+            (429, Some(_)) if request != Request::List && blames_the_key(reply.body) => {
+                Self::KeyIsBusy
+            }
             (429, Some(_)) | (503, Some("SlowDown" | "ServerBusy")) => Self::SlowDown,
-            (429 | 503, _) => Self::Unavailable,
+            (429 | 503, _) | (500, Some("OperationTimedOut")) => Self::Unavailable,
             (400 | 401 | 403 | 404 | 409, Some(_)) => Self::NotApplied,
             _ => Self::InDoubt,
         }
@@ -90,7 +96,7 @@ impl Verdict {
         match (self, when) {
             // Stores disagree on whether swapping a missing object is a 404 or a 412.
             (Self::ConditionFailed, _) | (Self::NoSuchKey, Condition::Matches(_)) => Put::Lost,
-            (Self::SlowDown | Self::NotApplied | Self::NoSuchKey, _) => {
+            (Self::SlowDown | Self::KeyIsBusy | Self::NotApplied | Self::NoSuchKey, _) => {
                 Put::TryAgain(self.failure(reason))
             }
             _ => Put::Unknown(self.failure(reason)),
@@ -101,6 +107,7 @@ impl Verdict {
     pub fn failure(self, reason: String) -> BucketError {
         match self {
             Self::SlowDown | Self::Unavailable => BucketError::Throttled,
+            Self::KeyIsBusy => BucketError::KeyThrottled,
             _ => BucketError::Failed(reason),
         }
     }
@@ -134,6 +141,15 @@ fn is_whole_listing(text: &str) -> bool {
     let goes_on = element(text, "NextContinuationToken").is_some_and(|token| !token.is_empty());
     (text.ends_with("</ListBucketResult>") && (is_last || goes_on))
         || text.ends_with("</EnumerationResults>")
+}
+
+/// Google gives one status and code for its limit on a key and for that on the bucket, so only the words
+/// tell them apart. They decide how we wait, and never what happened. A database's name has no spaces.
+fn blames_the_key(body: &[u8]) -> bool {
+    let message = str::from_utf8(body).ok().and_then(|text| element(text, "Message"));
+    message.is_some_and(|it| {
+        ["The object ", "same object", "This key "].iter().any(|s| it.contains(s))
+    })
 }
 
 /// Only the code counts. The rest quotes the key, and so whatever a client named its database.

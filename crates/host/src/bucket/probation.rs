@@ -84,6 +84,10 @@ impl Bucket for OnProbation {
         self.once_passed(self.bucket.copy(runtime, from, version, to))
     }
 
+    fn counts_listings_as_reads(&self) -> bool {
+        self.bucket.counts_listings_as_reads()
+    }
+
     fn bypass_caches(&self) {
         self.bucket.bypass_caches();
     }

@@ -20,6 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// A key that is written too often is free again within a second.
+const BUSY_KEY_PAUSE: Duration = Duration::from_millis(150);
 /// Fewer failures than this are everyday, and not worth a warning.
 const QUIET_FAILURES: u32 = 3;
 /// One reply may be garbled, or a stale "no such key".
@@ -63,7 +65,9 @@ pub async fn race(
 ) -> Result<Version, ProbeError> {
     let goal = if when == Condition::Absent { "create one key" } else { "swap one version" };
     let entries: Vec<Bytes> = (0..racers).map(|racer| format!("{goal} {racer}").into()).collect();
-    let racers = entries.iter().map(|entry| try_write(bucket, key, entry, &when));
+    // A store that allows one write a second to a key would take that long for each racer. Two are a race.
+    let racers = (entries.iter().enumerate())
+        .map(|(racer, entry)| write_unless_busy(bucket, key, entry, &when, racer >= 2));
     let mut winners = try_join_all(racers).await?.into_iter().flatten();
     match (winners.next(), winners.next()) {
         (Some(version), None) => Ok(version),
@@ -89,10 +93,22 @@ pub async fn try_write(
     bytes: &Bytes,
     when: &Condition,
 ) -> Result<Option<Version>, ProbeError> {
+    write_unless_busy(bucket, key, bytes, when, false).await
+}
+
+/// The same. One that `may_drop_out` has also lost if the store says that the key is written too often.
+async fn write_unless_busy(
+    bucket: &dyn Bucket,
+    key: &str,
+    bytes: &Bytes,
+    when: &Condition,
+    may_drop_out: bool,
+) -> Result<Option<Version>, ProbeError> {
     let attempt = || async {
         match bucket.put(Runtime::Log, key, bytes.clone(), when.clone()).await {
             Put::Won(version) => Ok(Some(version)),
             Put::Lost => Ok(None),
+            Put::TryAgain(BucketError::KeyThrottled) if may_drop_out => Ok(None),
             Put::TryAgain(error) | Put::Unknown(error) => Err(error),
         }
     };
@@ -121,6 +137,11 @@ where
         };
         if patience.is_zero() {
             return Err(ProbeError::Unusable(error));
+        }
+        if matches!(error, BucketError::KeyThrottled) {
+            pause = BUSY_KEY_PAUSE;
+            sleep(pause).await;
+            continue;
         }
         failures += 1;
         if failures == QUIET_FAILURES {

@@ -138,6 +138,7 @@ pub(super) fn verdict(request: Request, error: &object_store::Error) -> Verdict 
             Verdict::NoSuchKey
         }
         (None, _) if error.to_string().contains("(code: SlowDown)") => Verdict::SlowDown,
+        (None, _) if error.to_string().contains("(code: TooManyRequests)") => Verdict::KeyIsBusy,
         // Azurite answers a range that starts at the very end with no bytes, and not with a 416.
         (None, _) if error.to_string().contains("Wanted range starting at") => Verdict::PastTheEnd,
         _ => Verdict::InDoubt,

@@ -39,6 +39,7 @@ mod parts;
 mod passing;
 mod progress;
 mod quarantine;
+mod ranges;
 mod rebalancing;
 mod repeats;
 mod ring;

@@ -119,8 +119,8 @@ impl Store {
             Some(parcel).filter(|it| it.hash() == it.checksum)?;
         let when = replaces.map_or(Condition::Absent, Condition::Matches);
         let why = Purpose::Background(&self.own_account);
-        let cost = Cost::new(Trip::For(why, Verb::Put), 1, bytes.len() as u64);
-        self.writes.take(why.priority(), self.payer(why), 1).await;
+        let cost = Cost::new(Trip::For(why, Verb::Put), self.place(&key), 1, bytes.len() as u64);
+        self.writes.take(cost.place, why.priority(), self.payer(why), 1).await;
         let (permit, progress) = (self.permit(why, cost.bytes).await, Progress::default());
         let write = self.write_once(why.runtime(), &key, &bytes, &when, progress.clone());
         match self.attempt(permit, cost, &progress, write).await.ok()? {

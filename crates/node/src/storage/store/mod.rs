@@ -19,9 +19,10 @@ use futures::future::select;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::Label;
+use roost_format::keys::{self, Layout, Place};
 use roost_format::{Damage, is_intact};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::bucket::{LinkState, Priority, Rate};
+use roost_protocol::scheduler::bucket::{Budget, LinkState, Priority};
 use roost_protocol::scheduler::tuning::bucket::{
     DELETE_BATCH_S, LEAST_DELETE_BATCH, MOST_IN_FLIGHT,
 };
@@ -94,10 +95,13 @@ impl Store {
         Self {
             bucket,
             writes: RateQueue::new(
-                Rate::of_writes(config.bucket_writes_per_s, tasks.now()),
+                Budget::of_writes(config.bucket_writes_per_s, tasks.now()),
                 tasks.clone(),
             ),
-            reads: RateQueue::new(Rate::new(config.bucket_reads_per_s, tasks.now()), tasks.clone()),
+            reads: RateQueue::new(
+                Budget::of_reads(config.bucket_reads_per_s, tasks.now()),
+                tasks.clone(),
+            ),
             tasks,
             metrics,
             in_flight: Arc::default(),
@@ -163,16 +167,18 @@ impl Store {
         self.writes.rate.lock().charge(account, writes as u64);
     }
 
-    /// Waits as a write of `bytes` would. It is for work that must not begin, or cannot be given up,
-    /// until its write may be sent.
+    /// Waits as a write of `bytes` to the database's record would. It is for work that must not begin, or
+    /// cannot be given up, until its write may be sent.
     pub async fn turn(&self, why: Purpose<'_>, bytes: u64) -> Turn {
         self.turn_as(why, why, bytes).await
     }
 
     /// The same, for work that waits for its token as if it were for the purpose `token`.
     pub async fn turn_as(&self, token: Purpose<'_>, why: Purpose<'_>, bytes: u64) -> Turn {
-        self.writes.take(token.priority(), self.payer(token), 1).await;
-        let mut turn = Turn { writes: self.writes.clone(), permit: None };
+        let payer = self.payer(token);
+        let place = self.place(&keys::database(&payer.database));
+        self.writes.take(place, token.priority(), payer, 1).await;
+        let mut turn = Turn { writes: self.writes.clone(), place, permit: None };
         turn.permit = Some(self.permit(why, bytes).await);
         turn
     }
@@ -188,7 +194,7 @@ impl Store {
         range: Option<Range<u64>>,
     ) -> Option<Object> {
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
-        let cost = Cost::new(Trip::For(why, Verb::Get), 1, bytes);
+        let cost = Cost::new(Trip::For(why, Verb::Get), self.place(key), 1, bytes);
         let send = |progress| self.bucket.download(why.runtime(), key, range.clone(), progress);
         let found = self.persist(why, key, cost, send).await;
         found.inspect(|found| _ = self.some_version.get_or_init(|| found.version.clone()))
@@ -218,7 +224,7 @@ impl Store {
         after: Option<&str>,
         limit: usize,
     ) -> Vec<Listed> {
-        let cost = Cost::new(Trip::For(why, Verb::List), 1, 0);
+        let cost = Cost::new(Trip::For(why, Verb::List), self.place(prefix), 1, 0);
         let send = |_| self.bucket.list_objects(why.runtime(), prefix, after, limit);
         self.persist(why, prefix, cost, send).await
     }
@@ -244,7 +250,12 @@ impl Store {
             let most =
                 ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(LEAST_DELETE_BATCH, 1000);
             let batch = keys.split_off(..most.min(keys.len())).expect("within the slice");
-            let cost = Cost::new(Trip::For(why, Verb::Delete), batch.len() as u64, 0);
+            let cost = Cost::new(
+                Trip::For(why, Verb::Delete),
+                self.place(&batch[0]),
+                batch.len() as u64,
+                0,
+            );
             self.persist(why, &batch[0], cost, |_| {
                 self.bucket.delete(why.runtime(), batch.to_vec())
             })
@@ -268,7 +279,7 @@ impl Store {
         version: &Version,
         to: &str,
     ) -> Option<bool> {
-        self.writes.take(why.priority(), self.payer(why), 1).await;
+        self.writes.take(self.place(to), why.priority(), self.payer(why), 1).await;
         let copied =
             self.tasks.within(COPY_TIME, self.bucket.copy(why.runtime(), from, version, to));
         copied.await?.inspect_err(|error| tracing::debug!(%error, from, "a copy failed")).ok()
@@ -298,7 +309,7 @@ impl Store {
         bytes: Bytes,
         when: Condition,
     ) -> (Written, bool) {
-        let cost = Cost::new(Trip::For(why, Verb::Put), 1, bytes.len() as u64);
+        let cost = Cost::new(Trip::For(why, Verb::Put), self.place(key), 1, bytes.len() as u64);
         let copies = AtomicUsize::new(0);
         let send = |progress| {
             copies.fetch_add(1, Ordering::Relaxed);
@@ -323,8 +334,8 @@ impl Store {
 
     /// One attempt at a slot of our own log, where later segments make up for a failure.
     pub async fn write_segment(&self, key: &str, bytes: Bytes, when: Condition) -> Option<Written> {
-        let cost = Cost::new(Trip::Segment, 1, bytes.len() as u64);
-        self.writes.rate.lock().take_for_log(self.tasks.now());
+        let cost = Cost::new(Trip::Segment, self.place(key), 1, bytes.len() as u64);
+        self.writes.rate.lock().take_for_log(cost.place, self.tasks.now());
         let permit = self.permit(Purpose::Lease, cost.bytes).await;
         let progress = Progress::default();
         let write = self.write_once(Runtime::Log, key, &bytes, &when, progress.clone());
@@ -357,8 +368,14 @@ impl Store {
         }
     }
 
+    fn place(&self, key: &str) -> Place {
+        Layout::KindFirst.place(key)
+    }
+
     fn rate_of(&self, cost: Cost<'_>) -> &Arc<RateQueue> {
-        if cost.is_read() { &self.reads } else { &self.writes }
+        let is_a_read =
+            cost.is_read() || cost.verb() == Verb::List && self.bucket.counts_listings_as_reads();
+        if is_a_read { &self.reads } else { &self.writes }
     }
 
     fn payer<'a>(&'a self, why: Purpose<'a>) -> &'a Account {

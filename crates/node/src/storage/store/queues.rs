@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use roost_protocol::scheduler::bucket::{Link, Next, Priority, Rate};
+use roost_format::keys::Place;
+use roost_protocol::scheduler::bucket::{Budget, Link, Next, Priority};
 use roost_protocol::scheduler::{Account, Waiter};
 
 use crate::runtime::tasks::Tasks;
@@ -26,7 +27,7 @@ impl<T> Waiter for Ticket<T> {
 
 /// For the bucket's writes, or its reads.
 pub(crate) struct RateQueue {
-    pub(super) rate: Mutex<Rate<Ticket<()>>>,
+    pub(super) rate: Mutex<Budget<Ticket<()>>>,
     /// Whether a task is giving out tokens. It changes only under the rate's lock.
     is_served: AtomicBool,
     joined: tokio::sync::Notify,
@@ -34,7 +35,7 @@ pub(crate) struct RateQueue {
 }
 
 impl RateQueue {
-    pub(super) fn new(rate: Rate<Ticket<()>>, tasks: Tasks) -> Arc<Self> {
+    pub(super) fn new(rate: Budget<Ticket<()>>, tasks: Tasks) -> Arc<Self> {
         let rate = Mutex::new(rate);
         Arc::new(Self { rate, is_served: false.into(), joined: Default::default(), tasks })
     }
@@ -51,18 +52,30 @@ impl RateQueue {
         self.rate.lock().clients_waiting()
     }
 
-    pub(super) fn take_on_credit(&self, priority: Priority, requests: u64) {
-        self.rate.lock().take_on_credit(priority, requests, self.tasks.now());
+    pub(super) fn take_on_credit(&self, place: Place, priority: Priority, requests: u64) {
+        self.rate.lock().take_on_credit(place, priority, requests, self.tasks.now());
     }
 
-    pub(super) async fn take(self: &Arc<Self>, priority: Priority, payer: &Account, requests: u64) {
+    pub(super) fn handle_throttled(&self, place: Place) {
+        self.rate.lock().handle_throttled(place, self.tasks.now());
+        // Those who waited behind that range's requests may be free to go.
+        self.joined.notify_one();
+    }
+
+    pub(super) async fn take(
+        self: &Arc<Self>,
+        place: Place,
+        priority: Priority,
+        payer: &Account,
+        requests: u64,
+    ) {
         let called = {
             let mut rate = self.rate.lock();
-            if rate.try_take(priority, requests, self.tasks.now()) {
+            if rate.try_take(place, priority, requests, self.tasks.now()) {
                 return;
             }
             let (ticket, called) = oneshot::channel();
-            rate.push(priority, payer, requests, Ticket(ticket));
+            rate.push(place, priority, payer, requests, Ticket(ticket));
             if self.is_served.swap(true, Ordering::Relaxed) {
                 self.joined.notify_one();
             } else {
@@ -160,12 +173,13 @@ impl Drop for Permit {
 /// room until it is dropped. The work's own requests then wait no more, and pay as they go.
 pub(crate) struct Turn {
     pub(super) writes: Arc<RateQueue>,
+    pub(super) place: Place,
     pub(super) permit: Option<Permit>,
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.writes.rate.lock().give_back(1);
+        self.writes.rate.lock().give_back(self.place, 1);
         self.writes.joined.notify_one();
     }
 }

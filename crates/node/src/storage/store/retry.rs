@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::{FuturesUnordered, select};
 use roost_format::bundle::Label;
+use roost_format::keys::Place;
 use roost_protocol::health::{ROUND, Wait};
 use roost_protocol::scheduler::bucket::Priority;
 use roost_protocol::scheduler::tuning::bucket::MOST_IN_FLIGHT;
@@ -30,6 +31,8 @@ pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(30);
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A seal waits for the unluckiest of hundreds of reads, and all of a term's claims wait for that.
 const LONGEST_PAUSE_OF_FAILOVER_READS: Duration = Duration::from_millis(120);
+/// A key that is written too often is free again within a second, and pauses that doubled would overshoot that.
+const LONGEST_PAUSE_FOR_A_KEY: Duration = Duration::from_millis(150);
 /// When nobody is waiting, a slow request is given this much longer before it is sent again.
 const UNHURRIED: Duration = Duration::from_millis(1500);
 /// A request that makes no progress for this long is given up, and sent anew. A route that drops
@@ -52,6 +55,7 @@ const SENT_TWICE_PARTS: usize = 8;
 #[derive(Clone, Copy)]
 pub(super) struct Cost<'a> {
     pub trip: Trip<'a>,
+    pub place: Place,
     pub requests: u64,
     pub bytes: u64,
     /// How many earlier attempts have run out of time.
@@ -81,7 +85,7 @@ impl Store {
             self.metrics.by_account.count(account, |it| it.bucket_requests += cost.requests);
         }
         if !matches!(why, Purpose::Called(_)) {
-            rate.take(why.priority(), self.payer(why), cost.requests).await;
+            rate.take(cost.place, why.priority(), self.payer(why), cost.requests).await;
         }
         let send = |permit, cost| self.attempt(permit, cost, &progress, request(progress.clone()));
         let permit = self.permit(why, cost.bytes).await;
@@ -135,6 +139,10 @@ impl Store {
                     self.tasks.sleep_about(pause).await;
                     // Even those back off once they have been refused for seconds, or they keep the bucket full.
                     let backed_off = ((self.tasks.now() - since) / 16).min(LONGEST_PAUSE);
+                    let longest_pause = match error {
+                        Some(BucketError::KeyThrottled) => LONGEST_PAUSE_FOR_A_KEY,
+                        _ => longest_pause,
+                    };
                     pause = (pause * 2).min(longest_pause.max(backed_off));
                 }
                 None => {
@@ -153,7 +161,10 @@ impl Store {
                 // At the back of a queue that is seconds long, each refusal would add the whole wait
                 // again. It does wait for room, or requests that time out together would for ever.
                 let permit = self.permit(why, cost.bytes).await;
-                rate.take_on_credit(why.priority(), cost.requests);
+                // A request that only its key's limit refused has not used the token that it had.
+                if !matches!(error, Some(BucketError::KeyThrottled)) {
+                    rate.take_on_credit(cost.place, why.priority(), cost.requests);
+                }
                 copies.push(send(permit, cost));
             } else if copies.len() + probe.len() < most_copies
                 && !self.is_queued(cost, &progress, since)
@@ -187,7 +198,7 @@ impl Store {
         let is_the_logs = why.runtime() == Runtime::Log;
         let priority = if is_the_logs { why.priority() } else { Priority::Hedge };
         let permit = self.in_flight.try_enter(priority, cost.bytes)?;
-        self.rate_of(cost).take_on_credit(why.priority(), cost.requests);
+        self.rate_of(cost).take_on_credit(cost.place, why.priority(), cost.requests);
         Some(permit)
     }
 
@@ -273,13 +284,19 @@ impl Store {
             answer: Answer::Abandoned,
         };
         let result = self.unless_stalled(cost, progress, request).await?;
-        if cost.moves_a_seal() && matches!(result, Ok(_) | Err(BucketError::Throttled)) {
+        if cost.moves_a_seal()
+            && matches!(result, Ok(_) | Err(BucketError::Throttled | BucketError::KeyThrottled))
+        {
             self.seals.lock().handle_answer(self.tasks.now());
         }
         timing.answer = match &result {
-            Ok(_) => Answer::Answered,
+            Ok(_) => {
+                self.rate_of(cost).rate.lock().handle_answered(cost.place, self.tasks.now());
+                Answer::Answered
+            }
+            Err(BucketError::KeyThrottled) => Answer::Throttled,
             Err(BucketError::Throttled) => {
-                self.rate_of(cost).rate.lock().handle_throttled(self.tasks.now());
+                self.rate_of(cost).handle_throttled(cost.place);
                 Answer::Throttled
             }
             Err(error) => {
@@ -316,11 +333,11 @@ impl Drop for Timing<'_> {
 }
 
 impl<'a> Cost<'a> {
-    pub fn new(trip: Trip<'a>, requests: u64, bytes: u64) -> Self {
-        Self { trip, requests, bytes, timeouts: 0 }
+    pub fn new(trip: Trip<'a>, place: Place, requests: u64, bytes: u64) -> Self {
+        Self { trip, place, requests, bytes, timeouts: 0 }
     }
 
-    fn verb(&self) -> Verb {
+    pub fn verb(&self) -> Verb {
         match self.trip {
             Trip::For(_, verb) => verb,
             Trip::Segment => Verb::Put,

@@ -319,10 +319,11 @@ impl Store {
         // A read's range may be far larger than its object.
         let cost = Cost::new(
             Trip::For(Purpose::Lease, verb),
+            self.place(&trial.key),
             1,
             if trial.is_write { trial.bytes } else { 0 },
         );
-        self.rate_of(cost).take_on_credit(Priority::Vital, 1);
+        self.rate_of(cost).take_on_credit(cost.place, Priority::Vital, 1);
         let permit = self.permit(Purpose::Lease, cost.bytes).await;
         let began = self.tasks.now();
         let attempt = self.attempt(permit, cost, &progress, request);
@@ -331,7 +332,11 @@ impl Store {
         let is_in_time = |moved| self.tasks.now() - began <= limit.for_part(moved, trial.bytes);
         match answer {
             Some(Ok(moved)) if is_in_time(moved) => Attempt::Passed,
-            Some(Err(BucketError::Throttled)) if is_in_time(trial.bytes) => Attempt::Throttled,
+            Some(Err(BucketError::Throttled | BucketError::KeyThrottled))
+                if is_in_time(trial.bytes) =>
+            {
+                Attempt::Throttled
+            }
             _ => Attempt::Failed,
         }
     }

@@ -1,12 +1,15 @@
 //! A node's use of the bucket, which is three resources: writes a second, reads a second, and the
 //! link that carries their bytes.
 //!
-//! A request waits for a token of its [`Rate`], and then for room on the [`Link`]. Each has one queue
+//! A request waits for a token of the [`Rate`] that the [`Budget`] has for its key,
+//! and then for room on the [`Link`]. Each has one queue
 //! for every [`Priority`], and each queue is a [`FairQueue`].
 
+mod budget;
 mod link;
 mod rate;
 
+pub use self::budget::Budget;
 pub use self::link::{Link, LinkState};
 pub use self::rate::{Next, Rate};
 use super::{FairQueue, Waiter};

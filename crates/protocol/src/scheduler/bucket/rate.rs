@@ -23,6 +23,8 @@ pub struct Rate<T> {
     decreased: Option<Instant>,
     /// Until then the rate is taken to be near the bucket's limit, and grows only slowly.
     cautious_until: Instant,
+    /// Until then it takes no more than its share.
+    modest_until: Instant,
     /// Until then it saves up few tokens.
     frugal_until: Instant,
     /// Until then its claims may be those of a whole fleet's restart, which need all of the bucket's limit.
@@ -61,6 +63,7 @@ impl<T: Waiter> Rate<T> {
             decreased: None,
             cautious_until: now + CAUTIOUS_AFTER_START,
             frugal_until: now + CAUTIOUS_AFTER_START,
+            modest_until: now,
             restarting_until: now,
             failover_gap_s: 0.0,
             others_per_s: 0.0,
@@ -77,6 +80,40 @@ impl<T: Waiter> Rate<T> {
             restarting_until: now + RESTARTING_FOR,
             ..Self::new(fleet_per_s, now)
         }
+    }
+
+    /// Another with this fraction of its rate, and nobody waiting.
+    pub(super) fn part(&self, fraction: f64) -> Self {
+        Self {
+            scale: (self.scale * fraction).max(LEAST_SCALE),
+            tokens: self.tokens * fraction,
+            others_per_s: self.others_per_s * fraction,
+            modest_until: self.updated,
+            queues: Self::new(self.fleet_per_s, self.updated).queues,
+            ..*self
+        }
+    }
+
+    /// The sum of two [parts](Self::part). It borrows no more than either did.
+    pub(super) fn joined(self, other: Self) -> Self {
+        Self {
+            scale: (self.scale + other.scale).min(self.scale.max(other.scale).max(1.0)),
+            tokens: self.tokens + other.tokens,
+            others_per_s: self.others_per_s + other.others_per_s,
+            ..if self.decreased > other.decreased { self } else { other }
+        }
+    }
+
+    /// Empties the queues. Each waiter comes with its cost, in the order of their turns.
+    pub(super) fn take_waiters(&mut self) -> Vec<(Priority, Account, u64, T)> {
+        let mut taken = Vec::new();
+        for (priority, queue) in Priority::ALL.into_iter().zip(&mut self.queues) {
+            let mut waiters = std::mem::take(&mut queue.waiters);
+            while let Some(cost) = first_cost(&mut waiters) {
+                taken.extend(waiters.pop().map(|(account, it)| (priority, account, cost, it)));
+            }
+        }
+        taken
     }
 
     pub fn set_nodes(&mut self, nodes: usize) {
@@ -138,7 +175,8 @@ impl<T: Waiter> Rate<T> {
         }
     }
 
-    pub fn poll(&mut self, now: Instant) -> Next<T> {
+    /// A waiter that may go comes with its cost.
+    pub fn poll(&mut self, now: Instant) -> Next<(u64, T)> {
         self.advance(now);
         let costs = self.queues.each_mut().map(|queue| first_cost(&mut queue.waiters));
         let by_turn = self.waiting().map(|it| (self.time_to_turn(it), self.queue(it).pass, it));
@@ -149,7 +187,7 @@ impl<T: Waiter> Rate<T> {
                 self.take(priority, cost);
                 let queue = &mut self.queues[priority as usize];
                 queue.pass += cost as f64 / weight(priority).expect("it is waiting");
-                Next::Go(queue.waiters.pop().expect("it is waiting").1)
+                Next::Go((cost, queue.waiters.pop().expect("it is waiting").1))
             }
             Some((wait, ..)) => Next::Wait(wait),
         }
@@ -167,6 +205,15 @@ impl<T: Waiter> Rate<T> {
             self.cautious_until = self.cautious_until.max(now + THROTTLED_FOR);
             self.frugal_until = self.frugal_until.max(now + THROTTLED_FOR);
         }
+    }
+
+    /// For a 503 in another range, whose requests this rate pays for too. The token comes back, or a range
+    /// that refuses everything would use up the others'. Borrowing ends, since the limit may be the whole bucket's.
+    pub(super) fn handle_throttled_elsewhere(&mut self, now: Instant) {
+        self.modest_until = now + THROTTLED_FOR;
+        self.frugal_until = self.frugal_until.max(self.modest_until);
+        self.advance(now);
+        self.add_tokens(1.0);
     }
 
     pub fn is_throttled(&mut self, now: Instant) -> bool {
@@ -275,7 +322,8 @@ impl<T: Waiter> Rate<T> {
             - elapsed_s * FAILOVER_GAP_S / THROTTLED_FOR.as_secs_f64())
         .max(0.0);
         let wait_s = self.clients_waiting() as f64 / self.per_s();
-        let aim = if wait_s > 0.0 { MOST_SCALE.min(self.nodes as f64) } else { 1.0 };
+        let may_borrow = wait_s > 0.0 && now >= self.modest_until;
+        let aim = if may_borrow { MOST_SCALE.min(self.nodes as f64) } else { 1.0 };
         if self.scale >= 1.0 && now >= self.cautious_until {
             self.scale = aim;
         } else if !self.has_decreased_within(DECREASE_EVERY) {

@@ -43,6 +43,15 @@ pub const LEAST_SCALE: f64 = 0.02;
 pub const MOST_SCALE: f64 = 3.0;
 /// Several cycles of increase and decrease.
 pub const THROTTLED_FOR: Duration = Duration::from_secs(2);
+/// A key counts as throttled for this long after its last 503. The lowest rate has come back by then,
+/// and a log that has slowed down for a failover has met its next 503.
+pub const RANGE_REMEMBERED: Duration = Duration::from_secs(10);
+/// Well within that, so that a flood of 503s counts for nothing once its keys are forgotten.
+pub const ANSWERS_FADE_OVER: Duration = Duration::from_secs(3);
+/// Ranges are inferred anew this often, and at once for a 503 that lies in none.
+pub const REGROUP_EVERY: Duration = DECREASE_EVERY;
+/// Two throttled keys are in different ranges once what has passed between them is less likely than this.
+pub const SPLIT_BY_LUCK: f64 = 0.001;
 /// A process that has just started may be one of a whole fleet, whose first burst would have the
 /// sealers' reads refused.
 pub const CAUTIOUS_AFTER_START: Duration = Duration::from_secs(5);

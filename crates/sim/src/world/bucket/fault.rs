@@ -29,6 +29,10 @@ pub enum BucketFault {
     Throttle,
     /// Half of all requests do, as while a failover's claims run into the bucket's limit.
     Limited,
+    /// Every request under this prefix does, as if it were a range of keys that someone else has filled.
+    ThrottleUnder(&'static str),
+    /// Every write under this prefix gets a 429 for its key.
+    BusyKeys(&'static str),
     Slow,
     /// Requests get steadily slower for the time `over`, and from then on take `by` longer.
     SlowRoute {

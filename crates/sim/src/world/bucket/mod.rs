@@ -406,7 +406,15 @@ impl Shared {
         if verb == Verb::Get && self.has_fault(from, denies) {
             return Err(Mishap::Store(404, "NoSuchKey"));
         }
+        let is_busy =
+            |fault| matches!(fault, BucketFault::BusyKeys(at) if layout::selects(at, key));
+        if verb == Verb::Put && self.has_fault(from, is_busy) {
+            return Err(Mishap::BusyKey);
+        }
+        let is_full =
+            |fault| matches!(fault, BucketFault::ThrottleUnder(at) if layout::selects(at, key));
         let throttled = match () {
+            () if self.has_fault(from, is_full) => 1.0,
             () if suffers(BucketFault::Throttle) => 0.8,
             () if suffers(BucketFault::Limited) => 0.5,
             () => climate.refusals / 4.0,

@@ -25,9 +25,13 @@ pub(super) enum Mishap {
     Broken,
     /// With a status and one of S3's codes.
     Store(u16, &'static str),
+    /// The store says that the key is written too often.
+    BusyKey,
     Stranger(Origin, u16),
 }
 
+const BUSY_KEY: &str =
+    "<Error><Code>SlowDown</Code><Message>The object is written too often.</Message></Error>";
 const IN_A_LABEL: usize = 3;
 const STRANGERS_PAGE: &str = "<html><body><h1>This route is not available</h1></body></html>";
 
@@ -51,6 +55,7 @@ impl Mishap {
             Self::Store(status, code) => {
                 (Origin::Endpoint, status, format!("<Error><Code>{code}</Code></Error>"))
             }
+            Self::BusyKey => (Origin::Endpoint, 429, BUSY_KEY.to_owned()),
             Self::Stranger(origin, status) => (origin, status, STRANGERS_PAGE.to_owned()),
         };
         Verdict::of(request, outcome::Reply { origin, status, body: body.as_bytes() })

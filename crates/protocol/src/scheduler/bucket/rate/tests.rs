@@ -20,7 +20,7 @@ fn enqueue(rate: &mut Rate<char>, priority: Priority, tenant: char, count: usize
 }
 
 fn let_go(rate: &mut Rate<char>, ms: u64) -> String {
-    let next = || if let Next::Go(waiter) = rate.poll(at(ms)) { Some(waiter) } else { None };
+    let next = || if let Next::Go((_, waiter)) = rate.poll(at(ms)) { Some(waiter) } else { None };
     std::iter::from_fn(next).collect()
 }
 
