@@ -98,7 +98,9 @@ mod tests {
             if self.has_failed.load(Relaxed) {
                 return pending().boxed();
             }
-            let bytes = FleetRecord { secret: [0; 32], format: Format::V2 }.encode();
+            let bytes =
+                FleetRecord { secret: [0; 32], format: Format::V2, layout: Default::default() }
+                    .encode();
             ready(Ok(Some(Object::undated(bytes, version())))).boxed()
         }
 

@@ -165,6 +165,9 @@ pub struct FleetRecord {
     /// Its envelope bears this version, so other objects may too.
     #[serde(skip, default = "earliest")]
     pub format: Format,
+    /// Before format 4 it is not stored, and is the default.
+    #[serde(skip)]
+    pub layout: keys::Layout,
 }
 
 fn earliest() -> Format {
@@ -175,11 +178,19 @@ impl Stored for FleetRecord {
     const KIND: [u8; 4] = *b"flet";
 
     fn encode(&self) -> Bytes {
-        wrap(Self::KIND, self.format as u8, self)
+        let Self { secret, format, layout } = self;
+        if *format >= Format::V4 {
+            wrap(Self::KIND, *format as u8, &(secret, layout))
+        } else {
+            wrap(Self::KIND, *format as u8, secret)
+        }
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
         match Format::of(Self::KIND, bytes) {
+            Ok((format, body)) if format >= Format::V4 => {
+                parse(body).map(|(secret, layout)| Self { secret, format, layout })
+            }
             Ok((format, body)) => Ok(Self { format, ..parse(body)? }),
             Err(Damage::Misplaced) if Unfinished::decode(bytes).is_ok() => {
                 Err(Damage::HalfConverted)

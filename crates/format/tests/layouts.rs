@@ -153,8 +153,16 @@ fn specimens() -> Vec<(String, Bytes)> {
     let (pointer, mut overflow) = log_record().split(5);
     let (part, layer) = layer().parts().next().unwrap();
     vec![
-        (keys::FLEET.into(), FleetRecord { secret: [1; 32], format: Format::V2 }.encode()),
-        (keys::FLEET.into(), FleetRecord { secret: [1; 32], format: Format::V3 }.encode()),
+        (
+            keys::FLEET.into(),
+            FleetRecord { secret: [1; 32], format: Format::V2, layout: Default::default() }
+                .encode(),
+        ),
+        (
+            keys::FLEET.into(),
+            FleetRecord { secret: [1; 32], format: Format::V3, layout: Default::default() }
+                .encode(),
+        ),
         (keys::POLICY.into(), policy().encode()),
         (keys::OPERATOR_REPLIES.into(), operator_replies().encode()),
         (keys::PLACEMENT.into(), placement().encode()),

@@ -84,8 +84,9 @@ async fn seed_one(
     let seeded = Seeded { databases: 1, database_bytes: file.len() as u64 };
     let objects = roost_format::seed::objects_in(format()?, &names.of(id), &file, rand::random);
     drop(file);
+    let layout = roost_format::keys::Layout::of_a_new_fleet(format()?);
     for (key, bytes) in objects {
-        let path = key.as_str().into();
+        let path = layout.stored(&key).as_ref().into();
         store.put(&path, bytes.into()).await.with_context(|| format!("seeding {key}"))?;
     }
     Ok(seeded)

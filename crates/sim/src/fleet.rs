@@ -181,7 +181,11 @@ impl Fleet {
 
     /// Leaves the bucket as the first node of a build with that format would.
     pub fn create_in(&self, format: Format) {
-        let fleet = FleetRecord { secret: Secret::drawn(|| self.sim.dice().bits()).0, format };
+        let fleet = FleetRecord {
+            secret: Secret::drawn(|| self.sim.dice().bits()).0,
+            format,
+            layout: keys::Layout::of_a_new_fleet(format),
+        };
         let policy = PolicyRecord::default();
         self.bucket.preload(vec![
             (keys::POLICY.into(), policy.encode()),

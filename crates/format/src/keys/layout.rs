@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     CREATION_MARKERS, DATABASES, JUMPS, LAYERS, LOGS, OVERFLOWS, PACKS, ROOTS, TERMS, hash_of,
 };
-use crate::TermId;
+use crate::{Format, TermId};
 
 /// Their keys go on with the hash of a database's name, and then the name.
 const BY_NAME: [&str; 4] = [DATABASES, CREATION_MARKERS, JUMPS, LAYERS];
@@ -68,13 +68,33 @@ impl Shard {
         apart.min(Self::COUNT - apart)
     }
 
+    /// Whether it can have, under `root`, a database's name or a term's id with this `beginning`.
+    pub fn may_have(self, root: &str, beginning: &str) -> bool {
+        if BY_NAME.contains(&root) {
+            return beginning.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-".contains(&it));
+        }
+        let [first, last] = [0, u64::MAX].map(|bits| self.term(bits).to_string());
+        (first.starts_with(beginning) || first.as_str() <= beginning) && beginning <= last.as_str()
+    }
+
     /// The stored prefix of what this shard has under one of the [`ROOTS`].
     pub fn directory(self, root: &str) -> String {
         format!("{:02x}/{root}", self.0)
     }
 }
 
+impl From<Shard> for Place {
+    /// In the layout that has the hash first.
+    fn from(shard: Shard) -> Self {
+        Self(shard.0.into())
+    }
+}
+
 impl Layout {
+    pub fn of_a_new_fleet(format: Format) -> Self {
+        if format >= Format::V4 { Self::HashFirst } else { Self::KindFirst }
+    }
+
     /// Of a key, or of the prefix of one database's or term's keys.
     pub fn stored(self, key: &str) -> Cow<'_, str> {
         let parts = (self == Self::HashFirst).then(|| split(key).zip(Shard::of(key)));
@@ -101,6 +121,11 @@ impl Layout {
             Some(key) => (key.into(), Self::HashFirst),
             None => (stored.into(), Self::KindFirst),
         }
+    }
+
+    /// Whether the layouts differ in any key under `prefix`.
+    pub fn matters_under(prefix: &str) -> bool {
+        prefix.is_empty() || split(prefix).is_some()
     }
 
     /// Whether the keys under `prefix` are in every shard, so that no one listing has them all.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
+use roost_format::keys::{Layout, Shard};
 use roost_format::{
     Damage, FleetRecord, Format, Member, PolicyRecord, Stored, TermId, TermRecord, TermState, keys,
 };
@@ -24,6 +25,8 @@ use crate::world::{Condition, Runtime, Version};
 
 /// Changes are announced. The listing is for when an announcement was missed.
 const LIST_EVERY: Duration = Duration::from_secs(5);
+/// See [`draw_term`].
+const TERMS_DRAWN: usize = 4;
 /// No more records than this are read without first asking peers, which costs up to two more round trips.
 const READ_UNAIDED: usize = 32;
 /// Each takes a connection to the bucket, and a whole fleet may be starting.
@@ -155,7 +158,7 @@ impl Reserved {
     pub async fn new(cluster: &Cluster) -> Self {
         loop {
             let member = Member {
-                term: TermId(cluster.tasks.random()),
+                term: draw_term(cluster).await,
                 name: cluster.config.name.clone(),
                 address: cluster.config.address.clone(),
                 started_ms: cluster.tasks.wall_clock().as_millis() as u64,
@@ -177,6 +180,23 @@ impl Reserved {
     }
 }
 
+/// A store cuts its ranges by traffic, so logs that lay together would leave the ranges with uneven parts of
+/// the databases. Of a few ids, this takes the one whose shard is furthest from any member's. If it took the
+/// furthest of all shards, nodes that join at once would all take the same.
+async fn draw_term(cluster: &Cluster) -> TermId {
+    let draw = || TermId(cluster.tasks.random());
+    if cluster.store.layout().await == Layout::KindFirst {
+        return draw();
+    }
+    let members = cluster.store.list_page(Purpose::Lease, keys::MEMBERS, None).await;
+    let taken = Vec::from_iter(
+        members.iter().filter_map(|key| keys::term_of_member(key)).map(Shard::of_term),
+    );
+    let room = |&term: &TermId| taken.iter().map(|it| it.distance(Shard::of_term(term))).min();
+    let drawn = std::iter::repeat_with(draw).take(TERMS_DRAWN.min(taken.len() + 1));
+    drawn.max_by_key(room).expect("one is drawn")
+}
+
 /// Creates the fleet in `format` if there is none, and refuses one of a later format.
 pub(crate) async fn fleet_record(
     store: &Store,
@@ -189,24 +209,34 @@ pub(crate) async fn fleet_record(
             if fleet.format > format {
                 return Err(Damaged::at(keys::FLEET)(Damage::Newer(fleet.format as u8)));
             }
+            store.set_layout(fleet.layout);
             return Ok(fleet);
         }
         if must_exist {
             return Err(Damaged::at(keys::FLEET)(Damage::Missing));
         }
+        // Databases may have been seeded before any node ran.
+        let layout = match Layout::of_a_new_fleet(format) {
+            Layout::HashFirst
+                if store.has_databases_in(Layout::KindFirst).await
+                    || store.has_terms_in(Layout::KindFirst).await =>
+            {
+                Layout::KindFirst
+            }
+            layout => layout,
+        };
         // With a second secret, the members and this node would refuse each other's batons.
         // And a rule that expires old objects takes the members too, before the terms' records.
-        let list = |prefix| store.list_page(Purpose::Lease, prefix, None);
-        let (members, terms) = join(list(keys::MEMBERS), list(keys::TERMS)).await;
-        must_exist = members.iter().any(|key| keys::term_of_member(key).is_some())
-            || terms.iter().any(|key| keys::term_of(key).is_some());
+        let members = store.list_page(Purpose::Lease, keys::MEMBERS, None);
+        let (members, has_terms) = join(members, store.has_terms_in(layout)).await;
+        must_exist = members.iter().any(|key| keys::term_of_member(key).is_some()) || has_terms;
         if must_exist {
             continue;
         }
         // First, so that a fleet without one is known to have lost it.
         let no_rules = PolicyRecord::default().encode();
         store.write(Purpose::Lease, keys::POLICY, no_rules, Condition::Absent).await;
-        let fleet = FleetRecord { secret: tasks.random_bytes(), format };
+        let fleet = FleetRecord { secret: tasks.random_bytes(), format, layout };
         store.write(Purpose::Lease, keys::FLEET, fleet.encode(), Condition::Absent).await;
     }
 }

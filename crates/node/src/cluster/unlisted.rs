@@ -39,7 +39,10 @@ async fn find_under(
 ) -> Vec<TermId> {
     let (mut found, mut after) = (Vec::new(), prefix.clone());
     loop {
-        let mut page = cluster.store.list_page(why, keys::TERMS, Some(&after)).await;
+        let mut page = cluster
+            .store
+            .list_page_for(why, keys::TERMS, &prefix[keys::TERMS.len()..], Some(&after))
+            .await;
         page.retain(|key| key.starts_with(&prefix));
         let terms = page.iter().filter_map(|key| keys::term_of(key));
         let unlisted = terms.filter(|term| !listed.contains(term));

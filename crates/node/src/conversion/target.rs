@@ -37,7 +37,12 @@ impl Target {
         let unfinished = Unfinished { original: hash.finalize().into() }.encode();
         hash.update(b"finished");
         terms.readable().for_each(|term| _ = hash.update(&term.revision.to_le_bytes()));
-        let finished = FleetRecord { secret: hash.finalize().into(), format: Format::V3 }.encode();
+        let finished = FleetRecord {
+            secret: hash.finalize().into(),
+            format: Format::V3,
+            layout: keys::Layout::KindFirst,
+        }
+        .encode();
         let Conversion { host, target, requests_per_s, .. } = conversion;
         let inspector = Inspector::new(host.clone(), target.clone(), *requests_per_s);
         Self { inspector, unfinished, finished }

@@ -19,7 +19,6 @@ use roost_protocol::ownership::{accounts_for, is_orphan};
 use super::sweep::sweep;
 use crate::database::{Service, orphans, visits};
 use crate::runtime::purpose::Purpose;
-use crate::storage::store::PAGE_KEYS;
 use crate::timeline::deferred::FIRST_WAIT;
 
 const STEP: Duration = Duration::from_secs(10);
@@ -66,9 +65,9 @@ impl Walk {
     }
 
     async fn list(&mut self, service: &Service) {
-        let page =
-            service.store.list_page(Purpose::Cleanup, self.root, self.after.as_deref()).await;
-        self.after = page.last().filter(|_| page.len() >= PAGE_KEYS).cloned();
+        let (page, next) =
+            service.store.list_step(Purpose::Cleanup, self.root, self.after.as_deref()).await;
+        self.after = next;
         for key in page {
             let database = keys::database_of_layer(&key).map(Owner::Database);
             let Some(owner) = database.or_else(|| keys::term_of_log_object(&key).map(Owner::Term))

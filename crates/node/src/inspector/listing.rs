@@ -1,5 +1,5 @@
-//! The names of the databases. Keys begin with a hash, so they come in no useful order, and finding
-//! those with a prefix means going through them all.
+//! The names of the databases. Keys begin with a hash, so they come in no useful order. Finding those with a
+//! prefix takes a listing of each shard if the hash is first in the layout, and otherwise means going through them all.
 
 use std::time::Duration;
 
@@ -77,22 +77,24 @@ impl Inspector {
     /// Creation markers are listed too, since one may be all that is left of a record.
     pub async fn names(&self, after: Option<&DatabaseName>) -> Names {
         let (records, marks) = futures::future::join(
-            page(&self.store, keys::DATABASES, after.map(keys::database)),
-            page(&self.store, keys::CREATION_MARKERS, after.map(keys::creation_marker)),
+            page(&self.store, keys::DATABASES, "", after.map(keys::database)),
+            page(&self.store, keys::CREATION_MARKERS, "", after.map(keys::creation_marker)),
         )
         .await;
-        let end_of = |page: &Names| page.names.last().filter(|_| !page.is_last).map(keys::database);
+        let layout = self.store.layout().await;
+        let order = |name: &DatabaseName| layout.stored(&keys::database(name)).into_owned();
+        let end_of = |page: &Names| page.names.last().filter(|_| !page.is_last).map(order);
         let end = [&records, &marks].into_iter().filter_map(end_of).min();
         let mut names = [records.names, marks.names].concat();
-        names.sort_by_cached_key(keys::database);
+        names.sort_by_cached_key(order);
         names.dedup();
-        names.retain(|name| end.as_ref().is_none_or(|end| keys::database(name) <= *end));
+        names.retain(|name| end.as_ref().is_none_or(|end| order(name) <= *end));
         Names { names, is_last: end.is_none() }
     }
 
     /// Empty at the end.
     pub async fn terms(&self, after: Option<TermId>) -> Vec<TermId> {
-        parsed_page(&self.store, keys::TERMS, after.map(keys::term), keys::term_of).await.0
+        parsed_page(&self.store, keys::TERMS, "", after.map(keys::term), keys::term_of).await.0
     }
 }
 
@@ -171,7 +173,7 @@ async fn fill<F: Future<Output = Option<Entry>>>(
     };
     loop {
         let after = listing.next.as_ref().map(keys::database);
-        let Names { mut names, is_last } = page(store, keys::DATABASES, after).await;
+        let Names { mut names, is_last } = page(store, keys::DATABASES, &query.prefix, after).await;
         let end = names.last().filter(|_| !is_last).cloned();
         names.retain(|name| name.as_str().starts_with(&query.prefix) && !name.is_internal());
         let at_once = HEADS_AT_ONCE.min(query.limit);
@@ -192,8 +194,9 @@ async fn fill<F: Future<Output = Option<Entry>>>(
     }
 }
 
-async fn page(store: &Store, prefix: &str, after: Option<String>) -> Names {
-    let (names, is_last) = parsed_page(store, prefix, after, keys::name_of).await;
+/// It may also have names with another `beginning`.
+async fn page(store: &Store, prefix: &str, beginning: &str, after: Option<String>) -> Names {
+    let (names, is_last) = parsed_page(store, prefix, beginning, after, keys::name_of).await;
     Names { names, is_last }
 }
 
@@ -201,11 +204,12 @@ async fn page(store: &Store, prefix: &str, after: Option<String>) -> Names {
 async fn parsed_page<T>(
     store: &Store,
     prefix: &str,
+    beginning: &str,
     mut after: Option<String>,
     parse: fn(&str) -> Option<T>,
 ) -> (Vec<T>, bool) {
     loop {
-        let mut listed = store.list_page(WHY, prefix, after.as_deref()).await;
+        let mut listed = store.list_page_for(WHY, prefix, beginning, after.as_deref()).await;
         let ours: Vec<_> = listed.iter().filter_map(|key| parse(key)).collect();
         let is_last = listed.len() < PAGE_KEYS;
         if is_last || !ours.is_empty() {

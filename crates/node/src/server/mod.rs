@@ -87,7 +87,7 @@ impl Node {
             placement::read_stored(&store),
         )
         .await;
-        let FleetRecord { secret, format } = fleet?;
+        let FleetRecord { secret, format, .. } = fleet?;
         cluster.learn_format(format);
         if format < Format::RELEASED {
             tracing::warn!(

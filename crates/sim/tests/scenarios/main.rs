@@ -46,6 +46,7 @@ mod ring;
 mod salvage;
 mod scale;
 mod scans;
+mod shards;
 mod stage;
 mod stalls;
 mod successors;

@@ -3,6 +3,8 @@
 mod confirm;
 mod detour;
 mod layers;
+mod layout;
+mod listing;
 mod queues;
 mod race;
 mod retry;
@@ -19,7 +21,7 @@ use futures::future::select;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::Label;
-use roost_format::keys::{self, Layout, Place};
+use roost_format::keys;
 use roost_format::{Damage, is_intact};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::bucket::{Budget, LinkState, Priority};
@@ -32,6 +34,8 @@ pub(crate) use self::confirm::{Excerpt, Fingerprint, Witness};
 use self::detour::Detours;
 pub(crate) use self::detour::{Carrier, Parcel};
 pub(crate) use self::layers::LayerWritten;
+use self::layout::LaidOut;
+pub(crate) use self::listing::PAGE_KEYS;
 use self::queues::{LinkQueue, Permit, RateQueue, Turn};
 use self::race::Races;
 use self::retry::Cost;
@@ -43,15 +47,12 @@ use crate::runtime::metrics::{Metrics, Trip, Verb};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::world::{
-    Bucket, BucketError, Condition, Instant, Listed, Object, Progress, Put, Runtime, Version,
+    Bucket, BucketError, Condition, Instant, Object, Progress, Put, Runtime, Version,
 };
 
 /// A write is expected to land within this long of being sent, or never. One that is later may leave
 /// an object for a deferred search or the scrubber to find, and does no other harm.
 pub(crate) const LATE_WRITES: Duration = Duration::from_secs(360);
-
-/// What every store gives in one reply to a listing.
-pub(crate) const PAGE_KEYS: usize = 1000;
 
 const COPY_TIME: Duration = Duration::from_secs(5);
 const DAMAGE_LOGGED_EVERY: Duration = Duration::from_millis(100);
@@ -66,7 +67,7 @@ pub(crate) enum Written {
 
 /// Every operation is tried until it has an answer. A caller that cannot wait drops it.
 pub(crate) struct Store {
-    bucket: Arc<dyn Bucket>,
+    bucket: LaidOut,
     tasks: Tasks,
     pub writes: Arc<RateQueue>,
     pub reads: Arc<RateQueue>,
@@ -93,7 +94,7 @@ impl Store {
         config: &Config,
     ) -> Self {
         Self {
-            bucket,
+            bucket: LaidOut::new(bucket),
             writes: RateQueue::new(
                 Budget::of_writes(config.bucket_writes_per_s, tasks.now()),
                 tasks.clone(),
@@ -193,6 +194,7 @@ impl Store {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Option<Object> {
+        self.learn_layout_for(key).await;
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         let cost = Cost::new(Trip::For(why, Verb::Get), self.place(key), 1, bytes);
         let send = |progress| self.bucket.download(why.runtime(), key, range.clone(), progress);
@@ -212,40 +214,10 @@ impl Store {
         found.map(|object| object.bytes).ok_or_else(|| Damaged::at(key)(Damage::Missing))
     }
 
-    pub async fn list(&self, why: Purpose<'_>, prefix: &str, after: Option<&str>) -> Vec<String> {
-        Listed::keys(self.list_objects(why, prefix, after, usize::MAX).await)
-    }
-
-    /// The first `limit` objects, with their sizes, dates and versions; fewer only at the end.
-    pub async fn list_objects(
-        &self,
-        why: Purpose<'_>,
-        prefix: &str,
-        after: Option<&str>,
-        limit: usize,
-    ) -> Vec<Listed> {
-        let cost = Cost::new(Trip::For(why, Verb::List), self.place(prefix), 1, 0);
-        let send = |_| self.bucket.list_objects(why.runtime(), prefix, after, limit);
-        self.persist(why, prefix, cost, send).await
-    }
-
-    /// A second opinion on an object that a read did not find. Stores list by directory.
-    pub async fn is_listed(&self, why: Purpose<'_>, key: &str) -> bool {
-        let directory = key.rfind('/').map_or("", |slash| &key[..=slash]);
-        self.list(why, directory, None).await.iter().any(|listed| listed == key)
-    }
-
-    /// At most [`PAGE_KEYS`]; fewer only at the end.
-    pub async fn list_page(
-        &self,
-        why: Purpose<'_>,
-        prefix: &str,
-        after: Option<&str>,
-    ) -> Vec<String> {
-        Listed::keys(self.list_objects(why, prefix, after, PAGE_KEYS).await)
-    }
-
     pub async fn delete(&self, why: Purpose<'_>, mut keys: &[String]) {
+        for key in keys {
+            self.learn_layout_for(key).await;
+        }
         while !keys.is_empty() {
             let most =
                 ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(LEAST_DELETE_BATCH, 1000);
@@ -256,10 +228,7 @@ impl Store {
                 batch.len() as u64,
                 0,
             );
-            self.persist(why, &batch[0], cost, |_| {
-                self.bucket.delete(why.runtime(), batch.to_vec())
-            })
-            .await;
+            self.persist(why, &batch[0], cost, |_| self.bucket.delete(why.runtime(), batch)).await;
         }
     }
 
@@ -268,6 +237,7 @@ impl Store {
     /// The request may land late, or a proxy may send it again, when `from` holds something else. Only
     /// the condition makes that harmless. So the store must first refuse a copy of a wrong version.
     pub async fn copy(&self, why: Purpose<'_>, from: &str, version: &Version, to: &str) -> bool {
+        self.learn_layout_for(from).await;
         let heeds_versions = self.send_copy(why, from, &version.another(), to).await == Some(false);
         heeds_versions && self.send_copy(why, from, version, to).await != Some(false)
     }
@@ -309,6 +279,7 @@ impl Store {
         bytes: Bytes,
         when: Condition,
     ) -> (Written, bool) {
+        self.learn_layout_for(key).await;
         let cost = Cost::new(Trip::For(why, Verb::Put), self.place(key), 1, bytes.len() as u64);
         let copies = AtomicUsize::new(0);
         let send = |progress| {
@@ -368,13 +339,9 @@ impl Store {
         }
     }
 
-    fn place(&self, key: &str) -> Place {
-        Layout::KindFirst.place(key)
-    }
-
     fn rate_of(&self, cost: Cost<'_>) -> &Arc<RateQueue> {
-        let is_a_read =
-            cost.is_read() || cost.verb() == Verb::List && self.bucket.counts_listings_as_reads();
+        let is_a_read = cost.is_read()
+            || cost.verb() == Verb::List && self.bucket.raw.counts_listings_as_reads();
         if is_a_read { &self.reads } else { &self.writes }
     }
 

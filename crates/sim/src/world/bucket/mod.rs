@@ -7,13 +7,15 @@ mod port;
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_format::bundle::Label;
+use roost_format::keys::{self, Layout};
+use roost_format::{FleetRecord, Stored};
 use roost_layout as layout;
 use roost_node::world::{self, Condition, HangUp, Listed, Object, Progress, Version};
 
@@ -22,7 +24,7 @@ use self::links::{Direction, Limits, Links};
 use self::port::{Mishap, Port};
 use super::host::WALL_CLOCK_S;
 use super::{Faults, InForce, Machine};
-use crate::check::Audit;
+use crate::check::{Audit, require};
 use crate::sim::{Process, Sim};
 
 /// A transfer looks this often at whether its share has changed, and at whether its sender is there.
@@ -95,7 +97,10 @@ pub struct Bucket(Arc<Shared>);
 struct Shared {
     sim: Sim,
     audit: Audit,
+    /// By key, and not by stored key, so that faults, checks and stories need not know the layout.
     objects: Mutex<BTreeMap<String, Object>>,
+    /// As `fleet` first said. A request that is spelt in the other layout finds nothing.
+    layout: OnceLock<Layout>,
     climate: Mutex<Climate>,
     links: Links,
     faults: Faults<Injected>,
@@ -111,9 +116,9 @@ struct Injected {
 
 impl Bucket {
     pub(crate) fn new(sim: &Sim, audit: Audit, climate: Climate) -> Self {
-        let (objects, links, faults, recording) = Default::default();
+        let (objects, layout, links, faults, recording) = Default::default();
         let (sim, climate) = (sim.clone(), Mutex::new(climate));
-        Self(Arc::new(Shared { sim, audit, objects, climate, links, faults, recording }))
+        Self(Arc::new(Shared { sim, audit, objects, layout, climate, links, faults, recording }))
     }
 
     pub fn set_climate(&self, climate: Climate) {
@@ -149,6 +154,7 @@ impl Bucket {
     /// Adds objects that no node wrote.
     pub(crate) fn preload(&self, objects: Vec<(String, Bytes)>) {
         for (key, bytes) in objects {
+            self.0.note_layout(&key, &bytes);
             self.0.audit.handle_preload(&key, &bytes);
             self.0.objects.lock().insert(key, self.0.written_now(bytes));
         }
@@ -212,6 +218,49 @@ impl Shared {
         under.take(limit).map(|(key, object)| Listed::of(key, object)).collect()
     }
 
+    fn layout(&self) -> Layout {
+        self.layout.get().copied().unwrap_or_default()
+    }
+
+    fn note_layout(&self, key: &str, bytes: &[u8]) {
+        if key == keys::FLEET
+            && let Ok(fleet) = FleetRecord::decode(bytes)
+        {
+            let is_kept = *self.layout.get_or_init(|| fleet.layout) == fleet.layout;
+            self.sim.uphold(
+                "a fleet keeps its layout",
+                require(is_kept, || format!("{:?}", fleet.layout)),
+            );
+        }
+    }
+
+    /// One in the other layout is given a key that no fleet has, so that the audit refuses a write of it.
+    fn key_of(&self, stored: &str) -> String {
+        // A trial's key is an object's with a suffix.
+        let (object, suffix) = stored.split_at(stored.find('~').unwrap_or(stored.len()));
+        let key = Layout::key_of(object).0;
+        let is_right = self.layout().stored(&key) == object;
+        format!("{}{key}{suffix}", if is_right { "" } else { "misspelt/" })
+    }
+
+    /// The same for a listing's prefix. That of one shard is taken for its whole root.
+    fn prefix_of(&self, stored: &str) -> String {
+        let root = stored.get(3..).filter(|root| self.layout().scatters(root));
+        root.map_or_else(|| self.key_of(stored), str::to_owned)
+    }
+
+    fn list_stored(&self, prefix: &str, after: Option<&str>, limit: usize) -> Vec<Listed> {
+        if self.layout() == Layout::KindFirst {
+            return self.list(prefix, after, limit);
+        }
+        let mut all = self.list(&self.prefix_of(prefix), None, usize::MAX);
+        all.iter_mut().for_each(|it| it.key = Layout::HashFirst.stored(&it.key).into_owned());
+        all.retain(|it| it.key.starts_with(prefix) && Some(it.key.as_str()) > after);
+        all.sort_by(|a, b| a.key.cmp(&b.key));
+        all.truncate(limit);
+        all
+    }
+
     fn list_for(
         &self,
         from: Machine,
@@ -219,7 +268,7 @@ impl Shared {
         after: Option<&str>,
         limit: usize,
     ) -> Vec<Listed> {
-        let (mut keys, dice) = (self.list(prefix, after, limit), self.sim.dice());
+        let (mut keys, dice) = (self.list_stored(prefix, after, limit), self.sim.dice());
         if self.has_fault(from, |fault| fault == BucketFault::ShortListings) {
             self.sim.reach("bucket: a listing was short");
             match dice.pick(&[None, Some(0.1), Some(0.5), Some(1.0)]) {
@@ -262,6 +311,7 @@ impl Shared {
             });
         }
         self.sim.trace(new.version.0.as_bytes());
+        self.note_layout(&key, &new.bytes);
         self.audit.handle_write(from, &key, &new.bytes);
         objects.insert(key, new.clone());
         Ok(new.version)

@@ -114,6 +114,7 @@ impl world::Bucket for Port {
         range: Option<Range<u64>>,
         progress: Progress,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
+        let key = &self.bucket.key_of(key);
         let (from, wanted) = (self.machine, key.to_owned());
         let is_url_new = self.bypasses_caches.load(Ordering::Relaxed);
         let sent = self.send(Verb::Get, key, 0, progress, move |bucket| {
@@ -156,6 +157,7 @@ impl world::Bucket for Port {
     }
 
     fn put(&self, _: Runtime, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
+        let key = &self.bucket.key_of(key);
         let (from, target, condition) = (self.machine, key.to_owned(), when.clone());
         let sent = self.send(Verb::Put, key, bytes.len(), Progress::default(), move |bucket| {
             Ok((bucket.put(from, target, bytes, &condition)?, 0))
@@ -175,6 +177,7 @@ impl world::Bucket for Port {
         limit: usize,
     ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
         let (from, under, after) = (self.machine, prefix.to_owned(), after.map(str::to_owned));
+        let prefix = &self.bucket.prefix_of(prefix);
         let sent = self.send(Verb::List, prefix, 0, Progress::default(), move |bucket| {
             Ok((bucket.list_for(from, &under, after.as_deref(), limit), 0))
         });
@@ -192,7 +195,8 @@ impl world::Bucket for Port {
         version: &Version,
         key: &str,
     ) -> BoxFuture<'static, Result<bool, BucketError>> {
-        let (from, source, target) = (self.machine, source.to_owned(), key.to_owned());
+        let key = &self.bucket.key_of(key);
+        let (from, source, target) = (self.machine, self.bucket.key_of(source), key.to_owned());
         let version = version.clone();
         let copy = move |bucket: &Shared| {
             if bucket.has_fault(from, |it| it == BucketFault::CannotCopy) {
@@ -230,6 +234,7 @@ impl world::Bucket for Port {
     }
 
     fn delete(&self, _: Runtime, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
+        let keys = Vec::from_iter(keys.iter().map(|key| self.bucket.key_of(key)));
         let (from, first) = (self.machine, keys.first().cloned().unwrap_or_default());
         let sent = self.send(Verb::Delete, &first, 0, Progress::default(), move |bucket| {
             bucket.delete(from, &keys);
