@@ -1,15 +1,17 @@
 //! `roost list`. It holds one page of names at a time.
 
 use std::future::ready;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{Stream, TryStreamExt, stream};
+use indicatif::HumanBytes;
 use roost_format::{BadName, DatabaseName};
-use roost_node::{Inspector, Listing, ListingQuery};
+use roost_node::{Details, Inspector, Listing, ListingQuery};
 use serde_json::json;
 
 use crate::bucket::Direct;
 use crate::client::{Client, Connection};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::output::Output;
 
 const EXAMPLES: &str = "Names come in no useful order. It takes an admin token, and one read of the bucket for each name
@@ -38,6 +40,9 @@ pub struct Args {
     /// With the deleted ones, which saves the reads
     #[arg(long)]
     deleted: bool,
+    /// With each one's size, and a time that its last write was not after
+    #[arg(long, short)]
+    long: bool,
     #[command(flatten)]
     connection: Connection,
     #[command(flatten)]
@@ -47,7 +52,8 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let prefix = args.prefix.map(|prefix| prefix.to_string()).unwrap_or_default();
     let limit = args.limit.map_or(usize::MAX, |limit| limit as usize);
-    let query = ListingQuery { prefix, after: args.after, limit, deleted: args.deleted };
+    let query =
+        ListingQuery { prefix, after: args.after, limit, deleted: args.deleted, long: args.long };
     if let Some((place, pace)) = args.direct.chosen() {
         let list = async |inspector: &Inspector| {
             place.require_fleet(inspector).await?;
@@ -65,14 +71,35 @@ async fn print(
     page: impl AsyncFn(&ListingQuery) -> Result<Listing>,
     output: Output,
 ) -> Result<()> {
+    if query.long {
+        let show = |listing: Listing| {
+            let too_old = || Error::failed("this node is too old for --long; use --bucket");
+            let details = listing.details.ok_or_else(too_old)?;
+            details.iter().try_for_each(|details| output.show(details, || long_line(details)))
+        };
+        return pages(query, page, output).try_for_each(|listing| ready(show(listing))).await;
+    }
     let show = |name: DatabaseName| ready(output.show(&json!({"name": name}), || name.to_string()));
     names(query, page, output).try_for_each(show).await
 }
 
+fn long_line(Details { name, size_bytes, written_ms }: &Details) -> String {
+    let Some(size) = size_bytes.map(|bytes| HumanBytes(bytes).to_string()) else {
+        return format!("{:>11}  {:20}  {name}", "?", "unreadable");
+    };
+    let date = |ms| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(ms));
+    let written = written_ms.map_or("awake".into(), |ms| date(ms).to_string());
+    format!("{size:>11}  {written:20}  {name}")
+}
+
 pub async fn page(client: &Client, query: &ListingQuery) -> Result<Listing> {
-    let ListingQuery { prefix, after, limit, deleted } = query;
+    let ListingQuery { prefix, after, limit, deleted, long } = query;
     let after = after.as_ref().map_or("", DatabaseName::as_str);
-    client.get(&format!("db?prefix={prefix}&after={after}&limit={limit}&deleted={deleted}")).await
+    // A node of an earlier release refuses a parameter that it does not know.
+    let long = if *long { "&long=true" } else { "" };
+    client
+        .get(&format!("db?prefix={prefix}&after={after}&limit={limit}&deleted={deleted}{long}"))
+        .await
 }
 
 /// Up to the query's `limit`, which may be more than a page holds.
@@ -81,25 +108,31 @@ pub fn names(
     page: impl AsyncFn(&ListingQuery) -> Result<Listing>,
     output: Output,
 ) -> impl Stream<Item = Result<DatabaseName>> {
-    let pages = stream::try_unfold(
-        (query.limit, query, page),
-        move |(left, mut query, page)| async move {
-            if left == 0 {
-                return Result::Ok(None);
-            }
-            query.limit = left.min(ListingQuery::MAX_LIMIT);
-            let Listing { databases, in_doubt, next } = page(&query).await?;
-            for name in in_doubt {
-                output.note(format_args!(
+    let names_in = |listing: Listing| stream::iter(listing.databases.into_iter().map(Ok));
+    pages(query, page, output).map_ok(names_in).try_flatten()
+}
+
+fn pages(
+    query: ListingQuery,
+    page: impl AsyncFn(&ListingQuery) -> Result<Listing>,
+    output: Output,
+) -> impl Stream<Item = Result<Listing>> {
+    stream::try_unfold((query.limit, query, page), move |(left, mut query, page)| async move {
+        if left == 0 {
+            return Result::Ok(None);
+        }
+        query.limit = left.min(ListingQuery::MAX_LIMIT);
+        let listing = page(&query).await?;
+        let Listing { databases, in_doubt, next, .. } = &listing;
+        for name in in_doubt {
+            output.note(format_args!(
                 "A creation or deletion of {name} may still land. To settle it, list without --bucket."
             ));
-            }
-            let left = if next.is_some() { left.saturating_sub(databases.len()) } else { 0 };
-            query.after = next;
-            Ok(Some((stream::iter(databases.into_iter().map(Ok)), (left, query, page))))
-        },
-    );
-    pages.try_flatten()
+        }
+        let left = if next.is_some() { left.saturating_sub(databases.len()) } else { 0 };
+        query.after.clone_from(next);
+        Ok(Some((listing, (left, query, page))))
+    })
 }
 
 /// The start of a name, which may be empty.

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{Format, parse, wrap};
+use crate::envelope::{Format, parse, wrap, wrap_padded};
+use crate::summary::{MODULUS, Summary};
 use crate::{
     Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, NewLayer, PART_BYTES,
     PackedPage, PageNo, Stored,
@@ -145,6 +146,35 @@ impl DatabaseRecord {
         !self.has_marker && !self.is_void_if_empty && self.page_count == 0
     }
 
+    /// Of a record of format 4.
+    fn head(&self) -> RecordHead {
+        let Self {
+            epoch,
+            owner,
+            revision,
+            has_marker,
+            txid,
+            replaced,
+            age,
+            is_void_if_empty,
+            page_count,
+            ..
+        } = *self;
+        RecordHead {
+            _name: self.name.clone(),
+            _epoch: epoch,
+            owner,
+            revision,
+            has_marker,
+            _txid: txid,
+            _replaced: replaced,
+            _age: age,
+            is_void_if_empty,
+            page_count,
+            announces_deletion: self.life.as_ref().is_some_and(|life| life.announces_deletion),
+        }
+    }
+
     /// Makes this the next version of the record, which tells listings to ask the owner.
     pub fn announce_deletion(&mut self) {
         self.revision += 1;
@@ -210,7 +240,10 @@ impl Stored for DatabaseRecord {
         match life {
             // The announcement comes first too, to be in the record's head.
             Some(life) => {
-                wrap(Self::KIND, Format::V4 as u8, &(life.announces_deletion, self, borrowed, life))
+                let remainder = Summary::remainder(self.head().summary());
+                let padding = |length| (remainder.wrapping_sub(length as u64) % MODULUS) as usize;
+                let body = &(life.announces_deletion, self, borrowed, life);
+                wrap_padded(Self::KIND, Format::V4 as u8, body, padding)
             }
             None if borrowed.is_empty() => wrap(Self::KIND, Format::V2 as u8, self),
             None => wrap(Self::KIND, Format::V3 as u8, &(self, borrowed)),
@@ -281,7 +314,7 @@ pub struct RecordHead {
     _replaced: TxId,
     _age: Age,
     is_void_if_empty: bool,
-    page_count: u32,
+    pub page_count: u32,
     #[serde(skip)]
     announces_deletion: bool,
 }
@@ -307,6 +340,14 @@ impl RecordHead {
 
     pub fn announces_deletion(&self) -> bool {
         self.announces_deletion
+    }
+
+    /// `None` if there is no database, or if only its owner or its creation marker can tell.
+    pub fn summary(&self) -> Option<Summary> {
+        let is_owned = self.owner.is_some();
+        let is_in_doubt = is_owned && (self.announces_deletion || self.rests_on_marker());
+        (!self.is_void() && !is_in_doubt)
+            .then_some(Summary { is_owned, page_count: self.page_count })
     }
 
     /// See [`DatabaseRecord::rests_on_marker`].

@@ -115,9 +115,20 @@ pub trait Stored: Serialize + DeserializeOwned {
 }
 
 pub(crate) fn wrap(kind: [u8; 4], version: u8, body: &impl Serialize) -> Bytes {
+    wrap_padded(kind, version, body, |_| 0)
+}
+
+/// `padding` is given the length that the whole would have, and says how many zeros follow the body.
+pub(crate) fn wrap_padded(
+    kind: [u8; 4],
+    version: u8,
+    body: &impl Serialize,
+    padding: impl FnOnce(usize) -> usize,
+) -> Bytes {
     let mut bytes = kind.to_vec();
     bytes.push(version);
     postcard::to_io(body, &mut bytes).expect("writing to memory cannot fail");
+    bytes.resize(bytes.len() + padding(bytes.len() + size_of::<u32>()), 0);
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes.into()
 }

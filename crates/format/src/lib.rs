@@ -28,6 +28,7 @@ mod ring;
 mod seal_note;
 mod search;
 pub mod seed;
+mod summary;
 mod superseded;
 mod tenant;
 mod term;
@@ -60,6 +61,7 @@ pub use policy::{EditIntent, OperatorReplies, OperatorReply, PolicyRecord, Quota
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};
 pub use search::{DeferredSearch, SearchId, Subject};
+pub use summary::Summary;
 pub use superseded::Superseded;
 pub use tenant::Tenant;
 pub use term::{FleetRecord, Loss, Member, PackId, PackRef, TermRecord, TermState};

@@ -49,7 +49,7 @@ pub use frontend::door::Attempt;
 pub use frontend::files::Export;
 pub use frontend::ledger::Stored;
 pub use inspector::{
-    Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState,
+    Details, Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState,
     TermVerdict, Verdict,
 };
 pub use request::{Damaged, Description, Extent, Failure, KeyStamp, Request, Response};

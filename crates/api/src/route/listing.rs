@@ -17,6 +17,7 @@ pub fn query(text: &str) -> Result<ListingQuery, Problem> {
                 query.limit = count.parse().ok().filter(is_allowed).ok_or(Problem::BadListing)?;
             }
             ("deleted", flag) => query.deleted = flag.parse().or(Err(Problem::BadListing))?,
+            ("long", flag) => query.long = flag.parse().or(Err(Problem::BadListing))?,
             _ => return Err(Problem::BadListing),
         }
     }

@@ -43,14 +43,14 @@ async fn find_under(
             .store
             .list_page_for(why, keys::TERMS, &prefix[keys::TERMS.len()..], Some(&after))
             .await;
-        page.retain(|key| key.starts_with(&prefix));
-        let terms = page.iter().filter_map(|key| keys::term_of(key));
+        page.retain(|it| it.key.starts_with(&prefix));
+        let terms = page.iter().filter_map(|it| keys::term_of(&it.key));
         let unlisted = terms.filter(|term| !listed.contains(term));
         let judged = Vec::from_iter(unlisted.map(|term| if_it_may_own(cluster, why, term)));
         let judged: Vec<_> = stream::iter(judged).buffer_unordered(READS_AT_ONCE).collect().await;
         found.extend(judged.into_iter().flatten());
         match page.last() {
-            Some(last) if page.len() >= PAGE_KEYS => after.clone_from(last),
+            Some(last) if page.len() >= PAGE_KEYS => after.clone_from(&last.key),
             _ => return found,
         }
     }

@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
-use roost_format::{DatabaseName, RecordHead, TermId, keys};
+use roost_format::keys::Layout;
+use roost_format::{DatabaseName, PAGE_BYTES, RecordHead, Summary, TermId, keys};
 use serde::{Deserialize, Serialize};
 
 use super::{Inspector, StoredState, WHY};
@@ -12,6 +13,7 @@ use crate::request::Failure;
 use crate::runtime::tasks::Tasks;
 use crate::storage::record::{Creation, read_creation};
 use crate::storage::store::{PAGE_KEYS, Store};
+use crate::world::Listed;
 
 /// A listing returns what it has after this long.
 const PAGE_TIME: Duration = Duration::from_secs(5);
@@ -25,31 +27,54 @@ pub struct ListingQuery {
     pub limit: usize,
     /// With those that are deleted, which saves a read for each name.
     pub deleted: bool,
+    /// With the [`Details`] of each.
+    pub long: bool,
 }
 
 impl ListingQuery {
     pub const MAX_LIMIT: usize = 1000;
 
     fn begin(&self) -> Listing {
-        Listing { databases: Vec::new(), in_doubt: Vec::new(), next: self.after.clone() }
+        let details = self.long.then(Vec::new);
+        Listing { databases: Vec::new(), details, in_doubt: Vec::new(), next: self.after.clone() }
     }
 }
 
 impl Default for ListingQuery {
     fn default() -> Self {
-        Self { prefix: String::new(), after: None, limit: Self::MAX_LIMIT, deleted: false }
+        Self {
+            prefix: String::new(),
+            after: None,
+            limit: Self::MAX_LIMIT,
+            deleted: false,
+            long: false,
+        }
     }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Listing {
     pub databases: Vec<DatabaseName>,
+    /// One for each of those, if the query is `long`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub details: Option<Vec<Details>>,
     /// The names, listed or not, whose creation or deletion may still land. Only a listing that is
     /// made without a node has any, since it can ask no owner.
     #[serde(skip)]
     pub in_doubt: Vec<DatabaseName>,
     /// The last name that was looked at, unless there are no more.
     pub next: Option<DatabaseName>,
+}
+
+/// What a database's record says, which is as of its last checkpoint.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Details {
+    pub name: DatabaseName,
+    /// `None` if the record cannot be read.
+    pub size_bytes: Option<u64>,
+    /// No write is later than this second, by the store's clock. It is when the record was last written.
+    /// `None` while that names an owner, whose log may have later ones.
+    pub written_ms: Option<u64>,
 }
 
 /// Some of the names that have a record or a creation marker.
@@ -81,6 +106,11 @@ impl Inspector {
             page(&self.store, keys::CREATION_MARKERS, "", after.map(keys::creation_marker)),
         )
         .await;
+        let names_of = |(page, is_last): Page<DatabaseName>| Names {
+            names: page.into_iter().map(|(name, _)| name).collect(),
+            is_last,
+        };
+        let (records, marks) = (names_of(records), names_of(marks));
         let layout = self.store.layout().await;
         let order = |name: &DatabaseName| layout.stored(&keys::database(name)).into_owned();
         let end_of = |page: &Names| page.names.last().filter(|_| !page.is_last).map(order);
@@ -94,7 +124,8 @@ impl Inspector {
 
     /// Empty at the end.
     pub async fn terms(&self, after: Option<TermId>) -> Vec<TermId> {
-        parsed_page(&self.store, keys::TERMS, "", after.map(keys::term), keys::term_of).await.0
+        let page = parsed_page(&self.store, keys::TERMS, "", after.map(keys::term), keys::term_of);
+        page.await.0.into_iter().map(|(term, _)| term).collect()
     }
 }
 
@@ -137,10 +168,29 @@ impl Entry {
     }
 }
 
-/// A record that cannot be read is better listed than hidden.
-async fn exists_in_bucket(store: &Store, name: &DatabaseName) -> Result<bool, Doubt> {
-    let head = store.get(WHY, &keys::database(name), Some(0..RecordHead::BYTES)).await;
-    let Some(head) = head.and_then(|head| RecordHead::of(&head.bytes)) else { return Ok(true) };
+/// What the record says of its database, its date, and whether there is a database. A record that cannot be
+/// read is better listed than hidden.
+async fn look(
+    store: &Store,
+    name: &DatabaseName,
+    listed: &Listed,
+) -> (Option<Summary>, Option<Duration>, Result<bool, Doubt>) {
+    // Only a fleet in this layout has never had a record of an earlier format, whose length says nothing.
+    if store.layout().await == Layout::HashFirst
+        && let Some(summary) = Summary::of_length(listed.size)
+    {
+        return (Some(summary), listed.date, Ok(true));
+    }
+    let found = store.get(WHY, &listed.key, Some(0..RecordHead::BYTES)).await;
+    let Some((head, date)) = found.and_then(|it| Some((RecordHead::of(&it.bytes)?, it.date)))
+    else {
+        return (None, None, Ok(true));
+    };
+    let summary = Summary { is_owned: head.owner.is_some(), page_count: head.page_count };
+    (Some(summary), date, exists(store, name, &head).await)
+}
+
+async fn exists(store: &Store, name: &DatabaseName, head: &RecordHead) -> Result<bool, Doubt> {
     if head.owner.is_none() {
         Ok(!head.is_void())
     } else if head.announces_deletion() {
@@ -163,23 +213,35 @@ async fn fill<F: Future<Output = Option<Entry>>>(
     is_enough: impl Fn() -> bool,
 ) -> Option<()> {
     let settle = &settle;
-    let judge = |name: DatabaseName| async move {
-        let exists = if query.deleted { Ok(true) } else { exists_in_bucket(store, &name).await };
+    let judge = |(name, listed): (DatabaseName, Listed)| async move {
+        let needs_a_look = query.long || !query.deleted;
+        let (summary, date, exists) =
+            if needs_a_look { look(store, &name, &listed).await } else { (None, None, Ok(true)) };
         let entry = match exists {
+            _ if query.deleted => Entry::certain(true),
             Ok(exists) => Entry::certain(exists),
             Err(doubt) => settle(name.clone(), doubt).await?,
         };
-        Some((name, entry))
+        let size_bytes = summary.map(|it| u64::from(it.page_count) * PAGE_BYTES as u64);
+        let written = date.filter(|_| summary.is_some_and(|it| !it.is_owned));
+        Some((
+            Details { name, size_bytes, written_ms: written.map(|it| it.as_millis() as u64) },
+            entry,
+        ))
     };
     loop {
         let after = listing.next.as_ref().map(keys::database);
-        let Names { mut names, is_last } = page(store, keys::DATABASES, &query.prefix, after).await;
-        let end = names.last().filter(|_| !is_last).cloned();
-        names.retain(|name| name.as_str().starts_with(&query.prefix) && !name.is_internal());
+        let (mut names, is_last) = page(store, keys::DATABASES, &query.prefix, after).await;
+        let end = names.last().filter(|_| !is_last).map(|(name, _)| name.clone());
+        names.retain(|(name, _)| name.as_str().starts_with(&query.prefix) && !name.is_internal());
         let at_once = HEADS_AT_ONCE.min(query.limit);
         let mut judged = stream::iter(names).map(judge).buffered(at_once);
         while let Some(judgement) = judged.next().await {
-            let (name, Entry { is_listed, is_in_doubt }) = judgement?;
+            let (details, Entry { is_listed, is_in_doubt }) = judgement?;
+            let name = details.name.clone();
+            if let Some(all) = listing.details.as_mut().filter(|_| is_listed) {
+                all.push(details);
+            }
             listing.in_doubt.extend(is_in_doubt.then(|| name.clone()));
             listing.databases.extend(is_listed.then(|| name.clone()));
             listing.next = Some(name);
@@ -195,26 +257,34 @@ async fn fill<F: Future<Output = Option<Entry>>>(
 }
 
 /// It may also have names with another `beginning`.
-async fn page(store: &Store, prefix: &str, beginning: &str, after: Option<String>) -> Names {
-    let (names, is_last) = parsed_page(store, prefix, beginning, after, keys::name_of).await;
-    Names { names, is_last }
+async fn page(
+    store: &Store,
+    prefix: &str,
+    beginning: &str,
+    after: Option<String>,
+) -> Page<DatabaseName> {
+    parsed_page(store, prefix, beginning, after, keys::name_of).await
 }
 
-/// The next keys that are ours, and whether they are the last. Others are passed over.
+/// Some keys that are ours, and whether they are the last.
+type Page<T> = (Vec<(T, Listed)>, bool);
+
+/// Keys that are not ours are passed over.
 async fn parsed_page<T>(
     store: &Store,
     prefix: &str,
     beginning: &str,
     mut after: Option<String>,
     parse: fn(&str) -> Option<T>,
-) -> (Vec<T>, bool) {
+) -> Page<T> {
     loop {
         let mut listed = store.list_page_for(WHY, prefix, beginning, after.as_deref()).await;
-        let ours: Vec<_> = listed.iter().filter_map(|key| parse(key)).collect();
+        let ours: Vec<_> =
+            listed.iter().filter_map(|it| Some((parse(&it.key)?, it.clone()))).collect();
         let is_last = listed.len() < PAGE_KEYS;
         if is_last || !ours.is_empty() {
             return (ours, is_last);
         }
-        after = listed.pop();
+        after = listed.pop().map(|it| it.key);
     }
 }

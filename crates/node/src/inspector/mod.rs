@@ -23,7 +23,7 @@ use roost_protocol::scheduler::Account;
 
 pub use self::check::{TermVerdict, Verdict};
 pub(crate) use self::listing::list;
-pub use self::listing::{Listing, ListingQuery, Names};
+pub use self::listing::{Details, Listing, ListingQuery, Names};
 use self::log::Log;
 pub(crate) use self::outline::outline;
 pub use self::outline::{Holder, LayerOutline, Outline};

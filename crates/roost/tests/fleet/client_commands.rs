@@ -416,7 +416,13 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
         fleet.get(0, "/db?prefix=new").await.json(),
         json!({"databases": ["new-back"], "next": null})
     );
-    for query in ["after=../x", "limit=0", "limit=1001", "prefix=a/b", "what=1"] {
+    let long = fleet.get(0, "/db?prefix=old-1099&long=true").await.json();
+    let (details, now) = (&long["details"][0], std::time::UNIX_EPOCH.elapsed().unwrap());
+    assert_eq!((&details["name"], &details["size_bytes"]), (&json!("old-1099"), &json!(0)));
+    assert!(now.as_secs().abs_diff(details["written_ms"].as_u64().unwrap() / 1000) < 900);
+    let line = list(&["--prefix=new", "--long"]).await.concat();
+    assert!(line.contains("awake") && line.ends_with(" new-back"), "{line}");
+    for query in ["long=1", "after=../x", "limit=0", "limit=1001", "prefix=a/b", "what=1"] {
         assert_eq!(fleet.get(0, &format!("/db?{query}")).await.refusal().0, 400);
     }
 }

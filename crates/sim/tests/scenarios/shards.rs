@@ -10,7 +10,7 @@ use roost_node::{Config, Inspector, ListingQuery};
 use roost_sim::clients::Manner;
 use roost_sim::world::{Machine, Verb};
 
-use crate::stage::{Stage, config, name, play, play_seeds};
+use crate::stage::{Stage, config, name, play, play_seeds, seconds};
 
 const OPERATOR: Machine = Machine(99);
 
@@ -24,7 +24,8 @@ fn layout_of(stage: &Stage) -> Layout {
 
 /// The names on all pages, sorted, and how many listings that took.
 async fn list_all(stage: &Stage, prefix: &str, limit: usize) -> (Vec<DatabaseName>, usize) {
-    let mut query = ListingQuery { prefix: prefix.into(), after: None, limit, deleted: true };
+    let mut query =
+        ListingQuery { prefix: prefix.into(), after: None, limit, deleted: true, long: false };
     let list = async move |inspector: Inspector| {
         let mut names = Vec::new();
         loop {
@@ -75,6 +76,29 @@ fn a_listing_has_each_name_once_and_a_prefix_takes_one_request_for_each_shard() 
             assert_eq!(list_all(&stage, prefix, 700).await.0, expected, "{prefix}");
         }
         assert_eq!(list_all(&stage, "e20", 1000).await.1, usize::from(Shard::COUNT));
+    });
+}
+
+#[test]
+fn a_long_listing_reads_only_the_records_of_deleted_databases() {
+    play(1, Config { sleep_after: seconds(5), ..of_format_4() }, async |stage| {
+        for database in 0..10 {
+            stage.run(database, &["CREATE TABLE t (x)"]).await;
+        }
+        stage.delete(9).await.unwrap();
+        stage.sim.sleep(seconds(30)).await;
+        stage.run(0, &["INSERT INTO t VALUES (1)"]).await;
+        let query = ListingQuery { long: true, ..ListingQuery::default() };
+        let (list, mut details) = (async move |it: Inspector| it.list(&query).await, Vec::new());
+        let listing =
+            async { details = stage.inspect(OPERATOR, 1000.0, list).await.details.unwrap() };
+        let mut reads = stage.bucket.requests_during(listing).await;
+        reads.retain(|it| it.from == OPERATOR && it.verb == Verb::Get && it.key != keys::FLEET);
+        assert_eq!(Vec::from_iter(reads.into_iter().map(|it| it.key)), [keys::database(&name(9))]);
+        assert_eq!(details.len(), 9);
+        for it in details {
+            assert_eq!((it.size_bytes, it.written_ms.is_none()), (Some(8192), it.name == name(0)));
+        }
     });
 }
 

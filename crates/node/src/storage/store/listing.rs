@@ -38,7 +38,7 @@ impl Store {
         prefix: &str,
         after: Option<&str>,
     ) -> Vec<String> {
-        self.list_page_for(why, prefix, "", after).await
+        Listed::keys(self.list_page_for(why, prefix, "", after).await)
     }
 
     /// The same, but it may leave out the keys whose database's name or term's id has another `beginning`.
@@ -48,10 +48,10 @@ impl Store {
         prefix: &str,
         beginning: &str,
         after: Option<&str>,
-    ) -> Vec<String> {
+    ) -> Vec<Listed> {
         let layout = self.layout_under(prefix).await;
         let query = Query { why, layout, prefix, beginning, after, limit: PAGE_KEYS };
-        Listed::keys(self.answer(query).await)
+        self.answer(query).await
     }
 
     /// The first `limit` objects, with their sizes, dates and versions; fewer only at the end.
