@@ -38,24 +38,24 @@ the creation marker; and all of [the rules](../docs/design.md#the-rules).
 
 | object | a new fleet: hash first | a fleet that began in format 3 |
 |---|---|---|
-| record | `<s>/db/<name>` | `entities/<hash>/<name>` |
-| creation marker | `<s>/born/<name>` | `births/<hash>/<name>` |
-| object | `<s>/data/<name>/<life>-<epoch>-<n>[.<part>]` | `data/<hash>/<name>/<life>-<epoch>-<n>[.<part>]` |
+| record | `<s>/entities/<name>` | `entities/<hash>/<name>` |
+| creation marker; jump | `<s>/births/<name>`; `<s>/jumps/<name>/<epoch>` | as today |
+| object | `<s>/layers/<name>/<epoch>/<n>[.<part>]` | `layers/<hash>/<name>/<epoch>/<n>[.<part>]` |
 | segment or seal | `<s>/log/<term>/<cell>` | `log/<term>/<cell>` |
 | pack; overflow | `<s>/packs/<term>/<writer>-<n>`; `<s>/overflow/<term>/<n>` | as today |
 | term's record | `<s>/terms/<term>` | `terms/<term>` |
 | `fleet`, `policy`, `rules/`, `placement`, `members/`, `searches/` | as today. They are few, and are listed whole | as today |
 
-`<s>` is a *shard*: two hex digits, one of 64 by default, and the count is in `fleet`. A database's shard is the top bits of its name's hash.
-A term's is the top bits of its id, and a node draws ids until it has one in a least-used shard. Without that, 24 logs would fall unevenly on 16 ranges.
+`<s>` is a *shard*, from `00` to `3f`. Another count would be another layout. A database's shard is the top bits of its name's hash.
+A term's is the top bits of its id, and of four ids a node takes the one whose shard is furthest from any member's.
 So the log, which writes all the time, earns the very ranges on which a failover's claims and reads then burst.
 
-The store decides where ranges begin, and does not say. A node therefore keeps a budget for each shard, and a 503 lowers only that shard's.
-Shards that share a range are throttled together, and so find its limit together. A 429 for one key delays only that key.
+This is built, and [ranges-of-keys](ranges-of-keys.md) has the figures, and the budgets that find each range's limit. Only the node's `Store` knows the layout.
+A fleet is created with the hash first unless databases have been seeded in the other layout.
 
 **Options.** With 16 shards, a store that split anywhere but at their edges would leave ranges uneven. With 256, each page of a listing by prefix
 costs 256 requests. To spread one log's cells over all shards would be more even still, but a sealer and a sweeper list a log, and would need 64 listings for it.
-An upgraded fleet gains everything but the ranges and the listing by prefix. It can have those by a backup to a new prefix.
+An upgraded fleet gains everything but the ranges and the listing by prefix. A backup to a new prefix could give it those, if it rewrote each record in format 4. Today a backup keeps the layout.
 
 ## Objects
 
@@ -257,21 +257,17 @@ Pinning at each layer's home costs a swap for each ancestor, and a template's re
 
 ## Listings
 
-LIST gives each key's length and date. The record is padded so that its **length says the rest**. The remainder of the length by 4,096 holds 12 bits:
+LIST gives each key's length and date. The record is padded so that its **length says the rest** (`format/src/summary.rs`). The remainder of the length by 1,024 is either
+0, for "read me", or says that the database exists, whether it has an owner, and its size, rounded down by under 6%.
 
-| bits | meaning |
-|---|---|
-| 2 | no database; asleep; owned; or "read me" |
-| 7 | stored bytes, on a scale of logarithms, to within 9% from 4 KB to 4 TB |
-| 3 | how long before the record's date the last write was: under 2 minutes, 20 minutes, 3 hours, 1, 2, 8 or 32 days, or more |
+That costs 512 bytes a record on average, and no request. It is written by the same swap as what it describes, so it cannot disagree with it.
+Three million names are 3,000 requests. In the hash-first layout each shard is in order of name, so a prefix is 64 listings.
 
-That costs 2 KB a record on average, and no request. It is written by the same swap as what it describes, so it cannot disagree with it.
-Three million names are 3,000 requests, 47 in a row on each of 64 shards. In the hash-first layout each shard is in order of name, so a prefix is 64 listings merged.
+A record says "read me" if its creation or deletion is in doubt, and a listing then asks the owner, as it does today. So does a deleted name's: if a length could say
+"no database", a record that was cut short might hide its database from a listing. Lengths are believed only in a hash-first fleet, which has never had a record of format 3.
 
-An owned record may be behind its log, so its size and time may be as stale as its last checkpoint. Whether it *exists* must still settle a request in doubt,
-so whatever a listing does today for such a record it goes on doing, and "read me" marks those that need it.
-The last write is exact to two minutes for a database that was written in its last wake and not visited since. Otherwise the listing gives the latest time that it can have been.
-Deleting by idleness uses the earliest to choose candidates, and decides by `written_at`, under a claim.
+The time that a listing gives is the record's date, which no write of a sleeper is later than. Any wake or visit moves it. The design had three more bits for how long before that date the last write was.
+They are not built, since a record's bytes would then depend on when it is encoded. Deleting by idleness must decide by `written_at`, under a claim.
 
 **Options.** An empty object with the figures in its name is exact, but costs a write and a delete at each sleep, and can be torn from the swap.
 Adding up a listing of `data/` is exact too, but pages through all history. A catalogue database puts a second commit in every creation.
