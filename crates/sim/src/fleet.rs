@@ -167,6 +167,7 @@ impl Fleet {
     ) -> Option<Result<Totals, Stopped>> {
         let process = self.sim.new_process("backup");
         let host = Arc::new(Host::new(&self.sim, process));
+        target.bucket.expect_layout_of(&self.bucket);
         let buckets = [self, target].map(|fleet| fleet.bucket.port(machine));
         let work = async move {
             let [original, target] = buckets.map(|it| Inspector::new(host.clone(), it, 1000.0));

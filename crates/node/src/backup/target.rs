@@ -52,6 +52,8 @@ impl<'a> Target<'a> {
         fleet.secret = blake3::keyed_hash(&fleet.secret, b"backup").into();
         let unfinished = Unfinished { original: blake3::hash(&fleet.secret).into() }.encode();
         let store = &self.inspector.store;
+        // Until a first run has finished, the target's `fleet` does not say this.
+        store.set_layout(fleet.layout);
         loop {
             // Listed first, so that what another run writes meanwhile is not taken for a stranger's.
             let listed = store.list_page(WHY, "", None).await;

@@ -137,6 +137,28 @@ fn no_node_starts_on_a_first_backup_that_was_interrupted() {
 }
 
 #[test]
+fn a_backup_of_a_fleet_with_the_hash_first_is_resumed_kept_up_and_served_in_that_layout() {
+    play(1, Config { format: Format::V4, ..sleepy() }, async |stage| {
+        let backup = fill(&stage, 3).await;
+        let fault = BucketFault::Hang(roost_sim::world::Requests::WritesUnder(layout::RECORDS));
+        let stuck = backup.bucket.inject(None, fault);
+        assert!(stage.back_up(OPERATOR, &backup, false, seconds(10)).await.is_none());
+        assert!(!backup.bucket.keys(layout::LAYERS).is_empty());
+        drop(stuck);
+        back_up(&stage, &backup, false).await.unwrap();
+        stage.write(0, ROW).await;
+        stage.delete(2).await.unwrap();
+        let totals = back_up(&stage, &backup, false).await.unwrap();
+        assert_eq!((totals.copied, totals.unchanged, totals.deleted), (1, 1, 1));
+        serve(&stage, &backup).await;
+        for database in 0..2 {
+            assert_eq!(contents(&backup, database).await, contents(&stage, database).await);
+        }
+        assert_eq!(back_up(&stage, &backup, false).await, Err(Stopped::TargetServed));
+    });
+}
+
+#[test]
 fn damage_in_the_backup_is_mended_and_damage_in_the_original_replaces_no_good_copy() {
     play(1, sleepy(), async |stage| {
         let spoil = |fleet: &Fleet, spared: &[String]| {

@@ -151,6 +151,11 @@ impl Bucket {
         self.0.objects.lock()[key].bytes.to_vec()
     }
 
+    /// For a backup's target, whose `fleet` is written last.
+    pub(crate) fn expect_layout_of(&self, original: &Self) {
+        _ = self.0.layout.set(original.0.layout());
+    }
+
     /// Adds objects that no node wrote.
     pub(crate) fn preload(&self, objects: Vec<(String, Bytes)>) {
         for (key, bytes) in objects {
