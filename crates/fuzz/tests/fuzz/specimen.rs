@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
-use roost_format::{DatabaseRecord, Format, LayerRef, Secret, Stored, keys};
+use roost_format::{
+    DatabaseRecord, FleetRecord, Format, LayerRef, PolicyRecord, Secret, Stored, keys,
+};
 use roost_fuzz::Dice;
 use roost_fuzz::rig::{Objects, Rig, rows};
 use roost_layout as layout;
@@ -35,7 +37,13 @@ pub fn secrets_in(objects: &Objects) -> Vec<Secret> {
 }
 
 fn specimen(format: Format) -> Specimen {
-    let (open, contents) = Rig::run(1, Objects::new(), |rig| fill(rig, format));
+    // As in a fleet that was upgraded, so that the tests can name any object by its key.
+    let fleet = FleetRecord { secret: [7; 32], format, layout: keys::Layout::KindFirst };
+    let created = Objects::from([
+        (keys::FLEET.into(), fleet.encode()),
+        (keys::POLICY.into(), PolicyRecord::default().encode()),
+    ]);
+    let (open, contents) = Rig::run(1, created, |rig| fill(rig, format));
     let sealed = Rig::run(2, open.clone(), async |rig| {
         rig.start("n0").await.unwrap();
         rig.sleep_s(8).await;

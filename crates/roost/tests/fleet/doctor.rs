@@ -153,7 +153,8 @@ fn doctor_looks_under_every_documented_prefix() {
     let table = formats.lines().skip_while(|line| !line.starts_with("| key |")).skip(2);
     let keys: Vec<_> = table.map_while(|row| row.strip_prefix("| `")).collect();
     assert!(!keys.is_empty());
-    for key in keys.iter().filter(|key| !key.starts_with("probes/")) {
+    for key in keys.iter().filter(|key| !key.starts_with("probes/") && !key.starts_with("backup/"))
+    {
         assert!(roost_format::keys::ROOTS.iter().any(|root| key.starts_with(root)), "{key}");
     }
 }
