@@ -188,7 +188,7 @@ impl Database {
         let State { history, closed: false, .. } = &mut *self.0.state.lock() else {
             return Err(Closed);
         };
-        let changes = history.commit(None);
+        let (changes, _) = history.commit(None);
         log(history.head().txid, changes);
         Ok(history.head().txid)
     }
@@ -253,7 +253,10 @@ impl Database {
     /// Swaps in a base that holds the database as of an earlier cut, and forgets the changed
     /// pages that have not changed since. A cut older than the present base is ignored.
     pub fn rebase(&self, cut_txid: TxId, new_base: Arc<dyn PageSource>) {
-        let replaced = self.0.state.lock().history.rebase(cut_txid, new_base);
+        let mut state = self.0.state.lock();
+        state.past.handle_rebase(state.history.head());
+        let replaced = state.history.rebase(cut_txid, new_base);
+        drop(state);
         drop(replaced);
     }
 

@@ -53,8 +53,13 @@ impl Page {
         Self(Arc::new(Box::new(*bytes)))
     }
 
+    /// `None` if it is shared.
+    pub fn get_mut(&mut self) -> Option<&mut [u8; PAGE_BYTES]> {
+        Arc::get_mut(&mut self.0).map(|bytes| &mut **bytes)
+    }
+
     /// Copies the page first if it is shared.
-    pub(crate) fn make_mut(&mut self) -> &mut [u8; PAGE_BYTES] {
+    pub fn make_mut(&mut self) -> &mut [u8; PAGE_BYTES] {
         Arc::<Box<_>>::make_mut(&mut self.0)
     }
 }

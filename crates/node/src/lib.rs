@@ -60,6 +60,7 @@ pub use roost_engine::{
 pub use roost_protocol::retention::Retention;
 pub use roost_protocol::rules::{Edit, InForce, QuotaChange};
 pub use roost_protocol::scheduler::Account;
+pub use runtime::waiters::{Waiters, Waiting};
 pub use server::Node;
 pub use server::observe::{
     DatabaseUsage, Fleet, FleetNode, Heaviest, Levels, Load, Point, Rates, State, Survey,

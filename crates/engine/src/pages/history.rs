@@ -7,6 +7,7 @@ use roost_format::{Changes, ChangesBuilder, Page, PageNo, TxId};
 use super::header::SchemaCookie;
 use super::map::{Changed, PageMap};
 use super::overlay::Overlay;
+use super::undo::Overwritten;
 use crate::PageSource;
 
 /// The database at one transaction. A clone is a snapshot, and is cheap.
@@ -22,6 +23,29 @@ pub struct Version {
     /// By all the epoch's transactions up to this one.
     pages_written: u64,
     pub base: Arc<dyn PageSource>,
+}
+
+/// Turns the version that a commit made back into the one before it.
+pub struct Undo {
+    txid: TxId,
+    content_txid: TxId,
+    page_count: u32,
+    schema_cookie: Option<SchemaCookie>,
+    pages_written: u64,
+    pages: Vec<(PageNo, Overwritten)>,
+}
+
+impl Undo {
+    /// The base of `after` must not hold the commit.
+    pub fn apply(self, after: &Version) -> Version {
+        let Self { txid, content_txid, page_count, schema_cookie, pages_written, pages } = self;
+        assert_eq!(txid.next(), after.txid, "commits are undone in order");
+        let (mut changed, base) = (after.changed.clone(), after.base.clone());
+        for (number, overwritten) in pages {
+            changed.edit(number, |slot| overwritten.restore(slot));
+        }
+        Version { txid, content_txid, page_count, schema_cookie, changed, pages_written, base }
+    }
 }
 
 /// All that separates the database at `txid` from its base.
@@ -97,19 +121,24 @@ impl History {
     }
 
     /// Makes the next version. A page's first change after a cut is recorded whole.
-    pub fn commit(&mut self, overlay: Option<Overlay>) -> Changes {
-        let txid = self.head.txid.next();
+    pub fn commit(&mut self, overlay: Option<Overlay>) -> (Changes, Undo) {
+        let Version { txid, content_txid, page_count, schema_cookie, pages_written, .. } =
+            self.head;
+        let pages = Vec::with_capacity(overlay.as_ref().map_or(0, |it| it.pages.len()));
+        let mut undo = Undo { txid, content_txid, page_count, schema_cookie, pages_written, pages };
+        let txid = txid.next();
         self.head.txid = txid;
         let Some(Overlay { page_count, pages }) = overlay else {
-            return ChangesBuilder::new(self.head.page_count).finish();
+            return (ChangesBuilder::new(self.head.page_count).finish(), undo);
         };
         if let Some(header) = pages.get(&PageNo(1)) {
             self.head.schema_cookie = Some(SchemaCookie::of(&header[..]));
         }
 
         let head = &mut self.head;
-        for number in page_count + 1..=head.page_count {
-            head.changed.remove(PageNo(number));
+        for number in (page_count + 1..=head.page_count).map(PageNo) {
+            let cut_off = head.changed.remove(number);
+            undo.pages.extend(cut_off.map(|it| (number, Overwritten::Whole(Some(it)))));
         }
         head.page_count = page_count;
         head.content_txid = txid;
@@ -120,9 +149,10 @@ impl History {
                 Some(old) if old.txid > self.cut_txid => changes.ranges(number, &old.page, &page),
                 _ => changes.whole(number, &page),
             }
-            head.changed.insert(number, Changed { txid, page });
+            let overwrite = |slot: &mut _| Overwritten::by(Changed { txid, page }, slot);
+            undo.pages.push((number, head.changed.edit(number, overwrite)));
         }
-        changes.finish()
+        (changes.finish(), undo)
     }
 
     pub fn cut(&mut self) -> Version {

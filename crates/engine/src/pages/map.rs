@@ -49,22 +49,26 @@ impl PageMap {
     }
 
     pub fn insert(&mut self, number: PageNo, changed: Changed) {
+        self.edit(number, |slot| *slot = Some(changed));
+    }
+
+    /// No snapshot sees what is done to the slot. One may still share the page in it.
+    pub fn edit<T>(&mut self, number: PageNo, edit: impl FnOnce(&mut Option<Changed>) -> T) -> T {
         while !self.reaches(number) {
             let mut children: [_; FANOUT] = Default::default();
             children[0] = self.root.take();
             self.root = Some(Arc::new(Node::Branch(children)));
             self.height += 1;
         }
-        if self.slot(number).replace(changed).is_none() {
-            self.len += 1;
-        }
+        let slot = self.slot(number);
+        let (had_one, output, has_one) = (slot.is_some(), edit(slot), slot.is_some());
+        self.len = self.len + usize::from(has_one) - usize::from(had_one);
+        output
     }
 
-    pub fn remove(&mut self, number: PageNo) {
-        if self.get(number).is_some() {
-            *self.slot(number) = None;
-            self.len -= 1;
-        }
+    pub fn remove(&mut self, number: PageNo) -> Option<Changed> {
+        self.get(number)?;
+        self.edit(number, Option::take)
     }
 
     /// In page order.

@@ -7,6 +7,7 @@ mod map;
 mod overlay;
 mod past;
 mod turn;
+mod undo;
 mod view;
 
 pub use header::{ChangeCounter, SchemaCookie};

@@ -13,20 +13,52 @@
 //!
 //! Only a request that SQLite finds to be all queries keeps such a version. Any other is run again on
 //! the newest, so a write never rests on an older read. `journal/passing-reads.md` has the alternatives.
+//!
+//! Most commits are passed by no read, and to keep a version makes the next commit copy all that it
+//! changes. So a commit keeps only an [`Undo`], and the first read that needs its version makes that.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::TxId;
+use roost_format::{PAGE_BYTES, TxId};
 
-use super::history::Version;
+use super::history::{Undo, Version};
+
+/// A read undoes commits under the database's lock. So a commit keeps its version at once if it, and those
+/// since the last that did, have changed more than this. That takes about 100 µs to undo.
+const MOST_UNDONE_BYTES: usize = 64 * PAGE_BYTES;
+
+/// What it takes to read the database as it was before a commit.
+#[derive(Default)]
+enum Before {
+    #[default]
+    Unpublished,
+    Undo(Undo),
+    Version(Version),
+}
+
+impl Before {
+    fn version(&self) -> Option<Version> {
+        if let Self::Version(version) = self { Some(version.clone()) } else { None }
+    }
+
+    /// `after` is the version that the commit made.
+    fn make_version(&mut self, after: &Version) -> Version {
+        *self = match std::mem::take(self) {
+            Self::Undo(undo) => Self::Version(undo.apply(after)),
+            made => made,
+        };
+        self.version().expect("a commit is listed once it is published")
+    }
+}
 
 /// Lets reads pass over one commit, until this is dropped or its time is up.
 #[derive(Clone)]
 pub struct Passable {
-    before: Arc<OnceLock<Version>>,
+    before: Arc<Mutex<Before>>,
     until: Duration,
     bytes: usize,
 }
@@ -42,51 +74,82 @@ impl Passable {
     }
 }
 
-/// The database as it was before a commit.
-pub struct Earlier(Arc<OnceLock<Version>>);
-
-impl Earlier {
-    pub(super) fn version(&self) -> &Version {
-        self.0.get().expect("it is set before it is listed")
-    }
-}
-
 /// The latest commits that were passable when they were published, in order.
 #[derive(Default)]
 pub struct Past(VecDeque<Entry>);
 
 struct Entry {
     txid: TxId,
-    before: Weak<OnceLock<Version>>,
+    before: Weak<Mutex<Before>>,
     until: Duration,
+    /// Of this commit and those before it, back to one that has kept its version.
+    undone_bytes: usize,
 }
 
 impl Past {
     /// For the commit that is about to follow `head`. Reads can pass it only once it is [listed](Self::list).
-    pub fn keep(passable: &Passable, head: &Version) {
-        passable.before.get_or_init(|| head.clone());
+    pub fn keep(&mut self, passable: &Passable, head: &Version) {
+        self.trim();
+        if self.undone_bytes_with(passable) > MOST_UNDONE_BYTES {
+            *passable.before.lock() = Before::Version(head.clone());
+        }
     }
 
-    pub fn list(&mut self, txid: TxId, passable: &Passable) {
-        self.trim();
+    fn undone_bytes_with(&self, passable: &Passable) -> usize {
+        self.0.back().map_or(0, |last| last.undone_bytes) + passable.bytes.max(PAGE_BYTES)
+    }
+
+    pub fn list(&mut self, txid: TxId, passable: &Passable, undo: Undo) {
+        let mut undone_bytes = 0;
+        if let before @ Before::Unpublished = &mut *passable.before.lock() {
+            (*before, undone_bytes) = (Before::Undo(undo), self.undone_bytes_with(passable));
+        }
         let (before, until) = (Arc::downgrade(&passable.before), passable.until);
         if broken!(ReadsPassOverDurableCommits) || broken!(ALookPassesOverItsCommit) {
             // Or the end of the commit's request would hide most of either bug.
             std::mem::forget(passable.clone());
         }
-        self.0.push_back(Entry { txid, before, until });
+        self.0.push_back(Entry { txid, before, until, undone_bytes });
     }
 
     /// The version for a read, unless that is `head` itself.
-    pub fn oldest(&self, head: TxId, durable: TxId, now: Duration) -> Option<Earlier> {
+    pub fn oldest(&self, head: &Version, durable: TxId, now: Duration) -> Option<Version> {
         let may_pass = |&(entry, txid): &(&Entry, u64)| {
             entry.txid == TxId(txid)
                 && (entry.txid > durable || broken!(ReadsPassOverDurableCommits))
                 && (now < entry.until || broken!(ALookPassesOverItsCommit))
                 && entry.before.strong_count() > 0
         };
-        let passed = self.0.iter().rev().zip((0..=head.0).rev()).take_while(may_pass).count();
-        self.0.range(self.0.len() - passed..).find_map(|it| it.before.upgrade()).map(Earlier)
+        let newest_first = self.0.iter().rev().zip((0..=head.txid.0).rev());
+        self.version_before(self.0.len() - newest_first.take_while(may_pass).count(), head)
+    }
+
+    /// Before `head` gets a new base, which may hold commits that are listed here. The version before
+    /// the latest keeps the old base, and any older one is made from that.
+    pub fn handle_rebase(&self, head: &Version) {
+        if self.0.back().is_some_and(|latest| latest.txid == head.txid) {
+            self.version_before(self.0.len() - 1, head);
+        }
+    }
+
+    /// The entries from `first` on are all the commits up to `head`. If the request of one has just
+    /// ended, the version is a later one.
+    fn version_before(&self, first: usize, head: &Version) -> Option<Version> {
+        let (mut unmade, mut made) = (Vec::new(), None);
+        for entry in self.0.range(first..) {
+            let Some(before) = entry.before.upgrade() else {
+                unmade.clear();
+                continue;
+            };
+            made = before.lock().version();
+            if made.is_some() {
+                break;
+            }
+            unmade.push(before);
+        }
+        unmade.iter().rfold(made, |after, before| {
+            Some(before.lock().make_version(after.as_ref().unwrap_or(head)))
+        })
     }
 
     /// Forgets the commits whose requests have ended.

@@ -9,9 +9,8 @@ use futures::future::{Either, select};
 use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
 
 use super::header::{ChangeCounter, SchemaCookie};
-use super::history::{Footprint, History, Version};
+use super::history::{Footprint, History, Undo, Version};
 use super::overlay::Overlay;
-use super::past::Earlier;
 use super::turn::{Turn, Waiter};
 use crate::database::Shared;
 use crate::{BadRequest, ExecuteError, PageReader, vfs};
@@ -43,7 +42,7 @@ pub struct View {
     /// Held only while SQLite has its shared lock, so an idle connection keeps no old base alive.
     snapshot: Option<Version>,
     /// What this request takes its snapshots from, if not the newest version.
-    earlier: Option<Earlier>,
+    earlier: Option<Version>,
     /// Of the snapshot's base, from the request's first page that was not cached.
     reader: Option<Box<dyn PageReader>>,
     /// Taken with SQLite's reserved lock, and kept until the request's commits are published.
@@ -125,7 +124,7 @@ impl View {
 
     /// Of its snapshot, or of the one that it would take. `None` if the schema has not changed in this epoch.
     pub fn schema_cookie(&self) -> Option<SchemaCookie> {
-        match self.snapshot.as_ref().or(self.earlier.as_ref().map(Earlier::version)) {
+        match self.snapshot.as_ref().or(self.earlier.as_ref()) {
             Some(snapshot) => snapshot.schema_cookie,
             None => self.shared.state.lock().history.head().schema_cookie,
         }
@@ -143,8 +142,8 @@ impl View {
 
     /// For the rest of the request. The connection must have that version's schema and statistics.
     /// What a virtual table remembers of the data, it checks against each snapshot that it gets.
-    pub fn read_from(&mut self, earlier: Earlier) {
-        self.seen = earlier.version().txid;
+    pub fn read_from(&mut self, earlier: Version) {
+        self.seen = earlier.txid;
         self.earlier = Some(earlier);
     }
 
@@ -154,7 +153,7 @@ impl View {
 
     pub fn begin_read(&mut self) {
         let version = match &self.earlier {
-            Some(earlier) => earlier.version().clone(),
+            Some(earlier) => earlier.clone(),
             None => self.shared.state.lock().history.head().clone(),
         };
         (self.seen, self.has_read) = (version.txid, true);
@@ -355,7 +354,7 @@ impl View {
     }
 
     /// Makes the request's commits the next version. A transaction that is open goes on from there.
-    pub fn publish(&mut self, history: &mut History) -> Changes {
+    pub fn publish(&mut self, history: &mut History) -> (Changes, Undo) {
         let commits = self.committed.take();
         assert!(commits.is_none() || self.has_turn(), "only the holder of the turn changes pages");
         // With no commits of its own beneath it, an open transaction may be reading an older version.
@@ -363,12 +362,12 @@ impl View {
         if commits.is_some() {
             self.seen = history.head().txid.next();
         }
-        let changes = history.commit(commits);
+        let published = history.commit(commits);
         self.may_have_added &= self.in_write_transaction;
         if follows_commits {
             self.snapshot = Some(history.head().clone());
         }
-        changes
+        published
     }
 
     pub fn has_turn(&self) -> bool {

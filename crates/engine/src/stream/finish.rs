@@ -15,7 +15,7 @@ use super::table::Answer;
 use super::ticket::{Destination, Ticket};
 use crate::blame::Suspect;
 use crate::database::State;
-use crate::pages::{Passable, Past, Turn};
+use crate::pages::{Passable, Turn};
 use crate::sql::{self, Settings};
 use crate::vfs::{self, Connection};
 use crate::{BadRequest, Closed, ExecuteError, Request};
@@ -80,8 +80,8 @@ impl Write {
     pub fn publish(self, log: impl FnOnce(TxId, Changes)) -> Result<TxId, Closed> {
         let Self(finished, passable) = self;
         finished.settle(|state, connection, answer| {
-            passable.iter().for_each(|passable| Past::keep(passable, state.history.head()));
-            let changes = connection.context().view.publish(&mut state.history);
+            passable.iter().for_each(|passable| state.past.keep(passable, state.history.head()));
+            let (changes, undo) = connection.context().view.publish(&mut state.history);
             let txid = state.history.head().txid;
             if connection.context().sandbox.may_have_changed_statistics {
                 state.history.statistics_txid = txid;
@@ -90,7 +90,7 @@ impl Write {
             if let Some(passable) = &passable
                 && connection.context().is_current(&state.history)
             {
-                state.past.list(txid, passable);
+                state.past.list(txid, passable, undo);
             }
             answer.saw = Some(txid);
             log(txid, changes);

@@ -270,7 +270,7 @@ impl<'a> Runner<'a> {
         let (now, state) = (shared.engine.env.now(), shared.state.lock());
         // Some statements read as they are compiled, and what they found must wait at the gate.
         let may_pass = !context.view.has_read && context.is_current(&state.history);
-        let earlier = may_pass.then(|| state.past.oldest(state.history.head().txid, durable, now));
+        let earlier = may_pass.then(|| state.past.oldest(state.history.head(), durable, now));
         drop(state);
         earlier.flatten().into_iter().for_each(|earlier| context.view.read_from(earlier));
     }

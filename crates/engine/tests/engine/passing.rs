@@ -6,6 +6,7 @@ use std::time::Duration;
 use roost_engine::{Executed, Passable};
 use roost_format::TxId;
 use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::harness::{Client, TestDatabase, describe, execute, offload, outcome};
 
@@ -56,6 +57,45 @@ async fn a_read_has_the_durable_version_and_waits_for_no_other() {
         let sql = "/* no first word tells */ WITH a AS (SELECT 1) SELECT group_concat(x) FROM t";
         assert_eq!(read(&db, version.1, sql).await, version);
         assert_eq!(run(&db.client(), version.1, &[describe(ALL)]).await.saw, Some(version.1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_version_can_be_read_back_through_growth_shrinking_and_checkpoints() {
+    const ROWS: &str = "SELECT count(*) || ':' || total(id * length(x) * unicode(x)) FROM u";
+    for seed in 0..20u64 {
+        let mut draws = (0u64..).map(|n| xxh3_64_with_seed(&n.to_le_bytes(), seed) as usize);
+        let mut draw = |below: usize| draws.next().unwrap() % below;
+        let db = TestDatabase::new();
+        db.client().all_ok(&["CREATE TABLE u(id INTEGER PRIMARY KEY, x)"]).await;
+        db.client().all_ok(&["CREATE INDEX by_x ON u(x)"]).await;
+        let (mut versions, mut kept) = (Vec::new(), Vec::new());
+        for _ in 0..200 {
+            let (id, length, letter) =
+                (draw(40), [9, 300, 9_000, 300_000][draw(31) / 10], draw(26));
+            let sql = match draw(40) {
+                0 => "VACUUM".to_owned(),
+                1..8 => format!("DELETE FROM u WHERE id = {id}"),
+                _ => format!(
+                    "REPLACE INTO u VALUES ({id}, printf('%.{length}c', char(65 + {letter})))"
+                ),
+            };
+            kept.push(commit(&db, &sql).await);
+            if sql == "VACUUM" {
+                versions.clear();
+            }
+            versions.push((db.client().sql(ROWS).await, db.opened.txid()));
+            if draw(15) == 0 {
+                db.checkpoint();
+            }
+            if draw(8) == 0 {
+                let version = &versions[draw(versions.len())];
+                assert_eq!(read(&db, version.1, ROWS).await, *version, "seed {seed}");
+            }
+        }
+        for version in versions {
+            assert_eq!(read(&db, version.1, ROWS).await, version, "seed {seed}");
+        }
     }
 }
 
