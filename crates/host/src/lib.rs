@@ -11,6 +11,7 @@ mod port;
 mod resident;
 mod rest;
 mod runtimes;
+mod timers;
 
 pub use bucket::{
     BadLocation, CloudBucket, Location, OnProbation, ProbeError, outcome, probe, settings,

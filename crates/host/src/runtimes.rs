@@ -12,6 +12,7 @@ use tokio::runtime::{self, Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::rest::Rests;
+use crate::timers;
 
 /// Threads for name look-ups, started only when needed.
 const MAX_BLOCKING_THREADS: usize = 16;
@@ -62,8 +63,10 @@ impl Runtimes {
         // should seldom find every thread in one, since the log's tail grows while it waits.
         let background_threads = (request_threads.get() / 2).max(1);
         let rests = Rests::default();
+        let log = Threads::start(Runtime::Log, 1, &rests)?;
+        log.handle().spawn(timers::keep_looking());
         Ok(Self {
-            log: Threads::start(Runtime::Log, 1, &rests)?,
+            log,
             requests: Threads::start(Runtime::Requests, request_threads.get(), &rests)?,
             background: Threads::start(Runtime::Background, background_threads, &rests)?,
             offload: Offload::new()?,
@@ -78,6 +81,7 @@ impl Runtimes {
             background: self.background.handle().clone(),
             offload: self.offload.handle().clone(),
             rests: self.rests.clone(),
+            defers_timers: true,
         }
     }
 
@@ -150,13 +154,14 @@ pub struct Handles {
     background: Handle,
     offload: Handle,
     rests: Rests,
+    defers_timers: bool,
 }
 
 impl Handles {
     /// All runtimes on the caller's runtime, for tests and short-lived commands.
     pub fn shared() -> Self {
         let [log, requests, background, offload] = [(); 4].map(|()| Handle::current());
-        Self { log, requests, background, offload, rests: Rests::default() }
+        Self { log, requests, background, offload, rests: Rests::default(), defers_timers: false }
     }
 
     pub(crate) fn handle(&self, runtime: Runtime) -> &Handle {
@@ -221,11 +226,13 @@ impl Host for Handles {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         // The timer is made at the first poll, so that it belongs to the runtime that waits for it.
         let deadline = tokio::time::Instant::now().checked_add(duration);
+        let is_deferred = self.defers_timers;
         Box::pin(async move {
-            match deadline {
-                Some(deadline) => tokio::time::sleep_until(deadline).await,
-                None => std::future::pending().await,
+            let Some(deadline) = deadline else { return std::future::pending().await };
+            if is_deferred {
+                timers::until_near(deadline).await;
             }
+            tokio::time::sleep_until(deadline).await;
         })
     }
 
@@ -272,6 +279,14 @@ mod tests {
         };
         handles.spawn(Runtime::Log, Box::pin(log));
         finished.recv().unwrap().unwrap();
+    }
+
+    #[test]
+    fn a_distant_timer_ends_and_not_early() {
+        let runtimes = Runtimes::start(NonZeroUsize::MIN).unwrap();
+        let (began, time) = (std::time::Instant::now(), Duration::from_millis(600));
+        runtimes.block_on(runtimes.handles().sleep(time));
+        assert!(began.elapsed() >= time);
     }
 
     #[test]

@@ -6,3 +6,4 @@ pub(crate) mod purpose;
 pub(crate) mod scheduler;
 pub(crate) mod steps;
 pub(crate) mod tasks;
+pub(crate) mod waiters;

@@ -1,13 +1,16 @@
 //! Time and tasks, on top of a [`Host`].
 
+use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use pin_project_lite::pin_project;
-use tokio_util::sync::CancellationToken;
 
+use super::waiters::Waiters;
 use crate::world::{BoxFuture, Host, Instant, Runtime, Usage};
 
 /// A group of tasks that end together. Each term has one, so nothing begun under one term can
@@ -15,17 +18,49 @@ use crate::world::{BoxFuture, Host, Instant, Runtime, Usage};
 #[derive(Clone)]
 pub(crate) struct Tasks {
     host: Arc<dyn Host>,
-    end: CancellationToken,
+    end: Arc<End>,
+}
+
+/// Every request waits for this, and looks at it each time that it is polled.
+#[derive(Default)]
+struct End {
+    has_come: AtomicBool,
+    waiters: Waiters<()>,
+    subgroups: Mutex<Vec<Weak<End>>>,
+    /// Kept, so that an end that comes from further up can pass through it.
+    _group: Option<Arc<End>>,
+}
+
+impl End {
+    fn announce(&self) {
+        self.has_come.store(true, SeqCst);
+        let subgroups = std::mem::take(&mut *self.subgroups.lock());
+        subgroups.iter().filter_map(Weak::upgrade).for_each(|subgroup| subgroup.announce());
+        self.waiters.wake(|()| true);
+    }
+
+    fn wait(&self) -> impl Future<Output = ()> {
+        let mut waiting = self.waiters.waiting();
+        poll_fn(move |context| {
+            waiting.join((), context.waker());
+            if self.has_come.load(SeqCst) { Poll::Ready(()) } else { Poll::Pending }
+        })
+    }
 }
 
 impl Tasks {
     pub fn new(host: Arc<dyn Host>) -> Self {
-        Self { host, end: CancellationToken::new() }
+        Self { host, end: Arc::default() }
     }
 
     /// A group that can be ended alone, and also ends with this one.
     pub fn subgroup(&self) -> Self {
-        Self { host: self.host.clone(), end: self.end.child_token() }
+        let mut subgroups = self.end.subgroups.lock();
+        let (has_come, _group) = (self.has_ended().into(), Some(self.end.clone()));
+        let end = Arc::new(End { has_come, _group, ..End::default() });
+        subgroups.retain(|subgroup| subgroup.strong_count() > 0);
+        subgroups.push(Arc::downgrade(&end));
+        Self { host: self.host.clone(), end }
     }
 
     pub fn spawn(&self, runtime: Runtime, task: impl Future<Output = ()> + Send + 'static) {
@@ -33,21 +68,21 @@ impl Tasks {
         self.host.spawn(
             runtime,
             Box::pin(async move {
-                unless(end.cancelled(), task).await;
+                unless(end.wait(), task).await;
             }),
         );
     }
 
     pub fn end(&self) {
-        self.end.cancel();
+        self.end.announce();
     }
 
     pub fn has_ended(&self) -> bool {
-        self.end.is_cancelled()
+        self.end.has_come.load(SeqCst)
     }
 
-    pub async fn ended(&self) {
-        self.end.cancelled().await;
+    pub fn ended(&self) -> impl Future<Output = ()> {
+        self.end.wait()
     }
 
     pub fn now(&self) -> Instant {
