@@ -156,7 +156,7 @@ pub fn bind(
         let given = args.len().max(named.len());
         return Err(mismatch(format!("{given} arguments were given for {count} parameters")));
     }
-    if is_altered_by_encoding(statement.connection(), statement.sql())? {
+    if !statement.is_ascii() && is_altered_by_encoding(statement.connection(), statement.sql())? {
         return Err(invalid(UNSENDABLE, format!("the SQL has {ALTERED_BY_UTF_16}")));
     }
     let mut used = vec![false; named.len()];

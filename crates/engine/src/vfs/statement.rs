@@ -25,6 +25,7 @@ pub(super) struct Compiled {
     /// whenever an argument that it planned by is bound, as in `LIMIT ?`, even to the same value.
     integers: Vec<Option<i64>>,
     is_large: bool,
+    is_ascii: bool,
     kind: Kind,
     reach: Reach,
 }
@@ -81,6 +82,7 @@ impl Connection {
                 raw,
                 integers: Vec::new(),
                 is_large,
+                is_ascii: sql.as_bytes()[..sql.len() - rest.len()].is_ascii(),
                 kind: Kind::Unknown,
                 reach: Reach::default(),
             };
@@ -101,6 +103,11 @@ impl Statement<'_> {
 
     pub fn is_large(&self) -> bool {
         self.compiled.as_ref().expect("present until dropped").is_large
+    }
+
+    /// Of its text, which this does not have to fetch from memory.
+    pub fn is_ascii(&self) -> bool {
+        self.compiled.as_ref().expect("present until dropped").is_ascii
     }
 
     pub fn kind(&self) -> Kind {
