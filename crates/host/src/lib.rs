@@ -4,6 +4,8 @@
 mod bucket;
 mod descriptors;
 mod disk;
+#[cfg(target_os = "linux")]
+pub mod huge_pages;
 mod memory;
 mod network;
 mod port;

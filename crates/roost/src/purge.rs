@@ -16,6 +16,12 @@ const PERIOD: Duration = Duration::from_millis(50);
 
 /// It has a thread of its own, which no load on the node's runtimes can hold up.
 pub fn start(host: Handles, ledger: Arc<Ledger>, process_bytes: u64) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        let host = host.clone();
+        let gather = move || roost_host::huge_pages::keep_gathering(&host, process_bytes);
+        thread::Builder::new().name("huge-pages".to_owned()).spawn(gather)?;
+    }
     let watch = move || {
         loop {
             thread::sleep(PERIOD);
