@@ -125,6 +125,19 @@ impl Database {
         }
     }
 
+    /// Whether the writer's turn is with a request that is running, and not with an interactive transaction.
+    pub fn has_running_writer(&self) -> bool {
+        self.0.turn.is_held() && !self.0.state.lock().streams.may_have_the_turn()
+    }
+
+    /// It may go on waiting if the turn passes to an interactive transaction.
+    pub async fn until_no_writer_runs(&self) {
+        let freed = self.0.turn.freed.notified();
+        if self.has_running_writer() {
+            freed.await;
+        }
+    }
+
     /// While it is, writers that are in line and have not begun fail as if it were closed. A move
     /// could not wait for a whole line of transactions.
     pub fn set_quiescing(&self, is_quiescing: bool) {

@@ -20,7 +20,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::database::{Shared, State};
 use crate::engine::Common;
@@ -49,6 +49,8 @@ type Place = u64;
 pub struct TurnQueue {
     env: Arc<dyn Environment>,
     places: Mutex<Places>,
+    /// Notified when it has been given up and nobody wanted it.
+    pub freed: Notify,
 }
 
 #[derive(Clone, Copy)]
@@ -161,7 +163,11 @@ impl Places {
 
 impl TurnQueue {
     pub fn new(env: Arc<dyn Environment>) -> Self {
-        Self { env, places: Mutex::default() }
+        Self { env, places: Mutex::default(), freed: Notify::new() }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.places.lock().holder.is_some()
     }
 
     /// Whether its holder is not brief.
@@ -203,6 +209,10 @@ impl Drop for Turn {
         }
         places.holder.take_if(|holder| *holder == self.place);
         places.serve_next(|| self.queue.env.now());
+        if places.holder.is_none() {
+            drop(places);
+            self.queue.freed.notify_waiters();
+        }
     }
 }
 

@@ -9,7 +9,7 @@
 //! state       open, table, glanced, term
 //! coming      home, wake, enter
 //! going       checkpoint, replace, handover, abandoned, orphans, visits
-//! a request   commit, repeats, foreign_keys, execute, glance, serve, describe, admin, dispatch
+//! a request   commit, repeats, foreign_keys, execute, line, job, glance, serve, describe, admin, dispatch
 //! upkeep      reclaim, rebalance, maintenance, start
 //! ```
 //!
@@ -33,6 +33,8 @@ mod glance;
 mod glanced;
 pub(crate) mod handover;
 mod home;
+mod job;
+mod line;
 mod maintenance;
 mod open;
 pub(crate) mod orphans;

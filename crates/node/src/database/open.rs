@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use roost_engine::{Caller, Database, Engine, ExecuteError, SourceError};
+use roost_engine::{Database, Engine, ExecuteError, SourceError};
 use roost_format::{Age, DatabaseName, DatabaseRecord, Epoch, RequestKey, Tenant};
 use roost_protocol::maintenance::move_backoff;
 use roost_protocol::scheduler::Account;
@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 
 use crate::replies::{KeyLocks, UnusedOffs};
 use crate::request::Failure;
-use crate::runtime::scheduler::{Permit, Semaphores};
+use crate::runtime::scheduler::{Lines, Permit, Semaphores};
 use crate::runtime::tasks::{Tasks, until};
 use crate::storage::image::Image;
 use crate::tenants::DatabaseQuota;
@@ -46,6 +46,7 @@ pub(super) struct OpenDatabase {
     state: Mutex<State>,
     maintenance_ended: Notify,
     running: Semaphores<Runner>,
+    pub lines: Lines<Tenant, Permit<Runner>>,
 }
 
 /// A tenant, and whether its caller may only read.
@@ -123,13 +124,14 @@ impl OpenDatabase {
             }),
             maintenance_ended: Notify::new(),
             running: Semaphores::new(RUNNING_PER_DATABASE),
+            lines: Lines::default(),
         }
     }
 
     /// Bounds the requests that have begun, or are in line for their first turn. Each tenant's are
     /// counted apart, and so are those of its callers that may only read, so that none can stop another.
-    pub async fn begin_running(&self, tenant: &Tenant, caller: Caller) -> Permit<Runner> {
-        self.running.acquire((tenant.clone(), caller.read_only)).await
+    pub async fn begin_running(&self, tenant: &Tenant, read_only: bool) -> Permit<Runner> {
+        self.running.acquire((tenant.clone(), read_only)).await
     }
 
     /// Fails if the database is about to be handed over, and the request could as well run there.

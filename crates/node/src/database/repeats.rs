@@ -44,7 +44,7 @@ impl Ungated {
 
 pub(super) enum Recalled {
     Repeat(Ungated),
-    First(Box<FirstCopy>),
+    First(Arc<FirstCopy>),
 }
 
 /// A request that has left no reply yet. Other copies of it wait until this is dropped.
@@ -237,7 +237,7 @@ pub(super) async fn recall(
         Some(_) => None,
         None => Box::pin(lost_keys::refusal(finder, &database.timeline, call, key)).await?,
     };
-    Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, may_commit, refusal, _held: held })))
+    Ok(Recalled::First(Arc::new(FirstCopy { key, hash, step, may_commit, refusal, _held: held })))
 }
 
 fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled, Failure> {

@@ -16,13 +16,14 @@ use roost_protocol::scheduler::tuning::cpu::{
 };
 use roost_protocol::scheduler::{Account, End};
 
-use super::open::{OpenDatabase, Runner};
+use super::job::Job;
+use super::open::OpenDatabase;
 use super::repeats::{Recalled, Ungated, key_of, recall};
 use super::table::{Absent, IfUnused};
 use super::{Service, Term, foreign_keys, glance};
 use crate::cluster::messages::{Call, Outcome, Sql};
 use crate::request::Failure;
-use crate::runtime::scheduler::{Permit, Run, Scheduler, Ticket, Turn};
+use crate::runtime::scheduler::{Run, Scheduler, Ticket};
 use crate::runtime::tasks::unless;
 use crate::world::{HangUp, Instant};
 
@@ -90,35 +91,26 @@ pub(super) async fn run(
                     request.expect_foreign_keys_off();
                 }
                 let admitted = unless(&mut hang_up, admit_run(term, &account, &request, call));
-                let mut run = admitted.await.ok_or_else(hung_up)??;
-                let running = in_use.begin_running(&account.tenant, sql.caller);
-                let wait = first_turn(term, running, &account, &request, call.deadline, feedback);
+                let run = admitted.await.ok_or_else(hung_up)??;
+                let job = Job {
+                    term,
+                    in_use: &in_use,
+                    first: &first,
+                    request: &request,
+                    deadline: call.deadline,
+                };
                 // Boxed, or every request's task would have room for it to the end.
-                let wait = Box::pin(wait);
-                let Some((running, turn)) = unless(&mut hang_up, wait).await.ok_or_else(hung_up)?
-                else {
+                let begin = unless(&mut hang_up, Box::pin(job.begin(run, feedback)));
+                let Some(work) = begin.await.ok_or_else(hung_up)? else {
                     return Ok(Outcome::SentBack);
                 };
                 if runs_on_after_a_hang_up(sql, &request) {
                     hang_up = Either::Left(pending());
                 }
-                term.service.cpu_meter.count_request(&account);
-                let cpu = &term.service.scheduler.cpu;
-                // Boxed, or every request that waits for its turn would have room for it.
-                let work =
-                    in_use.execute(term, &first, &request, running, &run.slices, call.deadline);
-                let work = cpu.run(&account, turn, &mut run.used, &mut run.waited, Box::pin(work));
-                let executed = unless(&mut hang_up, work).await;
-                feedback.used += run.used;
-                feedback.waited += run.waited;
+                let (executed, had) = unless(hang_up, work).await.ok_or_else(hung_up)?;
+                feedback.used += had.used;
+                feedback.waited += had.waited;
                 match executed {
-                    None => drop(run),
-                    Some(Err(Failure::Overloaded(_))) => {
-                        unless(hang_up, Box::pin(run.refuse(call.deadline))).await;
-                    }
-                    Some(_) => run.finish(),
-                }
-                match executed.ok_or_else(hung_up)? {
                     Ok(ungated) => Ok(ungated),
                     Err(failure) => {
                         let refuse =
@@ -231,30 +223,6 @@ async fn admit_run<'a>(
         return Ok(run);
     }
     Err(Failure::overloaded("Too many slow requests on this node are being sent again"))
-}
-
-/// Waits until the request may begin. `None` if that takes too long.
-async fn first_turn(
-    term: &Term,
-    running: impl Future<Output = Permit<Runner>>,
-    account: &Account,
-    request: &Request,
-    deadline: Instant,
-    feedback: &mut Feedback,
-) -> Option<(Option<Permit<Runner>>, Turn)> {
-    let scheduler @ Scheduler { cpu, .. } = &*term.service.scheduler;
-    // All the database's other requests may be waiting for this transaction to end.
-    if request.in_transaction() {
-        return Some((None, cpu.turn(account, End::Front).await));
-    }
-    let wait = async { (Some(running.await), cpu.turn(account, End::Back).await) };
-    let began = term.tasks.now();
-    // It goes back in good time, while it can still be said not to have run.
-    let may_begin = term.tasks.within(LONGEST_WAIT.min((deadline - began) / 2), wait).await;
-    let waited = term.tasks.now() - began;
-    scheduler.note_wait(waited);
-    feedback.waited = if may_begin.is_some() { waited } else { LONGEST_WAIT };
-    may_begin
 }
 
 pub(super) async fn admit(term: &Term, call: &Call, in_transaction: bool) -> Result<(), Failure> {

@@ -71,6 +71,7 @@ impl Seat {
 struct Held(Arc<OpenDatabase>);
 
 /// Keeps its database from being released.
+#[derive(Clone)]
 pub(super) struct InUse(Arc<Held>);
 
 impl Deref for InUse {

@@ -8,6 +8,7 @@
 mod admission;
 mod cpu;
 mod handoff;
+mod lines;
 mod load;
 mod meter;
 mod offload;
@@ -25,6 +26,7 @@ use roost_protocol::scheduler::tuning::cpu::TARGET_WAIT;
 pub(crate) use self::admission::{Admission, Ticket};
 use self::cpu::Cpu;
 pub(crate) use self::cpu::Turn;
+pub(crate) use self::lines::{Begun, Lines};
 pub(crate) use self::load::{CpuLoad, watch_load};
 pub(crate) use self::meter::{CpuMeter, CpuUsage};
 use self::offload::OffloadThreads;

@@ -41,7 +41,11 @@ impl Reruns {
 
     pub fn begin<'a>(&'a self, threads: OneRequest<'a>, read_only: bool, hash: u64) -> Run<'a> {
         let sender = (threads.account.clone(), read_only);
-        let attempt = Mutex::new(Attempt::new(sender, hash, self.tasks.now()));
+        self.resume(threads, Attempt::new(sender, hash, self.tasks.now()))
+    }
+
+    pub fn resume<'a>(&'a self, threads: OneRequest<'a>, attempt: Attempt) -> Run<'a> {
+        let attempt = Mutex::new(attempt);
         Run {
             slices: Slices { reruns: self, attempt, threads },
             used: Duration::ZERO,
@@ -62,6 +66,13 @@ impl Run<'_> {
         }
         let place = until(place_freed, || state.lock().admit(attempt, tasks.now()).then_some(()));
         Box::pin(tasks.within(wait, place)).await.is_some()
+    }
+
+    /// For another task to [resume](Reruns::resume), after which this one is finished. `None` for a rerun,
+    /// whose place only one of them could give back.
+    pub fn transferable(&mut self) -> Option<Attempt> {
+        let attempt = self.slices.attempt.get_mut();
+        (!attempt.has_place()).then(|| attempt.clone())
     }
 
     /// It has had an answer that its client need not ask for again.

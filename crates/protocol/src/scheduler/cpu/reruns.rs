@@ -51,6 +51,7 @@ struct Streak {
 }
 
 /// One attempt at a request.
+#[derive(Clone)]
 pub struct Attempt {
     sender: Sender,
     body_hash: u64,
