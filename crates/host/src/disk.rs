@@ -233,7 +233,12 @@ impl Threads {
             }
         };
         let named = |name: &str| thread::Builder::new().name(name.into());
-        named("disk-endings").spawn(move || endings.into_iter().for_each(|ending| ending()))?;
+        named("disk-endings").spawn(move || {
+            for ending in endings {
+                ending();
+                crate::solo::nudge();
+            }
+        })?;
         named(THREAD_NAME).spawn(move || {
             leave_shared_descriptors();
             for _ in 1..MAX_THREADS {

@@ -13,6 +13,7 @@ mod port;
 mod resident;
 mod rest;
 mod runtimes;
+mod solo;
 mod timers;
 
 pub use bucket::{

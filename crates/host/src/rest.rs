@@ -5,11 +5,14 @@
 //! then deals with all that has come in one go.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::solo::Solo;
 
 /// The most that a rest adds to one hop of a request. Several threads cover for each other.
 const ROUND_ALONE: Duration = Duration::from_millis(2);
@@ -36,13 +39,23 @@ impl Rests {
         self.0.store(commit_wait.as_micros() as u64, Ordering::Relaxed);
     }
 
-    pub fn take_between_rounds(self, builder: &mut Builder, threads: usize) {
-        let longest = if threads == 1 { ROUND_ALONE } else { ROUND_OF_SEVERAL };
-        builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(move || {
-            if let Some(rest) = rest_after(WOKE.get().elapsed(), self.round().min(longest)) {
-                std::thread::sleep(rest);
-            }
+    /// A runtime whose threads rest.
+    pub fn build(self, builder: &mut Builder, threads: usize) -> io::Result<Runtime> {
+        let started = Arc::new(OnceLock::<Weak<Solo>>::new());
+        let (on_unpark, on_park) = (started.clone(), started.clone());
+        builder.on_thread_unpark(move || {
+            WOKE.set(Instant::now());
+            on_unpark.get().and_then(Weak::upgrade).inspect(|solo| solo.begin_work());
         });
+        builder.on_thread_park(move || {
+            let Some(solo) = on_park.get().and_then(Weak::upgrade) else { return };
+            let longest = if threads == 1 || solo.is_on() { ROUND_ALONE } else { ROUND_OF_SEVERAL };
+            let work = WOKE.get().elapsed();
+            solo.end_work(work, rest_after(work, self.round().min(longest)));
+        });
+        let runtime = builder.build()?;
+        started.set(Arc::downgrade(&Solo::start(runtime.handle())?)).ok();
+        Ok(runtime)
     }
 
     fn round(&self) -> Duration {

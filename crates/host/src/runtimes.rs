@@ -12,7 +12,7 @@ use tokio::runtime::{self, Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::rest::Rests;
-use crate::timers;
+use crate::{solo, timers};
 
 /// Threads for name look-ups, started only when needed.
 const MAX_BLOCKING_THREADS: usize = 16;
@@ -112,13 +112,14 @@ impl Threads {
         let mut builder =
             if count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
         builder.thread_name(name).worker_threads(count).on_thread_start(on_start);
-        if runtime == Runtime::Requests {
-            rests.clone().take_between_rounds(&mut builder, count);
+        builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all();
+        let runtime = if runtime == Runtime::Requests {
             // Replies are woken by the log's thread, into a queue that tokio by default takes from
             // so seldom that a busy thread would begin requests far faster than it answered them.
-            builder.global_queue_interval(2);
-        }
-        let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()?;
+            rests.clone().build(builder.global_queue_interval(2), count)?
+        } else {
+            builder.on_thread_park(solo::nudge).build()?
+        };
         if count > 1 {
             return Ok(Self::Several(runtime));
         }
@@ -250,6 +251,7 @@ impl Host for Handles {
             // The timers and reads that it begins are finished on the request's own runtime.
             let _entered = requests.enter();
             work();
+            solo::nudge();
         });
     }
 
@@ -279,6 +281,37 @@ mod tests {
         };
         handles.spawn(Runtime::Log, Box::pin(log));
         finished.recv().unwrap().unwrap();
+    }
+
+    #[test]
+    fn threads_that_stand_by_take_over_from_one_that_is_stuck() {
+        let runtimes = Runtimes::start(NonZeroUsize::new(4).unwrap()).unwrap();
+        let handles = runtimes.handles();
+        handles.expect_commits_to_wait(Duration::from_millis(100));
+        let (finish, finished) = mpsc::channel();
+        let run = |work: Box<dyn FnOnce() + Send>| {
+            let finish = finish.clone();
+            handles.spawn(
+                Runtime::Requests,
+                Box::pin(async move {
+                    work();
+                    finish.send(()).unwrap();
+                }),
+            );
+        };
+        for _ in 0..5 {
+            for _ in 0..50 {
+                (0..2)
+                    .for_each(|_| run(Box::new(|| std::thread::sleep(Duration::from_micros(150)))));
+                finished.iter().take(2).count();
+                std::thread::sleep(Duration::from_millis(2));
+            }
+            let all_threads = std::sync::Arc::new(std::sync::Barrier::new(4));
+            for all_threads in std::iter::repeat_n(all_threads, 4) {
+                run(Box::new(move || _ = all_threads.wait()));
+            }
+            (0..4).for_each(|_| finished.recv_timeout(Duration::from_secs(30)).unwrap());
+        }
     }
 
     #[test]
