@@ -33,7 +33,7 @@ use crate::security::{self, Security};
 use crate::stop::StopSignals;
 use crate::{crash, purge};
 
-const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 const MAX_CLIENT_CONNECTIONS: u64 = 100_000;
 const MAX_ZONE_BYTES: usize = 64;
 const SETTINGS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -91,7 +91,7 @@ pub struct Args {
     /// [default: up to 50 writes a second, and more on a low-latency bucket]
     #[arg(long, env = "ROOST_COMMIT_TARGET", value_name = "TIME", value_parser = commit_target)]
     commit_target: Option<Duration>,
-    /// Threads for requests and their SQL [default: the cores, up to 8]
+    /// Threads for requests and their SQL [default: the cores, up to 16]
     #[arg(long, env = "ROOST_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// Whether to pass databases to peers that have less load. Failovers and drains do not depend on it

@@ -36,8 +36,17 @@ pub(crate) fn new<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
     weight: u64,
     weighter: W,
 ) -> Memory<K, V, W> {
+    with_shards(SHARDS, items, weight, weighter)
+}
+
+fn with_shards<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
+    shards: usize,
+    items: usize,
+    weight: u64,
+    weighter: W,
+) -> Memory<K, V, W> {
     let mut options = OptionsBuilder::new();
-    options.shards(SHARDS).estimated_items_capacity(items.max(1)).weight_capacity(weight);
+    options.shards(shards).estimated_items_capacity(items.max(1)).weight_capacity(weight);
     let options = options.build().expect("the capacities are set");
     Cache::with_options(options, weighter, FxBuildHasher, DefaultLifecycle::default())
 }
@@ -88,7 +97,12 @@ impl Caches {
         let pages = config.page_cache_bytes() / PAGE_BYTES as u64;
         let block_bytes = config.block_cache_bytes().max(MIN_BLOCK_CACHE_BYTES);
         Self {
-            pages: new(pages as usize, pages, quick_cache::UnitWeighter),
+            pages: with_shards(
+                SHARDS * config.threads,
+                pages as usize,
+                pages,
+                quick_cache::UnitWeighter,
+            ),
             blocks: new((block_bytes >> 17) as usize, block_bytes, ByLength),
             disk: DiskCache::new(disk, config, tasks),
             sources: AtomicU64::new(0),
