@@ -11,6 +11,7 @@ import json
 import re
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 PRECISION = 1.05
@@ -39,11 +40,10 @@ def is_unharmed(lab, workload, out, flags, rate):
     return p99_ms < P99_LIMIT_MS and not failed
 
 
-def main(lab, workload, out, *flags):
-    rate = round(number("capacity_per_s", Path(workload).read_text()))
+def highest(is_carried: Callable[[int], bool], rate: int) -> int:
     unharmed = harmed = None
     while not (unharmed and harmed and harmed <= max(unharmed * PRECISION, unharmed + 1)):
-        if is_unharmed(lab, workload, out, flags, rate):
+        if is_carried(rate):
             unharmed = rate
         else:
             harmed = rate
@@ -53,7 +53,12 @@ def main(lab, workload, out, *flags):
             rate = int(rate * FIRST_STEP + 1 if unharmed else rate / FIRST_STEP)
         if rate == 0:
             sys.exit("the fleet is harmed at any rate")
-    print(unharmed)
+    return unharmed
+
+
+def main(lab, workload, out, *flags):
+    first = round(number("capacity_per_s", Path(workload).read_text()))
+    print(highest(lambda rate: is_unharmed(lab, workload, out, flags, rate), first))
 
 
 if __name__ == "__main__":
