@@ -85,6 +85,7 @@ When you add a file, add its line here.
 - [bucket-queues](bucket-queues.md): One fair queue each for the bucket's writes, reads and bytes.
 - [ranges-of-keys](ranges-of-keys.md): A node infers which ranges of keys are throttled, and a new fleet of format 4 puts the hash first.
 - [cpu-per-request](cpu-per-request.md): Three rounds of cutting a request's CPU.
+- [cores](cores.md): Work is kept on warm cores, and off the locks that all of them share.
 - [ceilings](ceilings.md): The most that one database, one node and one fleet carry.
 - [host](host.md): Threads, peer connections and the bucket client.
 
