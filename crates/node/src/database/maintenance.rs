@@ -87,6 +87,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         !database.timeline.may_change_layers() || term.writer.gc.expect(&database.name)
     };
     term.service.storage.warm_layers.expire(now);
+    term.service.backend.pieces.expire(now);
     term.glanced.expire(now);
     if term.service.cluster.format() >= Format::V4
         && databases.iter().any(|it| !it.timeline.has_life())

@@ -148,6 +148,8 @@ impl<'a> Wake<'a> {
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
 
+        let _precedence = ownership::predecessor(&record, self.term.id)
+            .map(|_| service.storage.give_precedence(&record.name));
         if is_failover {
             service.storage.prefetcher.make_way(service.tasks.now());
         }

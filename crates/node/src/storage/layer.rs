@@ -183,7 +183,7 @@ impl Layer {
         self: Arc<Self>,
         chunks: Range<usize>,
     ) -> Result<Span, Damaged> {
-        self.fetch_and_keep(chunks, Purpose::Client(&self.account)).await
+        self.fetch_and_keep(chunks, self.storage.for_client(&self.account)).await
     }
 
     /// The pages at `positions`, which are in order, for a merge.

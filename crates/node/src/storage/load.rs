@@ -122,7 +122,7 @@ impl Layer {
     ) -> Result<Opened, Damaged> {
         let on_disk = storage.caches.disk.open(&account.database, &reference);
         on_disk.count_reads(1.0);
-        let why = storage.store.wait_to_read(account).await;
+        let why = storage.wait_to_read(account).await;
         let (load, (index, idempotency_records)) = match first_load(storage, &reference, &on_disk) {
             None => (None, read_head(storage, why, account, &reference, age).await?),
             Some(allowance) => {
@@ -132,7 +132,8 @@ impl Layer {
                     || allowance.bytes > SMALL_LOAD_BYTES && storage.store.is_racing();
                 let by = if is_hurried { storage.tasks.now() } else { load.due };
                 let pick = |span: Span| parse_head(&reference, age, &span.bytes).ok();
-                let alone = read_head(storage, why.again(), account, &reference, age);
+                let alone =
+                    read_head(storage, storage.for_client(account), account, &reference, age);
                 let head = load.or_else(storage, pick, by, alone).await?;
                 (Some((load, allowance)), head)
             }
@@ -180,7 +181,7 @@ impl Layer {
         let alone = async |why| Ok(self.fetch_and_keep(chunk..chunk + 1, why).await?.bytes);
         // A token may take seconds, in which another miss may begin a load.
         let begun = until(&self.loads.begun, || self.load_with(chunk)).map(Either::Left);
-        let called = self.storage.store.wait_to_read(&self.account).map(Either::Right);
+        let called = self.storage.wait_to_read(&self.account).map(Either::Right);
         let first = select(pin!(begun), pin!(called)).await.factor_first().0;
         let load = match first {
             Either::Left(load) => load,
@@ -191,7 +192,8 @@ impl Layer {
         };
         // A slice would keep the whole span in the cache of blocks.
         let pick = |span: Span| Some(Bytes::copy_from_slice(&span.at(place)?));
-        load.or_else(&self.storage, pick, load.due, alone(Purpose::Client(&self.account))).await
+        load.or_else(&self.storage, pick, load.due, alone(self.storage.for_client(&self.account)))
+            .await
     }
 
     /// A chunk that has arrived, and is on its way to the disk.

@@ -3,6 +3,7 @@
 pub(crate) mod cache;
 pub(crate) mod history;
 pub(crate) mod image;
+mod inherited;
 pub(crate) mod layer;
 mod load;
 pub(crate) mod pages;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use futures::future::join;
 
 use self::cache::Caches;
+use self::inherited::Inherited;
 use self::prefetch::Prefetcher;
 use self::read_ahead::ScanTurns;
 use self::store::Store;
@@ -36,6 +38,7 @@ pub(crate) struct Storage {
     pub caches: Caches,
     pub prefetcher: Prefetcher,
     pub warm_layers: WarmLayers,
+    inherited: Inherited,
     scan_turns: ScanTurns,
 }
 
@@ -56,6 +59,7 @@ impl Storage {
             caches: Caches::new(config, disk, &tasks),
             prefetcher: Prefetcher::new(config),
             warm_layers: WarmLayers::default(),
+            inherited: Inherited::default(),
             scan_turns: ScanTurns::default(),
             tasks,
             metrics,

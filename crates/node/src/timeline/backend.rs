@@ -16,6 +16,7 @@ use crate::runtime::tasks::Tasks;
 use crate::storage::Storage;
 use crate::storage::store::Store;
 use crate::wal::mend;
+use crate::wal::pieces::Pieces;
 use crate::wal::recovery::RecoveryLogs;
 use crate::world::Instant;
 
@@ -32,6 +33,7 @@ pub(crate) struct Backend {
     pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
     pub clock: StoreClock,
+    pub pieces: Pieces,
     /// The latest look for `fleet`: when it ended, and whether it found it.
     fleet_sighting: Mutex<Option<(Instant, bool)>>,
 }
@@ -43,6 +45,7 @@ impl Backend {
             tasks: storage.tasks.clone(),
             store: storage.store.clone(),
             clock: StoreClock::new(storage.tasks.clone()),
+            pieces: Pieces::new(storage.clone(), memory.clone()),
             storage,
             cluster,
             memory,

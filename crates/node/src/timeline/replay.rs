@@ -100,7 +100,7 @@ async fn read_log(
         if known.state == TermState::Sealing && matches!(why, Purpose::Recovery(_)) {
             backend
                 .recovery_logs
-                .read_ahead(&backend.cluster, &backend.storage.caches, why, &known, record)
+                .read_ahead(&backend.cluster, &backend.pieces, why, &known, record)
                 .await;
         }
         std::future::pending::<()>().await;
@@ -116,9 +116,9 @@ async fn read_log(
         if fenced.superseded.includes(record) {
             return Err(Box::pin(why_superseded(&backend.store, why, record)).await);
         }
-        let Backend { recovery_logs, cluster, storage, tasks, .. } = backend;
+        let Backend { recovery_logs, cluster, pieces, tasks, .. } = backend;
         let began = tasks.now();
-        let commits = recovery_logs.commits(cluster, &storage.caches, why, &fenced, record).await?;
+        let commits = recovery_logs.commits(cluster, pieces, why, &fenced, record).await?;
         Ok((commits, tasks.now() - began))
     };
     unless(read_ahead, read).await.expect("reading ahead never ends")

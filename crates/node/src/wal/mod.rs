@@ -13,6 +13,7 @@ mod look;
 pub(crate) mod mend;
 mod overflow;
 mod pack;
+pub(crate) mod pieces;
 pub(crate) mod recovery;
 mod shelf;
 mod shipper;

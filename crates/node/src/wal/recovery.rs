@@ -1,7 +1,6 @@
 //! Reading a database's commits out of the packs that a dead term left.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,18 +15,14 @@ use roost_protocol::shares::{Share, Shares};
 use tokio::sync::Notify;
 
 use super::mend::Attempts;
+use super::pieces::Pieces;
 use crate::cluster::Cluster;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::until;
 use crate::storage::cache;
-use crate::storage::cache::{BlockKey, Caches};
 use crate::storage::store::Store;
 
-/// A larger piece is read in parts of this size.
-const BLOCK_BYTES: u64 = 512 << 10;
-/// A forged index could name more blocks than there is memory to wait for.
-const BLOCKS_AT_ONCE: u64 = 64;
 /// Every claim looks in all of its dead term's indexes, so those of a whole zone must fit: eight busy
 /// logs have 700 packs, with three million runs. A run takes about 100 bytes.
 const RUNS_KEPT: u64 = 3 << 20;
@@ -79,16 +74,16 @@ impl RecoveryLogs {
     pub async fn read_ahead(
         &self,
         cluster: &Cluster,
-        caches: &Caches,
+        pieces: &Pieces,
         why: Purpose<'_>,
         sealing: &TermRecord,
         database: &DatabaseRecord,
     ) {
-        let (store, blocks) = (&cluster.store, Some(caches));
-        let frozen = self.packed(store, blocks, why, sealing, database);
+        let (store, pieces) = (&cluster.store, Some(pieces));
+        let frozen = self.packed(store, pieces, why, sealing, database);
         let last = async {
             let pack = until(&self.foretold, || self.expected.get(&sealing.member.term)).await;
-            self.records(store, blocks, why, &pack, database).await
+            self.records(store, pieces, why, &pack, database).await
         };
         let _ = join(frozen, last).await;
     }
@@ -97,14 +92,14 @@ impl RecoveryLogs {
     pub async fn commits(
         &self,
         cluster: &Cluster,
-        caches: &Caches,
+        pieces: &Pieces,
         why: Purpose<'_>,
         dead: &TermRecord,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Unreadable> {
         // A sweep wants a few databases from all over the pack, and no client should queue behind it.
-        let blocks = matches!(why, Purpose::Recovery(_)).then_some(caches);
-        match self.packed(&cluster.store, blocks, why, dead, database).await {
+        let pieces = matches!(why, Purpose::Recovery(_)).then_some(pieces);
+        match self.packed(&cluster.store, pieces, why, dead, database).await {
             Ok(records) => {
                 self.following(&cluster.store, why, dead.member.term, database, records).await
             }
@@ -213,11 +208,11 @@ impl RecoveryLogs {
         }
     }
 
-    /// The runs in `term`'s packs that `database` may need. With `blocks`, neighbours share reads.
+    /// The runs in `term`'s packs that `database` may need. With `pieces`, neighbours share reads.
     pub async fn packed(
         &self,
         store: &Store,
-        blocks: Option<&Caches>,
+        pieces: Option<&Pieces>,
         why: Purpose<'_>,
         term: &TermRecord,
         database: &DatabaseRecord,
@@ -225,7 +220,7 @@ impl RecoveryLogs {
         if let Some(loss) = term.loss_of(&database.name) {
             return Err(Damaged::at(&term.key_of(loss.slot))(Damage::Checksum));
         }
-        let reads = term.packs.iter().map(|pack| self.records(store, blocks, why, pack, database));
+        let reads = term.packs.iter().map(|pack| self.records(store, pieces, why, pack, database));
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
@@ -242,7 +237,7 @@ impl RecoveryLogs {
     async fn records(
         &self,
         store: &Store,
-        blocks: Option<&Caches>,
+        pieces: Option<&Pieces>,
         why: Purpose<'_>,
         pack: &PackRef,
         database: &DatabaseRecord,
@@ -250,15 +245,13 @@ impl RecoveryLogs {
         let index = self.index(store, why, pack).await?;
         let is_needed = |run: &Run| run.epoch == database.epoch && run.last > database.txid;
         let mut records = Vec::new();
-        for Share { run, place, piece } in index.of(&database.name) {
+        for share @ Share { run, place, .. } in index.of(&database.name) {
             if !is_needed(run) {
                 continue;
             }
             let check = |bytes: &Bytes| run.records(bytes.clone());
-            let shared = match blocks {
-                Some(blocks) => {
-                    Some(read_shared(store, blocks, why, pack.id, place, &piece).await?)
-                }
+            let shared = match pieces.zip(why.account()) {
+                Some((pieces, account)) => Some(pieces.read(account, pack.id, &share).await?),
                 None => None,
             };
             records.extend(match shared.and_then(|bytes| check(&bytes).ok()) {
@@ -301,33 +294,4 @@ pub(crate) async fn index_of(
         return Err(Damaged::at(&key)(Damage::Misplaced));
     }
     Ok(index)
-}
-
-/// The bytes at `place`. The rest of `piece` is wanted by this successor's other claims, so they share reads.
-async fn read_shared(
-    store: &Store,
-    blocks: &Caches,
-    why: Purpose<'_>,
-    pack: PackId,
-    place: &Range<u64>,
-    piece: &Range<u64>,
-) -> Result<Bytes, Damaged> {
-    let key = keys::pack(pack);
-    let part_of = async |block: u64| {
-        let start = piece.start + block * BLOCK_BYTES;
-        let fetch = store.range(why, &key, start..piece.end.min(start + BLOCK_BYTES));
-        let bytes = blocks.block(BlockKey::Pack(pack, start), fetch).await?;
-        let within = |offset: u64| (offset.saturating_sub(start) as usize).min(bytes.len());
-        Ok::<_, Damaged>(bytes.slice(within(place.start)..within(place.end)))
-    };
-    let (start, end) = (place.start - piece.start, (place.end - piece.start).div_ceil(BLOCK_BYTES));
-    let mut parts = Vec::new();
-    for first in (start / BLOCK_BYTES..end).step_by(BLOCKS_AT_ONCE as usize) {
-        parts.extend(try_join_all((first..end.min(first + BLOCKS_AT_ONCE)).map(&part_of)).await?);
-        // The pack ends before its index says so.
-        if parts.last().is_some_and(Bytes::is_empty) {
-            break;
-        }
-    }
-    Ok(parts.concat().into())
 }

@@ -77,9 +77,9 @@ impl Store {
     }
 
     /// Waits for the token of a client's read, so that what to read can be decided when it is sent.
-    pub async fn wait_to_read<'a>(&self, account: &'a Account) -> Purpose<'a> {
+    pub async fn wait_to_read<'a>(&self, priority: Priority, account: &'a Account) -> Purpose<'a> {
         let place = self.place(&keys::layers(&account.database));
-        self.reads.take(place, Priority::Client, account, 1).await;
+        self.reads.take(place, priority, account, 1).await;
         Purpose::Called(account)
     }
 

@@ -1,0 +1,54 @@
+//! The databases that a failover is bringing here, whose reads go ahead of other clients'.
+//!
+//! A failover queues thousands of reads of records at once. If each later read of a database joined the
+//! back of that queue, none would be served until nearly all were, and each would wait for the queue two
+//! or three times over. So a database waits once, for its record, and what has been begun is finished first.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_format::DatabaseName;
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::tuning::bucket::BACKLOG_TIME;
+use rustc_hash::FxHashSet;
+
+use super::Storage;
+use crate::runtime::purpose::Purpose;
+use crate::world::Runtime;
+
+pub(super) type Inherited = Mutex<FxHashSet<DatabaseName>>;
+
+/// A database's reads go ahead while this is kept, and then for as long as its backlog should take.
+pub(crate) struct Precedence {
+    storage: Arc<Storage>,
+    name: DatabaseName,
+}
+
+impl Drop for Precedence {
+    fn drop(&mut self) {
+        let (storage, name) = (self.storage.clone(), self.name.clone());
+        self.storage.tasks.spawn(Runtime::Background, async move {
+            storage.tasks.sleep(BACKLOG_TIME).await;
+            storage.inherited.lock().remove(&name);
+        });
+    }
+}
+
+impl Storage {
+    /// Only for a database whose owner has died, which no tenant can bring about.
+    pub fn give_precedence(self: &Arc<Self>, name: &DatabaseName) -> Precedence {
+        self.inherited.lock().insert(name.clone());
+        Precedence { storage: self.clone(), name: name.clone() }
+    }
+
+    /// The purpose of a read that a client of `account` is waiting for.
+    pub(super) fn for_client<'a>(&self, account: &'a Account) -> Purpose<'a> {
+        let is_inherited = self.inherited.lock().contains(&account.database);
+        if is_inherited { Purpose::Recovery(account) } else { Purpose::Client(account) }
+    }
+
+    /// Waits for the token of such a read, so that what to read can be decided when it is sent.
+    pub(super) async fn wait_to_read<'a>(&self, account: &'a Account) -> Purpose<'a> {
+        self.store.wait_to_read(self.for_client(account).priority(), account).await
+    }
+}
