@@ -86,6 +86,8 @@ pub(crate) enum Message {
     Silent(TermId),
     /// Answered with an [`OpenTerm`] for each of these that you know to be open.
     OpenTerms(Vec<TermId>),
+    /// This term has these packs, and will probably be sealed soon. Answered once you are ready to inherit.
+    Ending { term: TermId, packs: Vec<PackRef> },
 }
 
 /// What an open term's record held when it was first written.

@@ -1,4 +1,5 @@
-//! The records of sleeping databases that have lately had a [glance](super::glance), each with its version.
+//! Records that have lately been read with no claim, each with its version: for a [glance](super::glance),
+//! or ahead of a [succession](super::succession).
 //!
 //! They answer nothing. The next request for one claims it by a swap on that version, which saves a read,
 //! and loses if the record has changed.

@@ -1,6 +1,7 @@
 //! The round that looks after all of a term's databases, so that none needs a timer of its own.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,7 +26,7 @@ const ROUND: Duration = Duration::from_millis(500);
 const MOVES_OF_SHARE: f64 = 0.35;
 
 pub(crate) async fn maintain(term: Arc<Term>) {
-    loop {
+    while !term.is_leaving.load(Ordering::Relaxed) {
         let planned = term.tasks.now();
         let jobs =
             plan(&term).into_iter().map(|(database, job)| begin(&term, database, job, planned));

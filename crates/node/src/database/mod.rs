@@ -7,7 +7,7 @@
 //!
 //! ```text
 //! state       open, table, glanced, term
-//! coming      home, wake, enter
+//! coming      home, wake, enter, succession
 //! going       checkpoint, replace, handover, abandoned, orphans, visits
 //! a request   commit, repeats, foreign_keys, execute, line, job, glance, serve, describe, admin, dispatch
 //! upkeep      reclaim, rebalance, maintenance, start
@@ -44,6 +44,7 @@ mod repeats;
 mod replace;
 mod serve;
 mod start;
+pub(crate) mod succession;
 mod table;
 mod term;
 pub(crate) mod visits;

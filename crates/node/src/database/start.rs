@@ -29,6 +29,8 @@ impl Term {
             databases: Table::default(),
             glanced: Default::default(),
             balancer: Mutex::default(),
+            is_leaving: false.into(),
+            alarms: Mutex::default(),
         });
         // A peer that finds it listed may ping at once, and would take any other answer for a death.
         service.set_term(Some(term.clone()));

@@ -1,6 +1,8 @@
 //! The state of this layer: a [`Service`] lasts as long as the node, and holds one [`Term`] after another.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use roost_engine::Engine;
@@ -53,6 +55,10 @@ pub(crate) struct Term {
     pub(super) glanced: Glanced,
     pub(super) writer: Arc<Writer>,
     pub(super) balancer: Mutex<Balancer>,
+    /// Its successors are reading its databases' records, so it should leave those as they are.
+    pub(super) is_leaving: AtomicBool,
+    /// When it last got ready to inherit from a peer that was only suspected.
+    pub(super) alarms: Mutex<BTreeMap<TermId, Instant>>,
 }
 
 impl Service {

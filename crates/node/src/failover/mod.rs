@@ -3,6 +3,7 @@
 
 mod erase;
 pub(crate) mod health;
+mod rehearsal;
 mod scrub;
 mod seal;
 mod searches;
@@ -19,7 +20,7 @@ use crate::database::Service;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
 pub(crate) use scrub::scrub;
-pub(crate) use seal::{resign, seal_predecessors};
+pub(crate) use seal::{drain, resign, seal_predecessors};
 pub(crate) use searches::make_deferred_searches;
 pub(crate) use sweep::{follow_members, sweep_own};
 pub(crate) use watch::{follow_suspects, watch};

@@ -16,11 +16,12 @@ use super::Failover;
 use super::slots::fence;
 use super::watch::SEAL_TIME;
 use crate::cluster::membership::{announce, say_still_sealing};
-use crate::database::Term;
+use crate::database::{Term, succession};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::{unless, until};
 use crate::storage::store::Written;
+use crate::wal::taker::EarlyReads;
 use crate::wal::{Look, Remembered, look};
 use crate::world::{Condition, Runtime, Version};
 
@@ -28,6 +29,10 @@ use crate::world::{Condition, Runtime, Version};
 const HEAD_START: Duration = Duration::from_millis(200);
 /// How long a term that resigns waits for the requests that it has admitted.
 const DRAIN: Duration = Duration::from_millis(600);
+/// The most that a drain gives its successors to get ready.
+const WARNING: Duration = Duration::from_secs(5);
+/// It gives them less if it would otherwise have under this many slow round trips left for its seal.
+const DRAIN_ROUND_TRIPS: u32 = 10;
 const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
 
 /// What a sealer knows before it begins. Every write is conditional, so what has gone out of date
@@ -37,6 +42,7 @@ pub(crate) struct Leads {
     pub record: Option<(TermRecord, Version)>,
     pub look: Option<Look>,
     pub remembered: Remembered,
+    pub segments: EarlyReads,
 }
 
 pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason, leads: Leads) {
@@ -57,7 +63,7 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
     if !is_fenced {
         let fenced = unless(
             report_progress(failover, term),
-            fence(failover, record, look, leads.remembered),
+            fence(failover, record, look, leads.remembered, leads.segments),
         );
         (record, lease_over_at) = match fenced.await.expect("reporting never ends") {
             Ok(fenced) => fenced,
@@ -209,6 +215,16 @@ async fn swap(
             }
         }
     }
+}
+
+/// Serves on while its successors get ready, and then resigns. It means to be done within `limit`.
+pub(crate) async fn drain(failover: &Arc<Failover>, term: &Term, limit: Duration) {
+    let spare = limit.saturating_sub(failover.store.link().round_trip * DRAIN_ROUND_TRIPS);
+    if failover.service.is_serving() {
+        let warned = term.tasks.within(spare.min(WARNING), succession::warn_successors(term));
+        unless(term.tasks.ended(), warned).await;
+    }
+    resign(failover, term, Reason::Draining).await;
 }
 
 /// Stops admitting, lets the log drain, and seals the term just as a peer would.

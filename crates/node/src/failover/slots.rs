@@ -13,7 +13,7 @@ use super::Failover;
 use crate::cluster::membership::tell_all;
 use crate::cluster::messages::Message;
 use crate::request::Damaged;
-use crate::wal::taker::{Found, Taker, too_new};
+use crate::wal::taker::{EarlyReads, Found, Taker, too_new};
 use crate::wal::{Look, Remembered, pack_for_another};
 use crate::world::Instant;
 
@@ -23,6 +23,7 @@ pub(super) async fn fence(
     sealing: TermRecord,
     look: Look,
     remembered: Remembered,
+    early: EarlyReads,
 ) -> Result<(TermRecord, Instant), Damaged> {
     let Look { sighting, mut free } = look;
     // A seal that lost in such a slot would take two round trips to find the segment, and a read takes one.
@@ -34,7 +35,7 @@ pub(super) async fn fence(
     let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
     let newest_seen = if is_sighted { sighting.at } else { failover.tasks.now() };
     let mut found = Found { tail, newest_seen, versions: BTreeMap::new() };
-    let taker = Taker { cluster: &failover.cluster, sealing: &sealing, sighted, free };
+    let taker = Taker { cluster: &failover.cluster, sealing: &sealing, sighted, free, early };
 
     let (read, to_pack) = oneshot::channel();
     // The slots past the sighting seldom hold anything new, so the pack does not wait for them.

@@ -15,6 +15,7 @@ use roost_protocol::suspicion;
 use roost_protocol::suspicion::{Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS};
 
 use super::Failover;
+use super::rehearsal::rehearse;
 use super::seal::{Leads, seal};
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
@@ -22,6 +23,7 @@ use crate::cluster::probe::{HEAD_START, padded_ping, padded_probe, padding_for, 
 use crate::cluster::roster::{Peer, View};
 use crate::runtime::scheduler::CpuLoad;
 use crate::runtime::tasks::{Tasks, unless};
+use crate::wal::taker::EarlyReads;
 use crate::wal::{Look, Wal, look};
 use crate::world::Instant;
 
@@ -174,6 +176,13 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let tiebreak = Tiebreak::new(watcher.id, subject, began);
     let is_padded = padding_for(&failover.cluster, peer) > 0;
     let tiebreak = Mutex::new(if is_padded { tiebreak.found_late() } else { tiebreak });
+    let glimpsed = glimpse.as_ref().and_then(|(found, _)| found.sighting.newest);
+    let segments = EarlyReads::default();
+    let rehearsal = async {
+        if let (Probe::Unreachable, Some(newest)) = (first, glimpsed) {
+            Box::pin(rehearse(failover, subject, newest, &segments)).await;
+        }
+    };
     if let Some((found, [asked, answered])) = glimpse {
         suspicion.lock().handle_look(found.sighting, asked, answered);
     }
@@ -235,7 +244,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
                     }
                     // With any other verdict the log has moved on since the last look.
                     Some(reason @ (Reason::Silent | Reason::Unleased)) => {
-                        return Some((reason, leads));
+                        return Some((reason, Leads { segments: segments.clone(), ..leads }));
                     }
                     Some(reason) => return Some((reason, Leads::default())),
                     None => {}
@@ -253,7 +262,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let (keep_probing, judge) = (std::pin::pin!(keep_probing), std::pin::pin!(judge));
     let listening = keep_listening(watcher, peer, &suspicion);
     let background = join4(keep_reading, listening, keep_counting, keep_telling);
-    unless(background, select(keep_probing, judge)).await?.factor_first().0
+    unless(join(background, rehearsal), select(keep_probing, judge)).await?.factor_first().0
 }
 
 /// A peer that is only overwhelmed answers long after a probe has given up on it. Bare pings do not wait for

@@ -16,7 +16,7 @@ use futures::{Stream, TryFutureExt};
 use roost_engine::{Caller, Engine};
 use roost_format::{
     Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Format, Point,
-    Reason, Tenant, TxId,
+    Tenant, TxId,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Ledger;
@@ -360,7 +360,7 @@ impl Node {
         server.draining.store(true, Ordering::SeqCst);
         server.frontend.end_waits();
         let Some(term) = server.service.term() else { return };
-        let resigned = failover::resign(&server.failover, &term, Reason::Draining);
+        let resigned = failover::drain(&server.failover, &term, DRAIN_LIMIT);
         if server.tasks.within(DRAIN_LIMIT, resigned).await.is_none() {
             tracing::warn!("could not hand over in time; peers will take over");
         }

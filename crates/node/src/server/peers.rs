@@ -11,7 +11,7 @@ use crate::cluster::envelope::{Envelope, Reply};
 use crate::cluster::messages::{Ending, Message, Pong};
 use crate::cluster::witness;
 use crate::cluster::{dialling, envelope, membership, placement, probe};
-use crate::database::{self, Origin, handover};
+use crate::database::{self, Origin, handover, succession};
 use crate::failover::health;
 use crate::runtime::tasks::unless;
 use crate::world::{CallError, HangUp};
@@ -107,6 +107,10 @@ impl Node {
             }
             Message::Claim(tenant, released) => {
                 Reply::of(&handover::handle_claim(&server.service, to, tenant, *released))
+            }
+            Message::Ending { term, packs } => {
+                let ready = succession::handle_ending(&server.service, term, packs, term == from);
+                Reply::of(&Box::pin(ready).await)
             }
             Message::Holds(name) => Reply::of(&server.service.holds(&name)),
             Message::Carry(parcel) => {

@@ -10,6 +10,7 @@ use roost_format::{
     Age, Damage, IdempotencyBlock, LayerIndex, LayerRef, NewLayer, PackedPage, keys,
 };
 use roost_protocol::idempotency::has_expired;
+use roost_protocol::misses::Urgency;
 use roost_protocol::scan::{CHUNK_PAGES, Extent};
 use roost_protocol::scheduler::Account;
 
@@ -27,7 +28,7 @@ type Delete = Box<dyn Fn(&LayerRef) + Send + Sync>;
 
 pub(crate) struct Layer {
     pub reference: LayerRef,
-    pub index: LayerIndex,
+    pub index: Arc<LayerIndex>,
     pub source: SourceId,
     pub(super) storage: Arc<Storage>,
     pub account: Account,
@@ -107,18 +108,29 @@ impl Layer {
         storage: &Arc<Storage>,
         account: &Account,
         reference: LayerRef,
-        index: LayerIndex,
+        index: impl Into<Arc<LayerIndex>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             on_disk: storage.caches.disk.open(&account.database, &reference),
             loads: Loads::default(),
             reference,
-            index,
+            index: index.into(),
             source: storage.caches.new_source(),
             storage: storage.clone(),
             account: account.clone(),
             retired: OnceLock::new(),
         })
+    }
+
+    /// For a layer that was opened before its database's tenant was known. What is on the disk, or on its
+    /// way there, is kept.
+    pub(super) fn paid_for_by(self: Arc<Self>, account: &Account) -> Arc<Self> {
+        if self.account == *account {
+            return self;
+        }
+        let layer = Self::new(&self.storage, account, self.reference, self.index.clone());
+        self.storage.prefetcher.add(&layer, Urgency::Later);
+        layer
     }
 
     pub fn stored_bytes(&self) -> u64 {

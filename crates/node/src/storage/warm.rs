@@ -79,7 +79,7 @@ impl Storage {
                         Vec::new(),
                     ));
                 }
-                match found {
+                match found.map(|(layer, kept)| (layer.paid_for_by(&account), kept)) {
                     Some(opened) if has_live_idempotency_records(&reference, age) => Ok(opened),
                     Some((layer, _)) => Ok((layer, Vec::new())),
                     None => Layer::wake(&storage, &account, reference, age).await,

@@ -201,7 +201,7 @@ impl<'a> Checkpoint<'a> {
         }
         self.record.layers = self.layers.iter().map(|stock| stock.layer.reference).collect();
         if let Some(life) = &mut self.record.life {
-            life.keep_maps(self.layers.iter().map(|it| (it.layer.reference.id, &it.layer.index)));
+            life.keep_maps(self.layers.iter().map(|it| (it.layer.reference.id, &*it.layer.index)));
         }
         let hoard_at =
             |age| self.record.layers.iter().map(|it| hoarded_bytes(it, age)).sum::<u64>();

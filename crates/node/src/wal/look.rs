@@ -37,6 +37,13 @@ pub(crate) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<S
     look
 }
 
+/// Whether a segment has landed in `slot`, or in the next, since any one may be slow.
+pub(crate) async fn has_landed(cluster: &Cluster, record: &TermRecord, slot: Slot) -> bool {
+    let mut look = Look::begin(cluster);
+    look.read(cluster, record, slot.0..=slot.0.saturating_add(1), |_| false).await;
+    look.sighting.newest >= Some(slot)
+}
+
 /// `landed_to` is a peer's word, and a whole window must fit after the result.
 fn last_before(landed_to: Slot) -> Slot {
     Slot(landed_to.0.saturating_sub(1).min(u64::MAX - WINDOW))

@@ -9,7 +9,7 @@ mod fence;
 mod garbage;
 mod gate;
 mod lease;
-mod look;
+pub(crate) mod look;
 pub(crate) mod mend;
 mod overflow;
 mod pack;

@@ -234,7 +234,8 @@ impl RecoveryLogs {
         self.indexes.get_or_insert_async(&pack.id, fetch).await
     }
 
-    async fn records(
+    /// Those of one pack.
+    pub async fn records(
         &self,
         store: &Store,
         pieces: Option<&Pieces>,

@@ -1,11 +1,13 @@
 //! Taking every slot of a log that its holder could still use: each is found full, or gets a seal.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
 use roost_format::{Damage, LogRecord, Slot, TermRecord};
@@ -41,12 +43,35 @@ impl Found {
     }
 }
 
+/// Segments that were read before their seal began.
+///
+/// Only one that passes its checksums and bears its own slot's label is kept. That is what the slot holds
+/// for good, since the cell is not written again until the watermark has passed it, and then no seal wants it.
+#[derive(Clone, Default)]
+pub(crate) struct EarlyReads(Arc<Mutex<BTreeMap<Slot, Object>>>);
+
+impl EarlyReads {
+    /// From the watermark up to `newest`. If it is dropped, those that have arrived are kept.
+    pub async fn read(&self, cluster: &Cluster, record: &TermRecord, newest: Slot) {
+        let read = async |slot| {
+            let label = Label::Segment(record.member.term, slot);
+            let is_it =
+                |it: &Object| Label::of(&it.bytes) == Ok(label) && bundle::check(&it.bytes).is_ok();
+            let found = cluster.store.get(Purpose::Seal, &record.key_of(slot), None).await;
+            self.0.lock().extend(found.filter(is_it).map(|segment| (slot, segment)));
+        };
+        let slots = (record.watermark.0..record.ring.end(record.watermark).0).map(Slot);
+        join_all(slots.take_while(|&slot| slot <= newest).map(&read)).await;
+    }
+}
+
 pub(crate) struct Taker<'a> {
     pub cluster: &'a Cluster,
     pub sealing: &'a TermRecord,
     /// The slots up to this one are expected to be full. That decides only how they are read.
     pub sighted: Option<Slot>,
     pub free: BTreeMap<Slot, Condition>,
+    pub early: EarlyReads,
 }
 
 impl Taker<'_> {
@@ -132,6 +157,9 @@ impl Taker<'_> {
 
     async fn read(&self, slot: Slot, key: &str) -> Held {
         let store = &self.cluster.store;
+        if let Some(segment) = self.early.0.lock().remove(&slot) {
+            return Held::Content(segment);
+        }
         if !self.is_used(slot) {
             let head = store.get(Purpose::Seal, key, Some(0..Label::BYTES)).await;
             if let nothing @ Held::Nothing(_) = self.judge(slot, head) {
