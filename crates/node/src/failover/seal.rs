@@ -1,6 +1,10 @@
 //! Sealing a term: the one recovery path, whether its holder died or is shutting down.
 //!
 //! Any node may do this to any term at any time, and any number may at once. They all find the same log.
+//!
+//! The first swap, to *sealing*, is there to stop the holder's renewals, which move the watermark and drop
+//! packs. A holder that has stopped them itself leaves it out, and swaps its record once, from *open* to
+//! *sealed*. If it dies before that, peers find an open term with seals in some slots, and seal it as any other.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -40,6 +44,8 @@ const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Leads {
     pub record: Option<(TermRecord, Version)>,
+    /// The sealer is the holder, and no renewal can follow that record.
+    pub is_frozen: bool,
     pub look: Option<Look>,
     pub remembered: Remembered,
     pub segments: EarlyReads,
@@ -55,7 +61,15 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
             None => look(&failover.cluster, &known, None).await,
         }
     };
-    let (look, sealing) = join(sight, swap_to_sealing(failover, term, reason, leads.record)).await;
+    let freeze = async {
+        match leads.record {
+            Some((open, version)) if leads.is_frozen && known.state == TermState::Open => {
+                Some((declare_sealing(failover, open, reason), version))
+            }
+            record => swap_to_sealing(failover, term, reason, record).await,
+        }
+    };
+    let (look, sealing) = join(sight, freeze).await;
     let Some((mut record, mut version)) = sealing else { return };
     steps.end("sealing");
     let mut lease_over_at = failover.tasks.now() + READ_LEASE_OUTLASTED;
@@ -95,7 +109,16 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
     if let Some(note) = &mut sealed.seal_note {
         note.finished_ms = Some(wall_clock_ms(failover));
     }
-    if swap(failover, sealed, version).await.is_ok() {
+    let mut swapped = swap(failover, sealed.clone(), version).await;
+    // A peer has only written down what the holder had declared.
+    if let Err(Some((theirs, version))) = &swapped
+        && leads.is_frozen
+        && theirs.state == TermState::Sealing
+    {
+        sealed.revision = theirs.revision + 1;
+        swapped = swap(failover, sealed, version.clone()).await;
+    }
+    if swapped.is_ok() {
         steps.end("sealed");
         let reason = first_reason;
         let (code, took_ms) = (reason.label(), (failover.tasks.now() - began).as_millis() as u64);
@@ -159,14 +182,11 @@ async fn swap_to_sealing(
         if record.state == TermState::Sealed || record.state.is_being_sealed() && !steps_in {
             return None;
         }
-        let holder = &record.member.name;
-        tracing::warn!(%term, node = holder, %reason, code = reason.label(), "sealing");
+        report_beginning(&record, reason);
         if record.state.is_being_sealed() {
             return Some((record, version));
         }
-        let (by, began_ms) = (failover.config.name.clone(), wall_clock_ms(failover));
-        let seal_note = Some(SealNote { reason, by, began_ms, finished_ms: None });
-        let sealing = TermRecord { state: TermState::Sealing, seal_note, ..record.revised() };
+        let sealing = as_sealing(failover, record.revised(), reason);
         match swap(failover, sealing.clone(), version).await {
             Ok(version) => {
                 failover.cluster.metrics.count_seal(reason);
@@ -182,6 +202,27 @@ async fn swap_to_sealing(
             renewed.unwritten = sealing.unwritten;
         }
     }
+}
+
+/// In place of the first swap. The news only steers requests, and has peers finish the seal if this node does not.
+fn declare_sealing(failover: &Arc<Failover>, open: TermRecord, reason: Reason) -> TermRecord {
+    report_beginning(&open, reason);
+    let sealing = as_sealing(failover, open, reason);
+    failover.cluster.metrics.count_seal(reason);
+    failover.cluster.roster.learn(sealing.clone());
+    announce(&failover.cluster, sealing.member.term);
+    sealing
+}
+
+fn report_beginning(TermRecord { member, .. }: &TermRecord, reason: Reason) {
+    let (term, code) = (member.term, reason.label());
+    tracing::warn!(%term, node = member.name, %reason, code, "sealing");
+}
+
+fn as_sealing(failover: &Failover, open: TermRecord, reason: Reason) -> TermRecord {
+    let (by, began_ms) = (failover.config.name.clone(), wall_clock_ms(failover));
+    let seal_note = Some(SealNote { reason, by, began_ms, finished_ms: None });
+    TermRecord { state: TermState::Sealing, seal_note, ..open }
 }
 
 fn wall_clock_ms(failover: &Failover) -> u64 {
@@ -219,10 +260,16 @@ async fn swap(
 
 /// Serves on while its successors get ready, and then resigns. It means to be done within `limit`.
 pub(crate) async fn drain(failover: &Arc<Failover>, term: &Term, limit: Duration) {
-    let spare = limit.saturating_sub(failover.store.link().round_trip * DRAIN_ROUND_TRIPS);
+    let (Term { tasks, wal, .. }, round_trip) = (term, failover.store.link().round_trip);
+    let get_ready = async {
+        let spare = limit.saturating_sub(round_trip * DRAIN_ROUND_TRIPS);
+        tasks.within(spare.min(WARNING), succession::warn_successors(term)).await;
+        tasks.within(DRAIN + round_trip, wal.lease.stop_renewing()).await;
+        // Some stores would refuse the seal's swap, which is about a round trip away, so soon after a renewal.
+        tasks.sleep((wal.lease.rested_at() - tasks.now()).saturating_sub(round_trip)).await;
+    };
     if failover.service.is_serving() {
-        let warned = term.tasks.within(spare.min(WARNING), succession::warn_successors(term));
-        unless(term.tasks.ended(), warned).await;
+        unless(tasks.ended(), get_ready).await;
     }
     resign(failover, term, Reason::Draining).await;
 }
@@ -238,6 +285,9 @@ pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason
     let mut leads = Leads::default();
     // A term that the bucket has contradicted does not trust its memory.
     if reason == Reason::Draining {
+        // One that has been out of touch may have been sealed and swept, and would only leave garbage.
+        let unheard = failover.tasks.now() - term.wal.lease.rested_at().max(term.began);
+        leads.is_frozen = term.wal.lease.is_frozen() && unheard < failover.config.lease;
         let (mut record, version) = term.wal.lease.published();
         let (look, remembered) = term.wal.log.recall(record.watermark);
         // What is remembered leaves out the commits that were checkpointed since the last renewal.

@@ -13,7 +13,7 @@ use super::Wal;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::{unless, until};
 use crate::storage::store::Written;
-use crate::world::{Condition, Version};
+use crate::world::{Condition, Instant, Version};
 
 /// Some stores refuse to write one key more often. Those take tens of milliseconds over a write, so their
 /// logs never use a quarter of the ring in this time. A log that does must have its watermark sooner.
@@ -31,11 +31,14 @@ struct State {
     /// What the next renewal will say.
     next: TermRecord,
     published: (TermRecord, Version),
+    /// When the record may be written again.
+    rested_at: Instant,
 }
 
 impl Lease {
     pub fn new(record: &TermRecord, version: Version) -> Self {
-        let state = State { next: record.revised(), published: (record.clone(), version) };
+        let published = (record.clone(), version);
+        let state = State { next: record.revised(), published, rested_at: Instant::default() };
         Self {
             state: Mutex::new(state),
             changed: Notify::new(),
@@ -65,6 +68,16 @@ impl Lease {
         self.renewing.close();
     }
 
+    /// Whether no renewal can land any more: none will be sent, and every one that was is known to have won.
+    pub fn is_frozen(&self) -> bool {
+        let state = self.state.lock();
+        self.renewing.is_closed() && state.next.revision == state.published.0.revision + 1
+    }
+
+    pub fn rested_at(&self) -> Instant {
+        self.state.lock().rested_at
+    }
+
     pub fn has_published(&self, revision: u64) -> bool {
         self.state.lock().published.0.revision >= revision
     }
@@ -81,8 +94,9 @@ pub(super) fn period(lease: Duration) -> Duration {
 
 pub(super) async fn keep(wal: Arc<Wal>) {
     let (lease, cluster, key) = (&wal.lease, &wal.cluster, keys::term(wal.id));
+    let gap = || MIN_GAP.min(wal.log.gap() * RING.cells() as u32 / 4);
     loop {
-        wal.tasks.sleep(MIN_GAP.min(wal.log.gap() * RING.cells() as u32 / 4)).await;
+        wal.tasks.sleep(gap()).await;
         unless(lease.changed.notified(), wal.tasks.sleep(period(cluster.config.lease))).await;
         let Ok(_renewing) = lease.renewing.acquire().await else { return };
         let record = {
@@ -96,6 +110,7 @@ pub(super) async fn keep(wal: Arc<Wal>) {
         };
         cluster.roster.learn(record.clone());
         lease.state.lock().published = (record, version);
+        lease.state.lock().rested_at = wal.tasks.now() + gap();
         lease.renewed.notify_waiters();
     }
 }

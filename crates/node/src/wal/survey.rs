@@ -19,7 +19,7 @@ use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
 use crate::world::Object;
 
-/// After this the cells are read too, since a fault of listings must not stop a failover.
+/// After this, or two slow round trips, the cells are read too, since a fault of listings must not stop a failover.
 const LISTING_TIME: Duration = Duration::from_secs(1);
 const CELLS_AT_ONCE: usize = 64;
 
@@ -55,7 +55,7 @@ impl Survey<'_> {
             self.listed(&self.store.list(self.why, &keys::log(self.record.member.term), None).await)
         };
         let read = async {
-            tasks.sleep(LISTING_TIME).await;
+            tasks.sleep(LISTING_TIME.max(self.store.link().round_trip * 2)).await;
             let heads = self.each(slots, |slot| self.head(slot)).await;
             heads.into_iter().filter_map(|(slot, head)| head.and(Some(slot))).collect()
         };

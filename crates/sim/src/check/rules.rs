@@ -1,6 +1,6 @@
 //! The rules that each change to the bucket must keep, given what the bucket held before it.
 
-use roost_format::{DatabaseRecord, LayerRef, Slot, TermRecord, TermState, TxId, keys};
+use roost_format::{DatabaseRecord, LayerRef, Reason, Slot, TermRecord, TermState, TxId, keys};
 use roost_protocol::log::WINDOW;
 
 use super::ledger::{Change, Ledger};
@@ -211,6 +211,11 @@ fn stops_every_database(record: &TermRecord, slot: Slot) -> bool {
     record.losses.iter().any(|loss| loss.slot == slot && loss.database.is_none())
 }
 
+fn is_by_its_holder(sealed: &TermRecord) -> bool {
+    let note = sealed.seal_note.as_ref();
+    note.is_some_and(|note| note.reason == Reason::Draining && note.by == sealed.member.name)
+}
+
 fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
     match change {
         Change::Term(new) => {
@@ -220,7 +225,9 @@ fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
             let is_allowed = match (old.state, new.state) {
                 (TermState::Open, TermState::Open) => new.watermark >= old.watermark,
                 (TermState::Open, TermState::Sealing) => same_watermark && new.packs == old.packs,
-                (TermState::Sealing, TermState::Fenced | TermState::Sealed) => {
+                (TermState::Open, TermState::Sealed) if !is_by_its_holder(new) => false,
+                (TermState::Open, TermState::Sealed)
+                | (TermState::Sealing, TermState::Fenced | TermState::Sealed) => {
                     same_watermark && new.packs.ends_with(&old.packs)
                 }
                 (TermState::Fenced, TermState::Sealed) => {
