@@ -79,6 +79,8 @@ breaks! {
     AMergeCountsAtOnce,
     /// A drain leaves out the commits of a pack that its record does not name yet.
     ADrainForgetsAPack,
+    /// A sealer takes whatever it read from a cell before the seal began for the content of its slot.
+    AnEarlyReadIsFinal,
     /// A read is answered from a record that names a sealed owner, with no claim.
     AGlanceTrustsASeal,
     /// A read passes over a commit whose sender has been told to look.

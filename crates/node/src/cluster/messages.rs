@@ -39,8 +39,8 @@ pub(crate) enum Message {
     Call(Call),
     /// A term's record has changed to this.
     News(Box<TermRecord>),
-    /// A sealer has written this pack, and will probably name it.
-    LastPack(PackRef),
+    /// A sealer has written this pack, and will probably name it. Its head follows, unless that is large.
+    LastPack(PackRef, #[serde(deserialize_with = "roost_format::appended")] Bytes),
     /// The record of this database of yours does not name these layers. Answered with whether you hold it.
     Strays { name: DatabaseName, parts: Vec<PartId> },
     /// Answered with whether you are well, and pass each of its trials.

@@ -151,7 +151,8 @@ impl Heir<'_> {
             return;
         }
         let Ok(memory) = Charges::to_wake(&holder, &record) else { return };
-        let wanted = Wanted { account: account.clone(), outline: record.clone(), with_pages: is_busy };
+        let wanted =
+            Wanted { account: account.clone(), outline: record.clone(), with_pages: is_busy };
         let record = Arc::new(record);
         self.term.glanced.keep(&holder, &record, &version, tasks.now() + RECORDS_KEPT);
         if !self.is_certain {

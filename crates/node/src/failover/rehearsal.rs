@@ -28,11 +28,9 @@ pub(super) async fn rehearse(
     let Some(known) = cluster.roster.record(term) else { return };
     let goes_on = look::has_landed(cluster, &known, Slot(first.0.saturating_add(LAST_WRITES)));
     let (false, Some((record, _))) = join(goes_on, cluster.read_term(term)).await else { return };
-    let warn_successors = async {
-        if !record.packs.is_empty() {
-            tell_all(cluster, Message::Ending { term, packs: record.packs.clone() }, None);
-            succession::handle_ending(service, term, record.packs.clone(), false).await;
-        }
-    };
-    join(segments.read(cluster, &record, first), warn_successors).await;
+    segments.begin(cluster, &record, first.next());
+    if !record.packs.is_empty() {
+        tell_all(cluster, Message::Ending { term, packs: record.packs.clone() }, None);
+        succession::handle_ending(service, term, record.packs, false).await;
+    }
 }

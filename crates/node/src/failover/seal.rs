@@ -29,7 +29,7 @@ use crate::wal::taker::EarlyReads;
 use crate::wal::{Look, Remembered, look};
 use crate::world::{Condition, Runtime, Version};
 
-/// With less of the wait left than this, telling successors early would only delay the last swap.
+/// With less of the wait left than this, or than a slow round trip, telling successors early would only delay the last swap.
 const HEAD_START: Duration = Duration::from_millis(200);
 /// How long a term that resigns waits for the requests that it has admitted.
 const DRAIN: Duration = Duration::from_millis(600);
@@ -66,7 +66,7 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
             Some((open, version)) if leads.is_frozen && known.state == TermState::Open => {
                 Some((declare_sealing(failover, open, reason), version))
             }
-            record => swap_to_sealing(failover, term, reason, record).await,
+            record => swap_to_sealing(failover, term, reason, record, &leads.segments).await,
         }
     };
     let (look, sealing) = join(sight, freeze).await;
@@ -95,7 +95,7 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
     let time_left =
         || if need_not_wait { Duration::ZERO } else { lease_over_at - failover.tasks.now() };
     // If a swap loses to another sealer, the sweep deletes our pack with the others.
-    if !is_fenced && time_left() > HEAD_START {
+    if !is_fenced && time_left() > HEAD_START.max(failover.store.link().round_trip) {
         record = TermRecord { state: TermState::Fenced, ..record.revised() };
         let Ok(won) = swap(failover, record.clone(), version).await else { return };
         version = won;
@@ -169,6 +169,7 @@ async fn swap_to_sealing(
     term: TermId,
     reason: Reason,
     known: Option<(TermRecord, Version)>,
+    segments: &EarlyReads,
 ) -> Option<(TermRecord, Version)> {
     let mut latest = known.filter(|(record, _)| record.state == TermState::Open);
     if latest.is_none() {
@@ -186,6 +187,9 @@ async fn swap_to_sealing(
         if record.state.is_being_sealed() {
             return Some((record, version));
         }
+        // Once successors have the news, the seal has only its share of the route.
+        let landed_to = failover.cluster.roster.peer(term).and_then(|it| *it.landed_to.lock());
+        landed_to.inspect(|&end| segments.begin(&failover.cluster, &record, end));
         let sealing = as_sealing(failover, record.revised(), reason);
         match swap(failover, sealing.clone(), version).await {
             Ok(version) => {

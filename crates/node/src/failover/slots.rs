@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join3;
 use roost_format::{LogRecord, PackRef, Slot, TermId, TermRecord};
@@ -16,6 +17,9 @@ use crate::request::Damaged;
 use crate::wal::taker::{EarlyReads, Found, Taker, too_new};
 use crate::wal::{Look, Remembered, pack_for_another};
 use crate::world::Instant;
+
+/// To all peers together. More would hold up the news of the seal itself.
+const MOST_FORETOLD_BYTES: usize = 4 << 20;
 
 /// Returns the record that names all of the log, and when the holder's last read lease will have run out.
 pub(super) async fn fence(
@@ -75,13 +79,16 @@ async fn pack_for_successors(
     term: TermId,
     records: &[LogRecord],
 ) -> Vec<PackRef> {
-    let objects = pack_for_another(&failover.cluster, term, records).await;
-    objects.iter().for_each(|&object| foretell(failover, object));
-    objects
+    let packs = pack_for_another(&failover.cluster, term, records).await;
+    packs.iter().for_each(|(pack, head)| foretell(failover, *pack, head));
+    packs.into_iter().map(|(pack, _)| pack).collect()
 }
 
-/// Lets successors read a term's last pack while the seal that will name it is finished.
-fn foretell(failover: &Arc<Failover>, pack: PackRef) {
-    failover.service.backend.recovery_logs.expect(pack);
-    tell_all(&failover.cluster, Message::LastPack(pack), None);
+/// Lets successors read a term's last pack while the seal that will name it is finished. With its head
+/// they need one round trip for that, and otherwise two.
+fn foretell(failover: &Arc<Failover>, pack: PackRef, head: &Bytes) {
+    failover.service.backend.recovery_logs.expect(pack, head);
+    let is_small = head.len() * failover.cluster.roster.view().ring.len() <= MOST_FORETOLD_BYTES;
+    let head = if is_small { head.clone() } else { Bytes::new() };
+    tell_all(&failover.cluster, Message::LastPack(pack, head), None);
 }

@@ -37,8 +37,8 @@ impl Node {
                 server.tasks.within(server.config.patience, heard).await;
                 Reply::of(&())
             }
-            Message::LastPack(pack) => {
-                server.service.backend.recovery_logs.expect(pack);
+            Message::LastPack(pack, head) => {
+                server.service.backend.recovery_logs.expect(pack, &head);
                 Reply::of(&())
             }
             Message::Strays { name, parts } => {

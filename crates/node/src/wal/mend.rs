@@ -63,7 +63,7 @@ async fn attempt(cluster: &Cluster, term: TermId) {
     let (packs, ()) =
         join(pack_for_another(cluster, term, &records), cluster.tasks.sleep(READ_LEASE_OUTLASTED))
             .await;
-    next.packs.splice(..0, packs);
+    next.packs.splice(..0, packs.into_iter().map(|(pack, _)| pack));
     let when = Condition::Matches(version);
     match cluster.store.write(Purpose::Seal, &keys::term(term), next.encode(), when).await {
         Written::Won(_) => {

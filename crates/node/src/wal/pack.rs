@@ -1,5 +1,6 @@
 //! Writing records of a log as packs.
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use roost_format::bundle::{self, Label};
 use roost_format::{LogRecord, PackId, PackRef, TermId, keys};
@@ -52,26 +53,39 @@ pub(super) async fn write<'a>(
     id: PackId,
     records: impl Iterator<Item = &'a LogRecord> + Clone,
 ) -> Option<PackRef> {
+    write_with_head(cluster, why, id, records).await.map(|(pack, _)| pack)
+}
+
+/// The same, and also returns its label and index as they are stored.
+async fn write_with_head<'a>(
+    cluster: &Cluster,
+    why: Purpose<'_>,
+    id: PackId,
+    records: impl Iterator<Item = &'a LogRecord> + Clone,
+) -> Option<(PackRef, Bytes)> {
     let bytes = bundle::encode(Label::Pack(id), records);
     let head_bytes = bundle::head_bytes(&bytes).expect("just encoded");
+    let head = Bytes::copy_from_slice(&bytes[..head_bytes as usize]);
     match cluster.store.write(why, &keys::pack(id), bytes, Condition::Absent).await {
-        Written::Won(_) => Some(PackRef { id, head_bytes }),
+        Written::Won(_) => Some((PackRef { id, head_bytes }, head)),
         Written::Lost(_) => None,
     }
 }
 
-/// Packs records of a term that is over.
+/// Packs records of a term that is over. Each pack comes with its head.
 pub(crate) async fn pack_for_another(
     cluster: &Cluster,
     term: TermId,
     records: &[LogRecord],
-) -> Vec<PackRef> {
+) -> Vec<(PackRef, Bytes)> {
     let mut records: Vec<_> = records.iter().collect();
     lay_out(cluster, term, &mut records, |record| record);
     let write = async |records: &[&LogRecord]| loop {
         // A name that nobody else, and no other attempt of ours, will use.
         let id = PackId { term, writer: TermId(cluster.tasks.random()), number: 0 };
-        if let Some(pack) = write(cluster, Purpose::Seal, id, records.iter().copied()).await {
+        if let Some(pack) =
+            write_with_head(cluster, Purpose::Seal, id, records.iter().copied()).await
+        {
             return pack;
         }
     };

@@ -65,7 +65,13 @@ impl Default for RecoveryLogs {
 }
 
 impl RecoveryLogs {
-    pub fn expect(&self, last_pack: PackRef) {
+    /// `head` is held against the same checksums and label as one that is read from the bucket.
+    pub fn expect(&self, last_pack: PackRef, head: &[u8]) {
+        if let Ok(Index { label, runs, .. }) = Index::decode(head)
+            && label == Label::Pack(last_pack.id)
+        {
+            self.indexes.insert(last_pack.id, Arc::new(Shares::new(runs)));
+        }
         self.expected.insert(last_pack.id.term, last_pack);
         self.foretold.notify_waiters();
     }

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::channel::oneshot;
-use futures::future::{join, join_all};
+use futures::future::{RemoteHandle, join, join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
@@ -18,7 +18,7 @@ use super::{Survey, behind_fence, is_free, seal_for};
 use crate::cluster::Cluster;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
-use crate::world::{Condition, Instant, Object, Version};
+use crate::world::{Condition, Instant, Object, Runtime, Version};
 
 /// It is no loss, though we cannot read it. A newer node will finish the seal.
 pub(crate) fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
@@ -43,25 +43,36 @@ impl Found {
     }
 }
 
-/// Segments that were read before their seal began.
+/// Segments that are read before the swap to *sealing*.
 ///
 /// Only one that passes its checksums and bears its own slot's label is kept. That is what the slot holds
 /// for good, since the cell is not written again until the watermark has passed it, and then no seal wants it.
 #[derive(Clone, Default)]
-pub(crate) struct EarlyReads(Arc<Mutex<BTreeMap<Slot, Object>>>);
+pub(crate) struct EarlyReads(Arc<Mutex<BTreeMap<Slot, RemoteHandle<Option<Object>>>>>);
 
 impl EarlyReads {
-    /// From the watermark up to `newest`. If it is dropped, those that have arrived are kept.
-    pub async fn read(&self, cluster: &Cluster, record: &TermRecord, newest: Slot) {
-        let read = async |slot| {
-            let label = Label::Segment(record.member.term, slot);
-            let is_it =
-                |it: &Object| Label::of(&it.bytes) == Ok(label) && bundle::check(&it.bytes).is_ok();
-            let found = cluster.store.get(Purpose::Seal, &record.key_of(slot), None).await;
-            self.0.lock().extend(found.filter(is_it).map(|segment| (slot, segment)));
-        };
-        let slots = (record.watermark.0..record.ring.end(record.watermark).0).map(Slot);
-        join_all(slots.take_while(|&slot| slot <= newest).map(&read)).await;
+    /// Sends for those from the watermark until `end`. The reads stop when the last copy of this is dropped.
+    pub fn begin(&self, cluster: &Cluster, record: &TermRecord, end: Slot) {
+        let mut reads = self.0.lock();
+        for slot in (record.watermark.0..end.min(record.ring.end(record.watermark)).0).map(Slot) {
+            reads.entry(slot).or_insert_with(|| {
+                let (store, key) = (cluster.store.clone(), record.key_of(slot));
+                let label = Label::Segment(record.member.term, slot);
+                let is_it = move |it: &Object| {
+                    Label::of(&it.bytes) == Ok(label) && bundle::check(&it.bytes).is_ok()
+                        || broken!(AnEarlyReadIsFinal)
+                };
+                let read = async move { store.get(Purpose::Seal, &key, None).await.filter(is_it) };
+                let (read, segment) = read.remote_handle();
+                cluster.tasks.spawn(Runtime::Log, read);
+                segment
+            });
+        }
+    }
+
+    async fn take(&self, slot: Slot) -> Option<Object> {
+        let read = self.0.lock().remove(&slot)?;
+        read.await
     }
 }
 
@@ -157,7 +168,7 @@ impl Taker<'_> {
 
     async fn read(&self, slot: Slot, key: &str) -> Held {
         let store = &self.cluster.store;
-        if let Some(segment) = self.early.0.lock().remove(&slot) {
+        if let Some(segment) = self.early.take(slot).await {
             return Held::Content(segment);
         }
         if !self.is_used(slot) {
