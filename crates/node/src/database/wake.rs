@@ -145,11 +145,12 @@ impl<'a> Wake<'a> {
         let unread = record.layers.iter().filter(|_| !memory.covers_replies());
         let unread = unread.map(|layer| layer.id).collect();
         let (previous, is_new) = (record.owner, when == Condition::Absent);
-        let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
-            .is_some_and(|owner| owner.state.is_being_sealed());
+        let dead = ownership::predecessor(&record, self.term.id);
+        // On a full link, a failover goes on long after its seal.
+        let is_failover = (dead.and_then(|owner| service.cluster.roster.record(owner)))
+            .is_some_and(|owner| owner.state.is_being_sealed() || service.store.is_congested());
 
-        let _precedence = ownership::predecessor(&record, self.term.id)
-            .map(|_| service.storage.give_precedence(&record.name));
+        let _precedence = dead.map(|_| service.storage.give_precedence(&record.name));
         if is_failover {
             service.storage.prefetcher.make_way(service.tasks.now());
         }

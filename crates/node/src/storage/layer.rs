@@ -24,6 +24,9 @@ use crate::world::Runtime;
 /// A merge reads this many chunks in one request, and makes two at once.
 const CHUNKS_MERGED_AT_ONCE: usize = 8;
 
+/// The pages on either side of a miss that are read with it when bytes are short.
+const NEIGHBOURS: usize = 6;
+
 type Delete = Box<dyn Fn(&LayerRef) + Send + Sync>;
 
 pub(crate) struct Layer {
@@ -178,6 +181,9 @@ impl Layer {
             bytes
         } else if let Some(page) = self.page_from_disk(position, from_disk).await {
             return Ok((page, None));
+        } else if from_disk == Extent::Page && self.storage.is_short_of_bytes() {
+            missed();
+            return Box::pin(self.fetch_with_neighbours(position)).await;
         } else {
             missed();
             caches.block(key, Box::pin(self.fetch_on_miss(chunk))).await?
@@ -251,6 +257,24 @@ impl Layer {
         let span = Span { start, bytes };
         self.storage.tasks.spawn(Runtime::Background, self.keep(chunks, span.clone()));
         Ok(span)
+    }
+
+    /// In place of its whole chunk, when bytes are short. The disk keeps only whole chunks, so the
+    /// neighbours serve this request alone.
+    async fn fetch_with_neighbours(
+        &self,
+        position: usize,
+    ) -> Result<(PackedPage, Option<Span>), Damaged> {
+        let end = (position + NEIGHBOURS + 1).min(self.index.page_count());
+        let place = self.index.place(position.saturating_sub(NEIGHBOURS)..end);
+        let (why, name) = (self.storage.wait_to_read(&self.account).await, &self.account.database);
+        let start = place.start;
+        let bytes = self.storage.store.layer_range(why, name, &self.reference, place).await?;
+        let span = Span { start, bytes };
+        match self.page_in(&span, position) {
+            Ok(page) => Ok((page, Some(span))),
+            Err(_) => Ok((self.fetch_alone(position).await?, None)),
+        }
     }
 
     /// For a page that failed its checksum in a chunk, which may have been garbled on its way.

@@ -123,6 +123,12 @@ impl Storage {
         self.prefetcher.allow(bytes, |loading| self.route_carries(loading + bytes))
     }
 
+    /// Whether the link is full, or a failover may be about to fill it, while requests are still to be had.
+    pub(super) fn is_short_of_bytes(&self) -> bool {
+        self.store.wait_for_reads().is_zero()
+            && (self.store.is_congested() || self.prefetcher.is_making_way(self.tasks.now()))
+    }
+
     /// A load that is refused costs a request later, so bytes may take as long as a token does.
     fn route_carries(&self, bytes: u64) -> bool {
         let (least, most) = PREFETCH_IN_FLIGHT;

@@ -88,6 +88,10 @@ impl Store {
         Duration::from_secs_f64(self.reads.clients_waiting() as f64 / self.reads.share())
     }
 
+    pub fn is_congested(&self) -> bool {
+        self.in_flight.link.lock().is_congested()
+    }
+
     /// What the bytes of one large transfer have taken lately. Zero until there has been one.
     pub fn time_to_move(&self, bytes: u64) -> Duration {
         let link = self.in_flight.link.lock();

@@ -88,6 +88,6 @@ impl Store {
 
     fn has_reads_to_spare(&self) -> bool {
         let has_tokens = self.reads.rate.lock().has_tokens_to_spare(self.tasks.now());
-        has_tokens && !self.in_flight.link.lock().is_congested()
+        has_tokens && self.in_flight.link.lock().has_room_to_spare()
     }
 }

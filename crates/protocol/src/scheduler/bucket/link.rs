@@ -155,6 +155,13 @@ impl<T> Link<T> {
         self.window_bytes < CONGESTED_WINDOW_BYTES
     }
 
+    /// Whether copies of clients' small reads would be in nobody's way. A failover sends hundreds of those
+    /// at once, before any can show how wide the link is.
+    pub fn has_room_to_spare(&self) -> bool {
+        let small = self.queues[Priority::Client as usize][0].bytes_in_flight;
+        !self.is_congested() && (small as f64) < self.window_bytes * HEDGES_OF_WINDOW
+    }
+
     /// What to allow for a request's bytes: twice what they have taken lately, and never less than
     /// they would take at a tolerable speed. On a narrow link, a copy that is sent too soon only halves
     /// the speed of the first.
