@@ -49,6 +49,7 @@ mod scans;
 mod shards;
 mod stage;
 mod stalls;
+mod succession;
 mod successors;
 mod sweeps;
 mod tenants;
