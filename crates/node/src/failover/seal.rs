@@ -281,9 +281,11 @@ pub(crate) async fn drain(failover: &Arc<Failover>, term: &Term, limit: Duration
 /// Stops admitting, lets the log drain, and seals the term just as a peer would.
 pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason) {
     // A seal that lost to the term's own renewal would take three round trips to find out and begin again.
-    let renewal_time = DRAIN + failover.store.link().round_trip;
-    let last_renewal = term.tasks.within(renewal_time, term.wal.lease.stop_renewing());
-    join(term.tasks.within(DRAIN, term.admission.close()), last_renewal).await;
+    let round_trip = failover.store.link().round_trip;
+    let last_renewal = term.tasks.within(DRAIN + round_trip, term.wal.lease.stop_renewing());
+    // With every commit durable, the last pack is written from memory and at once.
+    let commit_time = if reason == Reason::Draining { round_trip * 5 / 4 } else { Duration::ZERO };
+    join(term.tasks.within(DRAIN.max(commit_time), term.admission.close()), last_renewal).await;
     term.wal.log.renounce();
     term.tasks.end();
     let mut leads = Leads::default();

@@ -29,12 +29,12 @@ pub(super) async fn fence(
     remembered: Remembered,
     early: EarlyReads,
 ) -> Result<(TermRecord, Instant), Damaged> {
-    let Look { sighting, mut free } = look;
-    // A seal that lost in such a slot would take two round trips to find the segment, and a read takes one.
-    let in_flight = free.extract_if(remembered.in_flight, |_, _| true).map(|(slot, _)| slot);
+    let Look { sighting, free } = look;
+    // A holder expects its segments in flight to land, and so need not wait for them to know where to seal.
+    let in_flight = free.range(remembered.in_flight).map(|(&slot, _)| slot);
     let sighted = sighting.newest.max(in_flight.max());
-    let term = sealing.member.term;
-    let mut tail = Tail::new(term, sealing.ring, sealing.watermark, sighting.newest);
+    let (term, knows_all_records) = (sealing.member.term, !remembered.landed.is_empty());
+    let mut tail = Tail::new(term, sealing.ring, sealing.watermark, sighted);
     tail.handle_remembered(remembered.landed, remembered.records);
     let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
     let newest_seen = if is_sighted { sighting.at } else { failover.tasks.now() };
@@ -43,8 +43,9 @@ pub(super) async fn fence(
 
     let (read, to_pack) = oneshot::channel();
     // The slots past the sighting seldom hold anything new, so the pack does not wait for them.
+    let known = knows_all_records.then(|| Vec::from_iter(found.tail.records().cloned()));
     let pack_early = async {
-        let records: Vec<_> = to_pack.await.unwrap_or_default();
+        let records = if let Some(all) = known { all } else { to_pack.await.unwrap_or_default() };
         (pack_for_successors(failover, term, &records).await, records.len())
     };
     let ((mut last_pack, packed), (), full) =

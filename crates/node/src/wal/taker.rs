@@ -1,10 +1,11 @@
 //! Taking every slot of a log that its holder could still use: each is found full, or gets a seal.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use futures::future::{RemoteHandle, join, join_all};
+use futures::future::{RemoteHandle, join, join_all, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -135,8 +136,23 @@ impl Taker<'_> {
         behind_fence(&self.cluster.store, Purpose::Seal, self.sealing, slot, content).await
     }
 
-    /// Puts a seal in the slot unless it is full.
+    /// A slot that was free, and to which a segment may be on its way, is read and sealed at once. Either
+    /// alone would lose a round trip if it guessed wrong.
     async fn take(&self, slot: Slot) -> Object {
+        let landed = async {
+            if self.is_used(slot)
+                && self.free.contains_key(&slot)
+                && let Held::Content(content) = self.read(slot, &self.sealing.key_of(slot)).await
+                && self.shows_that_it_is_full(&content)
+            {
+                return content;
+            }
+            std::future::pending().await
+        };
+        select(pin!(self.seal_unless_full(slot)), pin!(landed)).await.factor_first().0
+    }
+
+    async fn seal_unless_full(&self, slot: Slot) -> Object {
         let (store, key) = (&self.cluster.store, self.sealing.key_of(slot));
         let mut held = match self.free.get(&slot) {
             Some(when) => Held::Nothing(when.clone()),
