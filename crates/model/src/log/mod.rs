@@ -60,6 +60,7 @@ pub enum Step {
     Delete(usize),
     /// By a node that has lost its term, to learn whether it can write a log.
     SealFirstSlot,
+    /// The swap to *sealing*, or a holder that drains and has heard its last renewal win.
     Freeze,
     Look {
         sealer: usize,
