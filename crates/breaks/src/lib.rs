@@ -63,6 +63,16 @@ macro_rules! breaks {
 breaks! {
     /// A claim that borrows commits and gives its database a life writes a record without that.
     ABorrowerLeavesOutItsKey,
+    /// A parent that has nothing to checkpoint lends its layers without a swap.
+    AForkHasNoPin,
+    /// A fork returns its loan while its history still names those layers.
+    ALoanEndsBeforeItsHistory,
+    /// A fork returns its loan while a fork of its own has a pin on those layers.
+    ALoanEndsWhileItIsLentOn,
+    /// A pin is dropped while the swap that creates its fork can still land.
+    APinGoesBeforeItsForkIsDecided,
+    /// A parent deletes the layers that it has lent, once it has no use for them itself.
+    APinKeepsNothing,
     /// A database that is upgraded to format 4 is taken never to have had plain data.
     APlainPastIsForgotten,
     /// A deletion or an import leaves the key of the earlier commits in the record.

@@ -9,7 +9,7 @@ use crate::{
     Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, NewLayer, PART_BYTES,
     PackedPage, PageNo, Stored,
 };
-use crate::{Damage, History, LayerIndex, Life, Secret, TermId, Timestamp, TxId, keys};
+use crate::{AtHome, Damage, History, LayerIndex, Life, Secret, TermId, Timestamp, TxId, keys};
 
 /// A record that would hold more than this sends the colder part to a layer.
 pub const MAX_INLINE_BYTES: usize = 160 << 10;
@@ -124,6 +124,7 @@ impl DatabaseRecord {
     /// but none that has been among the record's layers since the open span began.
     pub fn names(&self, object: LayerId) -> bool {
         self.has_layer(object)
+            || self.forks().keeps(object) && !roost_breaks::broken!(APinKeepsNothing)
             || self.history().names(object) && !roost_breaks::broken!(AMergeDeletesABase)
     }
 
@@ -133,7 +134,12 @@ impl DatabaseRecord {
 
     /// Whether `key` is that of a part of one of its layers.
     pub fn names_key(&self, key: &str) -> bool {
+        let is_at_home_of = |layer: &LayerRef| {
+            let (home, object) = layer.at_home(&self.name);
+            keys::part_of(&home, key).is_some_and(|part| part.layer == object.id)
+        };
         keys::part_of(&self.name, key).is_some_and(|part| self.names(part.layer))
+            || self.layers.iter().any(is_at_home_of)
     }
 
     /// Whether the name stands for a database, when the database has this many pages.
@@ -273,13 +279,27 @@ pub struct CreationMarker {
     /// The keys of its recent deletions and imports, each with its time in seconds since 1970.
     #[serde(deserialize_with = "crate::envelope::appended")]
     pub replacements: Vec<(crate::RequestKey, u64)>,
-    /// The name's first claim created no database. Before format 4 a marker says that by holding
-    /// nothing but defaults, and so only until it is next used.
     #[serde(
         deserialize_with = "crate::envelope::appended",
-        skip_serializing_if = "std::ops::Not::not"
+        skip_serializing_if = "Verdicts::are_none"
     )]
+    pub verdicts: Verdicts,
+}
+
+/// What format 4 adds to a creation marker. Each stays true for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdicts {
+    /// The name's first claim created no database. Before format 4 a marker says that by holding
+    /// nothing but defaults, and so only until it is next used.
     pub is_abandoned: bool,
+    /// Its record may have [pins](crate::Forks).
+    pub has_lent: bool,
+}
+
+impl Verdicts {
+    fn are_none(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl Stored for CreationMarker {
@@ -289,11 +309,13 @@ impl Stored for CreationMarker {
 impl CreationMarker {
     /// The bytes of a marker that says that the name's first claim, which wrote `record`, created no database.
     pub fn abandoned(record: &DatabaseRecord) -> Bytes {
-        Self { is_abandoned: record.life.is_some(), ..Self::default() }.encode()
+        let verdicts = Verdicts { is_abandoned: record.life.is_some(), has_lent: false };
+        Self { verdicts, ..Self::default() }.encode()
     }
 
     pub fn says_abandoned(bytes: &[u8]) -> bool {
-        bytes == Self::default().encode() || Self::of(bytes).is_ok_and(|it| it.is_abandoned)
+        bytes == Self::default().encode()
+            || Self::of(bytes).is_ok_and(|it| it.verdicts.is_abandoned)
     }
 
     pub fn of(bytes: &[u8]) -> Result<Self, crate::Damage> {

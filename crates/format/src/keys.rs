@@ -3,7 +3,9 @@
 mod layout;
 
 pub use self::layout::{Layout, Place, Shard};
-use crate::{Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, SearchId, TermId};
+use crate::{
+    AtHome, Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, SearchId, TermId,
+};
 
 pub const FLEET: &str = "fleet";
 pub const POLICY: &str = "policy";
@@ -164,8 +166,9 @@ pub fn part(name: &DatabaseName, part: PartId) -> String {
 
 /// The key of the part that holds this byte of a layer.
 pub fn layer_at(name: &DatabaseName, layer: &LayerRef, offset: u64) -> String {
-    let (found, _) = layer.locate(offset..offset + 1).next().expect("the last part has no end");
-    part(name, found)
+    let (home, object) = layer.at_home(name);
+    let (found, _) = object.locate(offset..offset + 1).next().expect("the last part has no end");
+    part(&home, found)
 }
 
 pub fn part_of(name: &DatabaseName, key: &str) -> Option<PartId> {

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! A plain index may be followed, within its envelope, by a [key table](crate::key_table). From format 4 on a
-//! layer is encrypted as a section is, and has a [map](crate::layer_map) for an index.
+//! layer is encrypted as a section is, and has a [map](crate::layer_map) for an index. Its map and
+//! pages are under a secret that is derived from its own. A fork is lent only that one, and so none of its parent's replies.
 //!
 //! It lies at the start of an [object](crate::object).
 
@@ -22,9 +23,12 @@ use crate::envelope::{VERSION, parse, unwrap, wrap};
 use crate::idempotency::assert_whole;
 use crate::key_table::KeyTable;
 use crate::layer_map::{DraftMap, LayerMap};
+use crate::name::InlineName;
 use crate::{Age, Damage, Epoch, IdempotencyBlock, PAGE_BYTES, PackedPage, PageNo, Stored};
-use crate::{NewObject, ObjectRef, PartId, ReplyPlace, Secret, TAG_BYTES};
+use crate::{AtHome, DatabaseName, NewObject, ObjectRef, PartId, ReplyPlace, Secret, TAG_BYTES};
 
+/// Above all numbers that are drawn.
+const FIRST_ON_LOAN: u64 = 1 << 63;
 /// Before each encrypted block of idempotency records.
 const LENGTH_BYTES: usize = 4;
 /// The CRC-32 that follows the last plain block in its envelope.
@@ -43,6 +47,11 @@ impl LayerId {
     /// this is far above those, and far from any other that is drawn.
     pub fn drawn(epoch: Epoch, random: u64) -> Self {
         Self { epoch, number: 1 << 61 | random >> 4 }
+    }
+
+    /// Whether it stands for another database's layer. No object has such an id.
+    pub fn is_on_loan(self) -> bool {
+        self.number >= FIRST_ON_LOAN
     }
 }
 
@@ -65,6 +74,7 @@ pub struct LayerRef {
 
 /// The first two are encoded as the `bool` that earlier builds have here, in records and in messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a reference is `Copy`, and a record has few")]
 pub(crate) enum Kind {
     Plain,
     PlainSlice,
@@ -82,6 +92,18 @@ pub(crate) struct Encrypted {
     /// Of the whole layer.
     #[serde(deserialize_with = "crate::ids::count")]
     bytes: u64,
+    /// Of a layer that is or was on loan: the database that wrote it, and its id there.
+    home: Option<(InlineName, LayerId)>,
+}
+
+impl Encrypted {
+    fn secret_of_pages(&self) -> Secret {
+        if self.home.is_some() { self.secret } else { derive_for_pages(&self.secret) }
+    }
+}
+
+fn derive_for_pages(secret: &Secret) -> Secret {
+    Secret(blake3::keyed_hash(&secret.0, b"pages").into())
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -177,6 +199,41 @@ impl LayerRef {
         self.encrypted().map(|it| &it.secret)
     }
 
+    pub fn secret_of_pages(&self) -> Option<Secret> {
+        self.encrypted().map(Encrypted::secret_of_pages)
+    }
+
+    /// Its pages alone, for the fork that `epoch` creates from `parent`, in whose record it has this
+    /// `rank`. `None` if it is plain.
+    pub fn lent(&self, parent: &DatabaseName, epoch: Epoch, rank: usize) -> Option<Self> {
+        let ours = self.encrypted()?;
+        let (home, object) = self.at_home(parent);
+        let home = Some((home.into(), object.id));
+        Some(Self {
+            id: LayerId { epoch, number: FIRST_ON_LOAN + rank as u64 },
+            newest_idempotency_record: None,
+            kind: Kind::Encrypted(Encrypted { secret: ours.secret_of_pages(), home, ..*ours }),
+            ..*self
+        })
+    }
+
+    /// For a layer on loan whose object has been copied, as it is, to one of the fork's own.
+    #[must_use]
+    pub fn as_own(&self) -> Self {
+        let id = LayerId::drawn(self.id.epoch, self.id.number << 4);
+        Self { id: if self.id.is_on_loan() { id } else { self.id }, ..*self }
+    }
+
+    /// Whether it came from another database, whose idempotency records in it cannot be read.
+    fn is_inherited(&self) -> bool {
+        self.encrypted().is_some_and(|it| it.home.is_some())
+    }
+
+    /// The bytes of its database's own idempotency records in it.
+    pub fn own_reply_bytes(&self) -> usize {
+        if self.is_inherited() { 0 } else { self.idempotency_bytes as usize }
+    }
+
     /// Whether it is one range of a file that was too large to hold in memory. It lies beneath all layers
     /// that are not, and is merged only once most of its pages have been changed or given back.
     pub fn is_slice(&self) -> bool {
@@ -225,7 +282,9 @@ impl LayerRef {
     }
 
     pub fn has_key_table(&self) -> bool {
-        self.encrypted().map_or(self.part_bytes % 2 == 1, |it| it.map_bytes < self.index_bytes)
+        self.encrypted().map_or(self.part_bytes % 2 == 1, |it| {
+            it.map_bytes < self.index_bytes && !self.is_inherited()
+        })
     }
 
     /// How much of the layer's start [`Self::kept_blocks`] needs.
@@ -263,10 +322,13 @@ impl LayerRef {
     pub fn index(&self, head: &[u8]) -> Result<LayerIndex, Damage> {
         let (entries, map) = match self.encrypted() {
             None => (self.index_envelope::<Entries>(head)?.0, None),
-            Some(Encrypted { secret, map_bytes, pages, .. }) => {
+            Some(encrypted @ Encrypted { map_bytes, pages, .. }) => {
                 let stored = bytes_at(head, 0..u64::from(*map_bytes))?;
-                let (map, lengths) =
-                    LayerMap::decode(Cipher::new(secret), *pages as usize, stored)?;
+                let (map, lengths) = LayerMap::decode(
+                    Cipher::new(&encrypted.secret_of_pages()),
+                    *pages as usize,
+                    stored,
+                )?;
                 let entry = |(page, bytes)| Entry { page, bytes, checksum: 0 };
                 (lengths.into_iter().map(entry).collect(), Some(map))
             }
@@ -305,6 +367,9 @@ impl LayerRef {
     }
 
     pub fn idempotency_records(&self, head: &[u8]) -> Result<Vec<IdempotencyBlock>, Damage> {
+        if self.is_inherited() {
+            return Ok(Vec::new());
+        }
         let mut rest = bytes_at(head, self.index_bytes.into()..self.head_bytes())?;
         let Some(cipher) = self.secret().map(Cipher::new) else { return Stored::decode(rest) };
         let mut blocks = Vec::new();
@@ -407,9 +472,10 @@ impl NewLayer {
         }
         let idempotency_bytes = limited(bytes.len()) - index_bytes;
         bytes.reserve_exact(map.page_bytes());
-        map.finish(&cipher, &mut bytes);
+        map.finish(&Cipher::new(&derive_for_pages(&secret)), &mut bytes);
         let (pages, is_slice) = (limited(pages.len()), false);
-        let encrypted = Encrypted { secret, is_slice, map_bytes, pages, bytes: bytes.len() as u64 };
+        let encrypted =
+            Encrypted { secret, is_slice, map_bytes, pages, bytes: bytes.len() as u64, home: None };
         let reference = LayerRef {
             id,
             index_bytes,
@@ -474,6 +540,15 @@ impl NewLayer {
     /// That object's parts.
     pub fn parts(&self) -> impl Iterator<Item = (PartId, Bytes)> + use<> {
         self.object().parts()
+    }
+}
+
+impl AtHome for &LayerRef {
+    fn at_home(self, name: &DatabaseName) -> (DatabaseName, ObjectRef) {
+        match self.encrypted().and_then(|it| it.home).filter(|_| self.id.is_on_loan()) {
+            Some((home, id)) => (home.into(), ObjectRef { id, ..self.object() }),
+            None => (name.clone(), self.object()),
+        }
     }
 }
 
@@ -590,6 +665,28 @@ mod tests {
             assert_eq!(reference.block_at(places[1], &harmed, 0), Err(Damage::Checksum));
             assert!(reference.block_at(places[1], &bytes, 1).is_err());
         }
+    }
+
+    #[test]
+    fn a_fork_of_a_fork_reads_the_pages_at_their_home_and_none_of_the_replies() {
+        let [a, b, c] = ["a", "b", "c"].map(|name| name.parse::<DatabaseName>().unwrap());
+        let record = IdempotencyRecord::new(RequestKey([1; 16]), 1, "a reply".into());
+        let blocks = vec![IdempotencyBlock::pack(&[record], Age::default())];
+        let pages = vec![(PageNo(1), PackedPage::pack(&[1; PAGE_BYTES]))];
+        let NewLayer { reference, bytes, .. } =
+            NewLayer::new(layer(0).reference.id, SECRETS[1], pages.clone(), blocks);
+        let lent = reference.lent(&a, Epoch(3), 0).unwrap().lent(&b, Epoch(7), 1).unwrap();
+        assert_eq!((lent.at_home(&c), lent.parts().count()), ((a, reference.object()), 0));
+        let lent_from_a_copy = lent.as_own().lent(&c, Epoch(9), 0).unwrap();
+        assert_eq!((lent_from_a_copy.at_home(&b).0, lent.as_own().parts().count()), (c, 1));
+        let stored = bytes.slice(lent.head_bytes() as usize..);
+        assert_eq!(lent.index(&bytes).unwrap().verify(0, stored).as_ref(), Ok(&pages[0].1));
+
+        let start = lent.index_bytes.into();
+        let block = |by: LayerRef| {
+            take_block(&Cipher::new(by.secret().unwrap()), start, &mut &bytes[start as usize..])
+        };
+        assert!(block(reference).is_ok() && block(lent).is_err());
     }
 
     #[test]

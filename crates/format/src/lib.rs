@@ -10,6 +10,7 @@ mod compress;
 mod crash;
 mod database;
 mod envelope;
+mod forks;
 mod history;
 mod idempotency;
 mod ids;
@@ -42,8 +43,11 @@ pub use crash::{
     Activity, Crash, CrashId, CrashRecord, CrashState, Evidence, Fingerprint, Sender, SenderSet,
     SqlPrint, TokenId,
 };
-pub use database::{Borrowed, CreationMarker, DatabaseRecord, MAX_INLINE_BYTES, RecordHead};
+pub use database::{
+    Borrowed, CreationMarker, DatabaseRecord, MAX_INLINE_BYTES, RecordHead, Verdicts,
+};
 pub use envelope::{Damage, Format, Stored, appended, is_intact};
+pub use forks::{ForkId, Forks, PinUse};
 pub use history::{Closed, History, Manifest, Run, RunRef, Span};
 pub use idempotency::{
     Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey, Step,
@@ -54,7 +58,7 @@ pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer};
 pub use life::{Life, LifeId};
 pub use moment::{BadTime, Moment, Point, Timestamp};
 pub use name::{BadName, DatabaseName};
-pub use object::{NewObject, NewSection, ObjectRef, PART_BYTES, PartId, SectionRef};
+pub use object::{AtHome, NewObject, NewSection, ObjectRef, PART_BYTES, PartId, SectionRef};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
 pub use placement::{Assignment, PlacementRecord, Unit};
 pub use policy::{EditIntent, OperatorReplies, OperatorReply, PolicyRecord, Quota, Rules};

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{History, IdempotencyRecord, LayerId, LayerIndex, RequestKey, Secret};
+use crate::{Forks, History, IdempotencyRecord, LayerId, LayerIndex, RequestKey, Secret};
 
 /// Every swap writes the maps again. This is enough for a database of about 250 MB.
 const MAX_MAP_BYTES: usize = 32 << 10;
@@ -28,6 +28,8 @@ pub struct Life {
     /// earlier format, and so be only among the idempotency records.
     pub unused_offs: Option<Bytes>,
     pub history: History,
+    /// These too are handed on to its later lives.
+    pub forks: Forks,
     /// Copies of the layers' [maps](crate::layer_map), which only save reads. Any may be missing.
     maps: Vec<(LayerId, Bytes)>,
 }
@@ -43,6 +45,7 @@ impl Life {
             announces_deletion: false,
             unused_offs: Some(Bytes::new()),
             history: History::default(),
+            forks: Forks::default(),
             maps: Vec::new(),
         }
     }

@@ -14,6 +14,23 @@ const INTERNAL: &str = ".roost.";
 #[serde(try_from = "String")]
 pub struct DatabaseName(Arc<str>);
 
+/// A name with no allocation of its own, for what must be `Copy`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "DatabaseName", into = "DatabaseName")]
+pub(crate) struct InlineName(arrayvec::ArrayString<{ INTERNAL.len() + MAX_BYTES }>);
+
+impl From<DatabaseName> for InlineName {
+    fn from(name: DatabaseName) -> Self {
+        Self(name.as_str().try_into().expect("there is room for the longest"))
+    }
+}
+
+impl From<InlineName> for DatabaseName {
+    fn from(name: InlineName) -> Self {
+        Self(name.0.as_str().into())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a database name is 1 to 128 of A-Z a-z 0-9 . _ - and does not start with a dot")]
 pub struct BadName;

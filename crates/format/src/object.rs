@@ -18,7 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::cipher::Cipher;
-use crate::{Damage, LayerId, NewLayer, Secret};
+use crate::{Damage, DatabaseName, LayerId, NewLayer, Secret};
 
 /// An upload shows no progress until it ends, so a larger one that is lost would be missed too late.
 pub const PART_BYTES: u32 = 4 << 20;
@@ -46,19 +46,36 @@ impl ObjectRef {
         Self { id, last_part, part_bytes }
     }
 
+    /// Those that are its database's own to keep and to delete. A layer on loan has none.
     pub fn parts(self) -> impl Iterator<Item = PartId> {
+        self.numbered().filter(move |_| !self.id.is_on_loan())
+    }
+
+    fn numbered(self) -> impl Iterator<Item = PartId> {
         (0..=self.last_part).map(move |number| PartId { layer: self.id, number })
     }
 
     /// The parts that hold these bytes of the object, in order, each with the range within it.
     pub fn locate(self, place: Range<u64>) -> impl Iterator<Item = (PartId, Range<u64>)> {
         let (last, size) = (self.last_part, u64::from(self.part_bytes));
-        self.parts().filter_map(move |part| {
+        self.numbered().filter_map(move |part| {
             let start = u64::from(part.number) * size;
             let end = if part.number == last { place.end } else { place.end.min(start + size) };
             let within = place.start.saturating_sub(start)..end.saturating_sub(start);
             (!within.is_empty()).then_some((part, within))
         })
+    }
+}
+
+/// Where the bytes of something that a record names are read.
+pub trait AtHome {
+    /// The database that wrote the object, and the object as that one knows it. `name` is the record's.
+    fn at_home(self, name: &DatabaseName) -> (DatabaseName, ObjectRef);
+}
+
+impl AtHome for ObjectRef {
+    fn at_home(self, name: &DatabaseName) -> (DatabaseName, ObjectRef) {
+        (name.clone(), self)
     }
 }
 

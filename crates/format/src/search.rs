@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseName, Stored, Tenant, TermId};
+use crate::{DatabaseName, ForkId, Stored, Tenant, TermId};
 
 /// It only says where to look. What may be deleted there is decided by the records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,22 @@ pub enum Subject {
     Quota(Tenant, DatabaseName),
     /// The history of these databases that has expired. From format 4 on.
     Visits(Vec<DatabaseName>),
+    /// The pin for a fork that may never have been created. From format 4 on.
+    NewFork { parent: DatabaseName, child: DatabaseName },
+    /// The pin for a fork whose loan is about to be returned. From format 4 on.
+    ReturnedLoan(ForkId),
+}
+
+impl Subject {
+    /// The parent and the child, if it is about a pin.
+    pub fn fork(&self) -> Option<(&DatabaseName, &DatabaseName)> {
+        match self {
+            Self::NewFork { parent, child } | Self::ReturnedLoan(ForkId { parent, child, .. }) => {
+                Some((parent, child))
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Stored for DeferredSearch {

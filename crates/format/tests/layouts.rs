@@ -184,7 +184,7 @@ fn specimens() -> Vec<(String, Bytes)> {
             CreationMarker {
                 jumped_to: Epoch(7),
                 replacements: vec![(RequestKey([3; 16]), 8)],
-                is_abandoned: false,
+                verdicts: Verdicts::default(),
             }
             .encode(),
         ),

@@ -93,7 +93,7 @@ pub fn with_index(stored: &[u8], index: &[u8]) -> Bytes {
 pub fn layer(dice: &mut Dice, reference: &LayerRef, stored: &Bytes) -> (LayerRef, Bytes) {
     if dice.random() {
         let (index, rest) = stored.split_at(reference.index_bytes as usize);
-        if let Some(&secret) = reference.secret() {
+        if let Some(secret) = reference.secret_of_pages() {
             let map = secret.decrypt(0, index).expect("the original is intact, with no key table");
             let (mut forged, mut section) = (mutate(dice, &map), NewSection::new(secret));
             forged.resize(map.len(), 0);

@@ -10,6 +10,6 @@ mod history;
 mod keys;
 mod objects;
 
-pub use self::history::keys_in_history;
+pub use self::history::{Named, keys_in_history};
 pub use keys::*;
 pub use objects::*;

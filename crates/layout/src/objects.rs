@@ -64,12 +64,8 @@ pub fn secrets_in(key: &str, stored: &[u8]) -> Vec<Secret> {
     let runs = record.history().inline_spans().flat_map(|span| &span.runs).map(|run| &run.section);
     let manifests = record.history().closed.iter().filter_map(|closed| Some(closed.piece()?.0));
     let of_sections = runs.chain(manifests).map(|section| &section.secret);
-    layers
-        .filter_map(|layer| layer.secret())
-        .chain(of_sections)
-        .chain(record.life_key())
-        .copied()
-        .collect()
+    let of_layers = layers.flat_map(|layer| [layer.secret().copied(), layer.secret_of_pages()]);
+    of_layers.flatten().chain(of_sections.chain(record.life_key()).copied()).collect()
 }
 
 pub fn is_plain_layer(object: &[u8]) -> bool {

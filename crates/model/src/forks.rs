@@ -1,5 +1,5 @@
 //! Forks that share a layer, as `journal/format-4.md` designs them: a fork's pin against garbage
-//! collection, and against a creation that lands late. No node does this yet.
+//! collection, and against a creation that lands late.
 //!
 //! The first database starts with one layer. Any name may be forked to any free name, so there are
 //! chains, retries, and a name that is deleted and then forked back from its own child.

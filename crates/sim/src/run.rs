@@ -23,6 +23,8 @@ const ROUND_ENDS_WITHIN: Duration = Duration::from_secs(90);
 const SHORT_RETENTION: Duration = Duration::from_secs(60);
 /// Twice that, and the wait for a visit that is made again.
 const EXPIRED_WITHIN: Duration = Duration::from_secs(600);
+/// The time in which deleted data must go.
+const UNPINNED_WITHIN: Duration = Duration::from_secs(900);
 const KEYS_REPEATED: usize = 10;
 
 pub fn run_seed(seed: u64, logs: Logs) -> Report {
@@ -94,6 +96,8 @@ async fn history_goes(fleet: &Fleet) {
     garbage_goes(fleet).await;
     sim.eventually(EXPIRED_WITHIN, || audit.history_is_gone().is_ok()).await;
     sim.uphold("history expires", audit.history_is_gone());
+    sim.eventually(UNPINNED_WITHIN, || audit.every_pin_is_used().is_ok()).await;
+    sim.uphold("a pin that no fork uses goes", audit.every_pin_is_used());
     garbage_goes(fleet).await;
 }
 

@@ -73,8 +73,10 @@ const RARE_PATHS: &[&str] = &[
     "step: SegmentAfterSeal",
     "step: SegmentRacedSeal",
     "step: Settled",
+    "step: Shared",
     "step: Shrunk",
     "step: Spilled",
+    "step: Unpinned",
     "step: Upgraded",
 ];
 

@@ -6,6 +6,8 @@
 //! swap has won. A run that read the target's record before that swap loses its own. One that reads it
 //! afterwards sees a later record of the original, and a layer that the original has dropped never
 //! comes back.
+//!
+//! A fork gets its own copy of each layer that it has on loan, so no database here depends on another.
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
@@ -104,6 +106,7 @@ impl<'a> Copier<'a> {
         if !self.copy_layers(&record, progress).await? {
             return Ok(false);
         }
+        record.stand_alone();
         progress.outcome.written_bytes += self.layers.spill(&mut record).await?;
         let bytes = record.encode();
         progress.outcome.written_bytes += bytes.len() as u64;
@@ -179,18 +182,18 @@ impl<'a> Copier<'a> {
     ) -> Result<bool, Stopped> {
         let name = &record.name;
         let mut wanted = record.layers.clone();
-        wanted.retain(|layer| !progress.sound.contains(layer));
+        wanted.retain(|layer| !progress.sound.contains(&layer.as_own()));
         let copies = join_all(wanted.iter().map(|layer| self.layers.copy(name, layer))).await;
         for (layer, copy) in wanted.into_iter().zip(copies) {
             match copy {
                 Ok(bytes) => {
                     progress.outcome.written_bytes += bytes;
-                    progress.sound.push(layer);
+                    progress.sound.push(layer.as_own());
                 }
                 Err(_) if self.backup.original.has_dropped(name, layer.id).await => {}
                 Err(stopped) => return Err(stopped),
             }
         }
-        Ok(record.layers.iter().all(|layer| progress.sound.contains(layer)))
+        Ok(record.layers.iter().all(|layer| progress.sound.contains(&layer.as_own())))
     }
 }

@@ -1,7 +1,7 @@
 //! Putting layers into a backup. Each is read back there before it counts as written.
 
 use futures::future::try_join_all;
-use roost_format::{DatabaseName, DatabaseRecord, LayerId, LayerRef, PartId, keys};
+use roost_format::{AtHome, DatabaseName, DatabaseRecord, LayerId, LayerRef, keys};
 use tokio::sync::Semaphore;
 
 use super::{Stopped, WHY};
@@ -31,30 +31,27 @@ impl<'a> Layers<'a> {
         self.target.check_layer(name, layer).await
     }
 
-    /// Copies a layer byte for byte, under the same keys. Returns its size.
+    /// Copies a layer byte for byte, under the same keys unless it is on loan. Returns its size.
     pub async fn copy(&self, name: &DatabaseName, layer: &LayerRef) -> Result<u64, Stopped> {
         let most_bytes = layer.first_part_bytes().unwrap_or_else(|| layer.most_bytes());
-        let mut tries = 1..COPY_TRIES;
+        let ((home, object), own, mut tries) = (layer.at_home(name), layer.as_own(), 1..COPY_TRIES);
         loop {
-            let copies = layer.parts().map(|part| self.copy_part(name, part, most_bytes));
+            let copies = object.parts().zip(own.parts()).map(|(from, to)| {
+                self.copy_part(keys::part(&home, from), keys::part(name, to), most_bytes)
+            });
             let sizes = try_join_all(copies).await?;
-            let Err(damaged) = self.check(name, layer).await else { return Ok(sizes.iter().sum()) };
+            let Err(damaged) = self.check(name, &own).await else { return Ok(sizes.iter().sum()) };
             let _turn = self.transfers.acquire().await;
             self.original.check_layer(name, layer).await?;
             tries.next().ok_or(Stopped::TargetGarbles(damaged))?;
         }
     }
 
-    async fn copy_part(
-        &self,
-        name: &DatabaseName,
-        part: PartId,
-        most_bytes: u64,
-    ) -> Result<u64, Damaged> {
-        let (_turn, key) = (self.transfers.acquire().await, keys::part(name, part));
-        let read = || self.original.store.range(WHY, &key, 0..most_bytes);
+    async fn copy_part(&self, from: String, to: String, most_bytes: u64) -> Result<u64, Damaged> {
+        let _turn = self.transfers.acquire().await;
+        let read = || self.original.store.range(WHY, &from, 0..most_bytes);
         let bytes = read().await?;
-        let write = |when| self.target.store.write(WHY, &key, bytes.clone(), when);
+        let write = |when| self.target.store.write(WHY, &to, bytes.clone(), when);
         // What is there may be right, and be named by another run. It yields only to two reads that agree.
         if let Written::Lost(other) = write(Condition::Absent).await
             && read().await? == bytes

@@ -6,7 +6,8 @@ use std::time::Duration;
 use roost_engine::Caller;
 use roost_format::v1::FormerKey;
 use roost_format::{
-    DatabaseRecord, Epoch, History, LayerRef, PackedPage, PageNo, RequestKey, Tenant, TxId,
+    DatabaseName, DatabaseRecord, Epoch, ForkId, History, LayerRef, PackedPage, PageNo, RequestKey,
+    Tenant, TxId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ pub(crate) enum AdminOp {
     Replace(Replacement, Arc<Contents>),
     /// Makes a refusal hold for every copy of the request, unless the request is settled already.
     Refuse(Replacement, Failure),
+    /// Asks a parent for the contents of this fork of it. Only from format 4 on.
+    Lend(ForkId),
 }
 
 impl AdminOp {
@@ -36,7 +39,7 @@ impl AdminOp {
     pub fn replacement(&self) -> Option<&Replacement> {
         match self {
             Self::Prepare(it) | Self::Replace(it, _) | Self::Refuse(it, _) => Some(it),
-            Self::Snapshot | Self::Announce(_) | Self::Stay(_) => None,
+            Self::Snapshot | Self::Announce(_) | Self::Stay(_) | Self::Lend(_) => None,
         }
     }
 }
@@ -109,8 +112,18 @@ pub(crate) struct Contents {
     pub page_count: u32,
     pub layers: Vec<LayerRef>,
     pub pages: Vec<(PageNo, PackedPage)>,
-    /// No late copy of a write can bring one of the layers back after it has been deleted.
-    pub was_written_once: bool,
+    pub origin: Origin,
+}
+
+/// Of the layers of new contents. The first two are encoded as the `bool` that earlier builds have here.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    #[default]
+    Written,
+    /// No late copy of a write can bring one of them back after it has been deleted.
+    WrittenOnce,
+    /// This database has pinned them.
+    LentBy(DatabaseName),
 }
 
 /// While it lasts, the owner neither releases the database by choice nor deletes the layers of this
@@ -145,4 +158,6 @@ pub(crate) enum Answer {
     EpochOver,
     /// As `Done`, with the transaction that a restore has made.
     Restored(TxId),
+    /// `None` if the database is better copied.
+    Lent(Option<Box<Contents>>),
 }

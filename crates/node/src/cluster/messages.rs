@@ -88,6 +88,8 @@ pub(crate) enum Message {
     OpenTerms(Vec<TermId>),
     /// This term has these packs, and will probably be sealed soon. Answered once you are ready to inherit.
     Ending { term: TermId, packs: Vec<PackRef> },
+    /// These forks of one database of yours will never need their pins. Answered with whether those are gone.
+    Unpin(Vec<roost_format::ForkId>),
 }
 
 /// What an open term's record held when it was first written.

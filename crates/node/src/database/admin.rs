@@ -4,26 +4,24 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use roost_breaks::broken;
-use roost_format::{DatabaseRecord, Stored, keys};
+use roost_format::{DatabaseRecord, ForkId};
 use roost_protocol::maintenance::MIN_SWAP_GAP;
-use roost_protocol::scheduler::Account;
 
 use super::checkpoint::checkpoint;
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::replace::{check_target, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
-use super::wake::confirm_unused;
 use super::{Service, Term, repeats};
-use crate::cluster::admin::{AdminOp, Answer, Contents, Pin, Replacement};
+use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::messages::Call;
 use crate::repair::{Salvager, lost_keys};
 use crate::replies::{HeldKey, KeyUse, replacements};
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
 use crate::tenants::uploads;
-use crate::timeline::{Then, marker};
-use crate::world::{Condition, Runtime};
+use crate::timeline::{PinChange, Then, Timeline, marker};
+use crate::world::Runtime;
 
 pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Result<Answer, Absent> {
     let account = call.account();
@@ -32,25 +30,23 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     admit(term, call, false).await?;
     // Beside the time that any of these takes, it costs nothing to trust no clock.
     let read_lease = term.wal.log.need_read_lease(true);
-    // A claim would count as the name's first use.
-    if term.databases.open_database(&call.name).is_none() && is_unused(term, &account).await {
-        match what {
-            AdminOp::Snapshot => {
-                confirm_unused(&term.service, &account).await?;
-                return Ok(Answer::Missing);
-            }
-            _ => reserve(term, &account).await,
-        }
-    }
-    let entered = term.enter(&account, call.addressee, IfUnused::Refuse).await;
-    let database = match entered {
+    let is_fork = what.replacement().is_some_and(|it| it.kind == AdminKind::Fork);
+    let if_unused = match what {
+        AdminOp::Snapshot | AdminOp::Lend(_) => IfUnused::Refuse,
+        _ => IfUnused::Reserve { looks_new: is_fork },
+    };
+    let database = match term.enter(&account, call.addressee, if_unused).await {
+        Err(Absent::Unused) => return Ok(Answer::Missing),
         Err(Absent::Failed(damage @ Failure::Damaged(_))) => {
             return Ok(Box::pin(salvage(term, call, what, damage)).await?);
         }
         entered => entered?,
     };
     let answer = match what {
-        AdminOp::Snapshot if !database.exists() => Answer::Missing,
+        AdminOp::Snapshot | AdminOp::Lend(_) if !database.exists() => Answer::Missing,
+        AdminOp::Lend(fork) => {
+            Answer::Lent(Box::pin(lend(term, &database, fork)).await?.map(Box::new))
+        }
         AdminOp::Snapshot => {
             let record = snapshot(term, &database).await?;
             let history = record.history().clone();
@@ -75,6 +71,9 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
                     return Ok(Answer::Refused(exists));
                 }
                 let image = database.pin(Some(replacement.key), term.tasks.now())?;
+                if is_fork {
+                    marker::hurry(&term.writer, &database.timeline);
+                }
                 Ok(Answer::Ready(Pin::to(&image.record)))
             };
             settle(term, call, &database, replacement, prepare).await?
@@ -103,22 +102,6 @@ async fn salvage(
     let (owner, name) = (term.clone(), call.name.clone());
     let free_seat = move || owner.databases.free_seat(&name);
     salvager.serve(call, what, damage, term.databases.wreck(&call.name), free_seat).await
-}
-
-/// Damage is left for the wake to find.
-async fn is_unused(term: &Term, account: &Account) -> bool {
-    matches!(marker::find_record(&term.writer, account, false).await, Ok((_, Condition::Absent)))
-}
-
-/// Gives a name a record that stands for no database. If someone else is first, theirs will do.
-async fn reserve(term: &Term, account: &Account) {
-    let name = &account.database;
-    let void = DatabaseRecord { is_void_if_empty: true, ..DatabaseRecord::unused(name.clone()) };
-    let key = keys::database(name);
-    term.service
-        .store
-        .write(Purpose::Client(account), &key, void.encode(), Condition::Absent)
-        .await;
 }
 
 /// Does `work` for a replacement, unless another copy has settled it. If that refuses it for good,
@@ -210,12 +193,7 @@ async fn snapshot(
         if is_behind(&lock) {
             let now = term.tasks.now();
             term.tasks.sleep(lock.timeline.backlog().last_swap + MIN_SWAP_GAP - now).await;
-            let bytes = lock.timeline.backlog().uncheckpointed_bytes;
-            let _turn = term.service.store.turn(Purpose::Checkpoint(&lock.account), bytes).await;
-            if checkpoint(&term, &lock, Then::Keep).await.is_err() {
-                // The term is ending, and nothing may write the record meanwhile.
-                std::future::pending::<()>().await;
-            }
+            checkpoint_in_turn(&term, &lock).await;
         }
     };
     if is_behind(database) && !broken!(AnExportSkipsTheCheckpoint) {
@@ -223,6 +201,47 @@ async fn snapshot(
         see_through(term, database, catch_up).await?;
     }
     Ok(database.pin(None, term.tasks.now())?.record.clone())
+}
+
+async fn checkpoint_in_turn(term: &Term, lock: &MaintenanceLock) {
+    let bytes = lock.timeline.backlog().uncheckpointed_bytes;
+    let _turn = term.service.store.turn(Purpose::Checkpoint(&lock.account), bytes).await;
+    if checkpoint(term, lock, Then::Keep).await.is_err() {
+        // The term is ending, and nothing may write the record meanwhile.
+        std::future::pending::<()>().await;
+    }
+}
+
+/// The contents for a fork, with all that was committed, once their layers are pinned. `None` if it is better copied.
+async fn lend(
+    term: &Arc<Term>,
+    database: &Arc<OpenDatabase>,
+    fork: &ForkId,
+) -> Result<Option<Contents>, Failure> {
+    if !database.timeline.can_lend() {
+        return Ok(None);
+    }
+    let (change, fork) = (PinChange::Add(fork.clone()), fork.clone());
+    change_pins(term, database, change, move |timeline| timeline.lend(&fork)).await
+}
+
+/// Has a checkpoint hold all that was committed and make the change, and `then` looks at its result.
+pub(super) async fn change_pins<T: Send + 'static>(
+    term: &Arc<Term>,
+    database: &Arc<OpenDatabase>,
+    change: PinChange,
+    then: impl FnOnce(&Timeline) -> T + Send + 'static,
+) -> Result<T, Failure> {
+    let (txid, change) = (database.engine.txid(), database.timeline.wanted_pins.add(change));
+    let work = async move |term: Arc<Term>, lock: MaintenanceLock| {
+        let is_done = |record: &DatabaseRecord| record.txid >= txid && change.is_in(record);
+        if !is_done(&lock.timeline.image().record) {
+            let _memory = lock.memory_to_checkpoint()?;
+            checkpoint_in_turn(&term, &lock).await;
+        }
+        Ok(then(&lock.timeline))
+    };
+    see_through(term, database, work).await?
 }
 
 /// Runs maintenance in a task of its own, because a swap must be seen through even if its client leaves.

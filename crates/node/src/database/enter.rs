@@ -80,8 +80,10 @@ fn begin_wake(
         }
         _ => {}
     }
-    let (may_claim, looks_new) =
-        (addressee != Addressee::Owner, matches!(if_unused, IfUnused::Expect(_)));
+    let (may_claim, looks_new) = (
+        addressee != Addressee::Owner,
+        matches!(if_unused, IfUnused::Expect(_) | IfUnused::Reserve { looks_new: true }),
+    );
     let lead = match may_claim.then(|| term.glanced.take(name)).flatten() {
         Some(released) => Lead::HandedOver(Box::new(released)),
         None => Lead::Request { may_claim, looks_new, may_glance },

@@ -10,7 +10,7 @@
 //! coming      home, wake, enter, succession
 //! going       checkpoint, replace, handover, abandoned, orphans, visits
 //! a request   commit, repeats, foreign_keys, execute, line, job, glance, serve, describe, admin, dispatch
-//! upkeep      reclaim, rebalance, maintenance, start
+//! upkeep      forks, reclaim, rebalance, maintenance, start
 //! ```
 //!
 //! Invariants:
@@ -29,6 +29,7 @@ mod dispatch;
 mod enter;
 mod execute;
 mod foreign_keys;
+pub(crate) mod forks;
 mod glance;
 mod glanced;
 pub(crate) mod handover;

@@ -44,6 +44,8 @@ struct Demand {
     creator: Option<Tenant>,
     /// The latest deadline of those who may create it.
     create_by: Option<Instant>,
+    /// One of them wants the name [reserved](IfUnused::Reserve).
+    reserves: bool,
     last_asked: Instant,
     is_shared: bool,
 }
@@ -89,6 +91,10 @@ pub(super) enum IfUnused {
     Create(Instant),
     /// The same, and it probably has none.
     Expect(Instant),
+    /// Give it a record that stands for no database.
+    Reserve {
+        looks_new: bool,
+    },
     Refuse,
 }
 
@@ -96,7 +102,7 @@ impl IfUnused {
     fn create_by(self) -> Option<Instant> {
         match self {
             Self::Create(deadline) | Self::Expect(deadline) => Some(deadline),
-            Self::Refuse => None,
+            Self::Reserve { .. } | Self::Refuse => None,
         }
     }
 }
@@ -153,13 +159,16 @@ impl Table {
                 let create_by = if_unused.create_by();
                 let creator = create_by.map(|_| account.tenant.clone());
                 let last_asked = tasks.now();
+                let reserves = matches!(if_unused, IfUnused::Reserve { .. });
                 if is_ours {
-                    let demand = Demand { creator, create_by, last_asked, is_shared: false };
+                    let demand =
+                        Demand { creator, create_by, reserves, last_asked, is_shared: false };
                     table.wakes.insert(name.clone(), demand);
                 } else if let Some(demand) = table.wakes.get_mut(name) {
                     *demand = Demand {
                         creator: demand.creator.take().or(creator),
                         create_by: demand.create_by.max(create_by),
+                        reserves: demand.reserves || reserves,
                         last_asked,
                         is_shared: true,
                     };
@@ -187,6 +196,10 @@ impl Table {
     /// For a wake that has found no record.
     pub(super) fn creator(&self, name: &DatabaseName) -> Option<Tenant> {
         self.0.lock().wakes.get(name)?.creator.clone()
+    }
+
+    pub(super) fn is_reservation_wanted(&self, name: &DatabaseName) -> bool {
+        self.0.lock().wakes.get(name).is_some_and(|demand| demand.reserves)
     }
 
     /// Whether a request that may create the database has joined its wake, and still has time.

@@ -116,10 +116,14 @@ impl<'a> Wake<'a> {
             && !self.term.databases.is_wake_shared(&record.name)
     }
 
-    /// For a name that has no record. Fails unless one of the wake's callers may create it.
+    /// For a name that has no record. Fails unless one of the wake's callers may create or reserve it.
     async fn prepare_creation(&self, record: &mut DatabaseRecord) -> Result<(), Absent> {
         let Term { service, databases, .. } = self.term;
         let Some(creator) = databases.creator(&record.name) else {
+            if databases.is_reservation_wanted(&record.name) {
+                record.is_void_if_empty = true;
+                return Ok(());
+            }
             confirm_unused(service, self.account).await?;
             return Err(Absent::Unused);
         };

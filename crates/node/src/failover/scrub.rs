@@ -17,7 +17,7 @@ use roost_format::{DatabaseName, DatabaseRecord, TermId, TermRecord, TermState, 
 use roost_protocol::ownership::{accounts_for, is_orphan};
 
 use super::sweep::sweep;
-use crate::database::{Service, orphans, visits};
+use crate::database::{Service, forks, orphans, visits};
 use crate::runtime::purpose::Purpose;
 use crate::timeline::deferred::FIRST_WAIT;
 
@@ -91,6 +91,7 @@ async fn scrub_layers(service: &Arc<Service>, name: &DatabaseName, listed: &[Str
     if let Some(term) = service.term() {
         visits::replace_lost_note(&term, &record);
     }
+    forks::review_any(service, &record).await;
     let parts =
         |keys: &[String]| Vec::from_iter(keys.iter().filter_map(|it| keys::part_of(name, it)));
     if !parts(listed).iter().any(|part| is_orphan(part.layer, &record)) {

@@ -164,7 +164,7 @@ impl Inspector {
             Ok(index)
         };
         let check_head =
-            |head: &Bytes| check_head(head).map_err(Damaged::at(&keys::layer(name, layer.id)));
+            |head: &Bytes| check_head(head).map_err(Damaged::at(&keys::layer_at(name, layer, 0)));
         let head = 0..layer.head_bytes();
         let index = self.store.read_layer(WHY, name, layer, head, check_head).await?;
         let check = async |first: usize| {

@@ -17,7 +17,8 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use quick_cache::UnitWeighter;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PackedPage, TermId, TxId, keys,
+    AtHome, Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PackedPage, PartId, TermId,
+    TxId, keys,
 };
 use roost_protocol::scheduler::Account;
 
@@ -184,7 +185,12 @@ impl Inspector {
     /// Whether `damaged` is only a layer that the database has dropped since it was in `state`.
     pub async fn has_moved_on(&self, state: &StoredState, damaged: &Damaged) -> bool {
         let name = &state.record.name;
-        match keys::part_of(name, &damaged.key) {
+        let on_loan = state.record.layers.iter().find_map(|layer| {
+            let (home, object) = layer.at_home(name);
+            let part = keys::part_of(&home, &damaged.key).filter(|part| part.layer == object.id)?;
+            Some(PartId { layer: layer.id, ..part })
+        });
+        match on_loan.or_else(|| keys::part_of(name, &damaged.key)) {
             Some(_) if state.chosen_at > Some(state.record.txid) => {
                 self.has_expired(&state.record).await
             }

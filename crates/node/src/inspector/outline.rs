@@ -108,7 +108,7 @@ pub(crate) async fn outline(store: &Store, name: &DatabaseName) -> Result<Outlin
 }
 
 async fn layer(store: &Store, name: &DatabaseName, layer: LayerRef) -> LayerOutline {
-    let key = keys::layer(name, layer.id);
+    let key = keys::layer_at(name, &layer, 0);
     let check = |head: &bytes::Bytes| layer.index(head).map_err(Damaged::at(&key));
     let index = store.read_layer(WHY, name, &layer, 0..layer.index_bytes.into(), check).await;
     let known = LayerOutline { key, is_slice: layer.is_slice(), ..LayerOutline::default() };

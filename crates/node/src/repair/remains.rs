@@ -190,8 +190,10 @@ impl Remains {
             );
         }
         let (mut epoch, mut txid) = (old.epoch, old.txid);
+        let mut has_lost_pins = false;
         if let Some(Jump { marker, when }) = jump {
             epoch = marker.jumped_to;
+            has_lost_pins = lost == Lost::Record && marker.verdicts.has_lent;
             txid = txid.max(TxId(epoch.0.saturating_mul(1000)));
             if !marker::write(backend, account, &marker, when).await {
                 return None;
@@ -203,6 +205,10 @@ impl Remains {
         let existed = lost != Lost::Layers || old.exists_with(old.page_count);
         let new = NewContents::new(replacement, contents, existed);
         let mut record = new.record_after(writer, DatabaseRecord { txid, ..old }).await;
+        if has_lost_pins {
+            backend.keep_for_unknown_forks(&mut record, epoch);
+        }
+        backend.return_loans(&mut record).await;
         let spill = Spill::write(writer, why, &mut record).await;
         lost_keys::note_replacement(backend, account, record.has_marker, replacement).await;
         // Those writes may have stalled, and nothing has been given up yet.

@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 use super::lost_keys;
 use super::remains::{Remains, unbound};
 use super::write_off::changing;
-use crate::cluster::admin::{AdminOp, Answer, Pin};
+use crate::cluster::admin::{AdminOp, Answer, Origin, Pin};
 use crate::cluster::messages::Call;
 use crate::cluster::policy::Policy;
 use crate::request::Failure;
@@ -144,7 +144,7 @@ impl Salvager<'_> {
             if let Some(mut tenure) = seat.take()
                 && answer.is_some()
                 && !contents.layers.is_empty()
-                && contents.was_written_once
+                && contents.origin == Origin::WrittenOnce
             {
                 tenure.pins.account_for_layers();
             }

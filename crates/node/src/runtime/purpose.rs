@@ -17,6 +17,8 @@ pub(crate) enum Purpose<'a> {
     Client(&'a Account),
     /// The same, for a read that has waited for its token already.
     Called(&'a Account),
+    /// The same, for one of several writes in a row. It is sent twice at once, if that saves time.
+    Hurried(&'a Account),
     /// The same, for work that has had its turn, or that is too rare to need one.
     InTurn,
     /// Packs, and checkpoints and sweeps that have had their turn.
@@ -32,9 +34,11 @@ impl<'a> Purpose<'a> {
     pub fn runtime(self) -> Runtime {
         match self {
             Self::Lease | Self::Seal => Runtime::Log,
-            Self::Recovery(_) | Self::Client(_) | Self::Called(_) | Self::InTurn => {
-                Runtime::Requests
-            }
+            Self::Recovery(_)
+            | Self::Client(_)
+            | Self::Called(_)
+            | Self::Hurried(_)
+            | Self::InTurn => Runtime::Requests,
             Self::Upkeep | Self::Checkpoint(_) | Self::Background(_) | Self::Cleanup => {
                 Runtime::Background
             }
@@ -46,7 +50,7 @@ impl<'a> Purpose<'a> {
             Self::Lease | Self::InTurn | Self::Upkeep => Priority::Vital,
             Self::Seal => Priority::Seal,
             Self::Recovery(_) => Priority::Failover,
-            Self::Client(_) | Self::Called(_) => Priority::Client,
+            Self::Client(_) | Self::Called(_) | Self::Hurried(_) => Priority::Client,
             Self::Checkpoint(_) => Priority::Checkpoint,
             Self::Background(_) => Priority::Upkeep,
             Self::Cleanup => Priority::Cleanup,
@@ -64,6 +68,7 @@ impl<'a> Purpose<'a> {
             Self::Recovery(account)
             | Self::Client(account)
             | Self::Called(account)
+            | Self::Hurried(account)
             | Self::Checkpoint(account)
             | Self::Background(account) => Some(account),
             _ => None,

@@ -41,6 +41,9 @@ impl Node {
                 server.service.backend.recovery_logs.expect(pack, &head);
                 Reply::of(&())
             }
+            Message::Unpin(forks) => {
+                Reply::of(&Box::pin(database::forks::unpin_as_owner(&server.service, forks)).await)
+            }
             Message::Strays { name, parts } => {
                 let removed =
                     Box::pin(database::orphans::remove_as_owner(&server.service, &name, parts));

@@ -368,7 +368,7 @@ pub(super) async fn read_head(
     age: Age,
 ) -> Result<Head, Damaged> {
     let name = &account.database;
-    let key = keys::layer(name, reference.id);
+    let key = keys::layer_at(name, reference, 0);
     let end = if has_live_idempotency_records(reference, age) {
         reference.bytes_to_keys()
     } else {

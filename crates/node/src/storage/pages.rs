@@ -49,7 +49,7 @@ impl StoredPages {
     ) -> Result<Self, Damaged> {
         let why = Purpose::Background(account);
         let open = |&layer: &LayerRef| {
-            let (key, store) = (keys::layer(&record.name, layer.id), store.clone());
+            let (key, store) = (keys::layer_at(&record.name, &layer, 0), store.clone());
             async move {
                 if let Some(index) = record.index_of(&layer) {
                     return Ok((layer, index));

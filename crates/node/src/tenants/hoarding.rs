@@ -67,7 +67,7 @@ pub(crate) fn look_again_later(quota: &DatabaseQuota) {
 
 /// Whether a database would sleep on replies that should keep it awake.
 fn is_hoarding(record: &DatabaseRecord) -> bool {
-    let stored = record.layers.iter().map(|layer| layer.idempotency_bytes as usize);
+    let stored = record.layers.iter().map(|layer| layer.own_reply_bytes());
     let inline = record.idempotency_records.iter().map(IdempotencyBlock::stored_bytes);
     stored.chain(inline).sum::<usize>() > allowed_reply_bytes(record.exists_with(record.page_count))
 }

@@ -38,6 +38,8 @@ use crate::storage::record::{is_new_to, pack_pages};
 
 /// Each takes a read, and the checkpoint waits for those.
 const MAX_SPANS_EXPIRED: usize = 8;
+/// A database that is forked all the time has no other checkpoints, so those must merge in the end.
+const MOST_LAYERS_IN_A_HURRY: usize = 16;
 
 /// What becomes of the database after a checkpoint.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,6 +80,8 @@ pub(crate) struct Checkpoint<'a> {
     then: Then,
     /// False while some layer's idempotency records are unread, since a merge would lose them.
     may_merge: bool,
+    /// A fork is waiting for it.
+    is_hurried: bool,
     at_cut: AtCut,
     /// The next record, and its layers, newest first.
     record: DatabaseRecord,
@@ -100,6 +104,7 @@ impl Timeline {
         cut: impl FnOnce() -> Cut,
     ) -> Checkpoint<'a> {
         let may_merge = self.unread_layers().is_empty();
+        let is_hurried = then == Then::Keep && self.wanted_pins.is_a_fork_waiting();
         let (mut cut, mut at_cut) = self.cut(cut);
         let (old, first_inline_block) = (&at_cut.base.image, at_cut.base.first_inline_block);
         cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
@@ -154,6 +159,7 @@ impl Timeline {
             writer,
             then,
             may_merge,
+            is_hurried,
             at_cut,
             record,
             layers,
@@ -236,6 +242,10 @@ impl<'a> Checkpoint<'a> {
         {
             writer.gc.visit_at(&record.name, writer.backend.clock.now() + FIRST_WAIT);
         }
+        timeline.wanted_pins.apply_to(&mut record);
+        if then == Then::Release || then == Then::Keep && !timeline.reads_a_loan() {
+            writer.backend.return_loans(&mut record).await;
+        }
         writer.backend.store.charge(&timeline.account, 1);
         let swapped = writer.swap(why, &record, version).await?;
         writer.wal.serials.lock().retire(old.record.serial);
@@ -271,7 +281,11 @@ impl<'a> Checkpoint<'a> {
     }
 
     fn purposes(&self) -> (Purpose<'a>, Purpose<'a>) {
-        self.then.purposes(&self.timeline.account)
+        let account = &self.timeline.account;
+        match self.is_hurried {
+            true => (Purpose::Hurried(account), Purpose::Client(account)),
+            false => self.then.purposes(account),
+        }
     }
 
     /// The most bytes that may be taken from older layers.
@@ -279,6 +293,9 @@ impl<'a> Checkpoint<'a> {
         match (self.then, expired) {
             _ if !self.may_merge => 0,
             (Then::Release | Then::HandOver, _) => MAX_RELEASE_MERGE_BYTES,
+            _ if self.is_hurried && self.layers.len() < MOST_LAYERS_IN_A_HURRY => {
+                MAX_RELEASE_MERGE_BYTES
+            }
             (Then::Keep, ExpiredReplies::Shed) => budget_to_shed(&self.layers, self.record.age),
             (Then::Keep, ExpiredReplies::MayStay) => MAX_MERGE_BYTES,
         }

@@ -206,6 +206,7 @@ pub(crate) async fn release_unowned(
 ) -> bool {
     record.owner = None;
     marker::make_sure(backend, record).await;
+    backend.return_loans(record).await;
     matches!(swap(backend, Purpose::Cleanup, record, when).await, Written::Won(_))
 }
 

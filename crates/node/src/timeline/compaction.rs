@@ -152,7 +152,7 @@ pub(super) fn mergeable(layers: &[Stock], age: Age, expired: ExpiredReplies) -> 
 
 /// A layer's replies, if they have expired and are more than would fit in a record.
 pub(super) fn hoarded_bytes(layer: &LayerRef, age: Age) -> u64 {
-    let bytes = u64::from(layer.idempotency_bytes);
+    let bytes = layer.own_reply_bytes() as u64;
     let is_hoard = bytes > MAX_INLINE_BYTES as u64 && !has_live_idempotency_records(layer, age);
     if is_hoard { bytes } else { 0 }
 }
@@ -195,7 +195,7 @@ pub(super) fn sheds_expired_replies(layers: &[Stock], age: Age, budget: u64) -> 
     let absorbed = layers.iter().enumerate().filter(|&(rank, _)| merge.absorbs(rank));
     let references = absorbed.map(|(_, stock)| &stock.layer.reference);
     let expired = references.filter(|layer| !has_live_idempotency_records(layer, age));
-    expired.map(|layer| layer.idempotency_bytes as usize).sum::<usize>() > MAX_INLINE_BYTES
+    expired.map(LayerRef::own_reply_bytes).sum::<usize>() > MAX_INLINE_BYTES
 }
 
 /// A merge can always be left for later, so it never waits for memory. It shrinks until there is room.

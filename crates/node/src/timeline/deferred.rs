@@ -17,12 +17,23 @@ pub(crate) const FIRST_WAIT: Duration = Duration::from_secs(390);
 /// A visitor must find that the record's `visit_due` has passed, even if its clock has just been set back.
 const VISIT_MARGIN_S: u64 = 10;
 const LAST_AGE: Duration = Duration::from_secs(30 * 3600);
+/// It waits for no turn, since a term's last sweep or its list of GC intents is waiting for it.
+const WHY: Purpose<'_> = Purpose::Upkeep;
 
 /// Returns once the bucket holds it.
 pub(crate) async fn defer(backend: &Backend, subject: Subject, wait: Duration) {
+    defer_for(backend, WHY, subject, wait).await;
+}
+
+pub(super) async fn defer_for(
+    backend: &Backend,
+    why: Purpose<'_>,
+    subject: Subject,
+    wait: Duration,
+) {
     let due_s = (backend.clock.now() + wait).since_1970().as_secs();
     let id = SearchId { due_s, number: backend.tasks.random() };
-    write(backend, id, &DeferredSearch { subject, age: wait }).await;
+    write(backend, why, id, &DeferredSearch { subject, age: wait }).await;
 }
 
 /// Has the databases visited no sooner than `due`. Returns once the bucket holds the note.
@@ -31,8 +42,13 @@ pub(crate) async fn defer_visits(backend: &Backend, names: Vec<DatabaseName>, du
         due_s: due.since_1970().as_secs() + VISIT_MARGIN_S,
         number: backend.tasks.random(),
     };
-    write(backend, id, &DeferredSearch { subject: Subject::Visits(names), age: Duration::ZERO })
-        .await;
+    write(
+        backend,
+        WHY,
+        id,
+        &DeferredSearch { subject: Subject::Visits(names), age: Duration::ZERO },
+    )
+    .await;
 }
 
 /// Leaves the search that follows one which has been made. Whoever does so writes the same object.
@@ -41,14 +57,10 @@ pub(crate) async fn defer_next(backend: &Backend, id: SearchId, made: DeferredSe
     let age = made.age.saturating_add(wait);
     if age <= LAST_AGE {
         let id = SearchId { due_s: id.due_s.saturating_add(wait.as_secs()), ..id };
-        write(backend, id, &DeferredSearch { age, ..made }).await;
+        write(backend, WHY, id, &DeferredSearch { age, ..made }).await;
     }
 }
 
-/// It waits for no turn, since a term's last sweep or its list of GC intents is waiting for it.
-async fn write(backend: &Backend, id: SearchId, search: &DeferredSearch) {
-    backend
-        .store
-        .write(Purpose::Upkeep, &keys::search(id), search.encode(), Condition::Absent)
-        .await;
+async fn write(backend: &Backend, why: Purpose<'_>, id: SearchId, search: &DeferredSearch) {
+    backend.store.write(why, &keys::search(id), search.encode(), Condition::Absent).await;
 }

@@ -48,7 +48,7 @@ impl Backend {
         let key = if broken!(AReplacementKeepsTheKey) { life.key } else { self.tasks.secret() };
         let has_plain_past = life.has_plain_past || layers.iter().any(|it| it.secret().is_none());
         if is_deletion {
-            *life = Life::drawn(|| self.tasks.random());
+            life.forks = std::mem::replace(life, Life::drawn(|| self.tasks.random())).forks;
         }
         (life.key, life.has_plain_past, life.unused_offs) =
             (key, has_plain_past, Some(Bytes::new()));

@@ -86,6 +86,18 @@ pub(crate) async fn write(
     matches!(backend.store.write(why, &key, marker.encode(), when).await, Written::Won(_))
 }
 
+/// Makes sure that the loss of the database's record cannot hide that it has pins. False if the marker is damaged.
+pub(super) async fn note_lending(backend: &Backend, account: &Account) -> bool {
+    loop {
+        let (Ok(mut marker), when) = read(backend, account).await else { return false };
+        if std::mem::replace(&mut marker.verdicts.has_lent, true)
+            || write(backend, account, &marker, when).await
+        {
+            return true;
+        }
+    }
+}
+
 /// For a claim that has won. The write goes out beside the first commit's segment. It shares the claim's
 /// turn, since a request that has committed can no longer be refused for its tenant's share.
 pub(super) fn mark_soon(writer: &Writer, timeline: &Timeline, is_new: bool) {
@@ -100,6 +112,13 @@ pub(super) fn mark_soon(writer: &Writer, timeline: &Timeline, is_new: bool) {
             marked.cancel();
         }
     });
+}
+
+/// Sends a second copy of a new name's marker, for a fork, whose swap will wait for it.
+pub(crate) fn hurry(writer: &Writer, timeline: &Timeline) {
+    if !timeline.marked.is_cancelled() && writer.backend.store.is_racing() {
+        mark_soon(writer, timeline, true);
+    }
 }
 
 /// For the swaps that take commits out of a log. Whoever died before them, the mark is written then.

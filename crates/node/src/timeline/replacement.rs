@@ -14,7 +14,7 @@ use super::marker;
 use super::spill::Spill;
 use super::state::{AtCut, Timeline};
 use super::writer::{Contradicted, Writer};
-use crate::cluster::admin::{Contents, Replacement};
+use crate::cluster::admin::{AdminKind, Contents, Origin, Replacement};
 use crate::replies::replacements;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
@@ -25,6 +25,7 @@ pub(crate) struct NewContents<'a> {
     /// The replacement's own.
     pub idempotency_record: IdempotencyRecord,
     is_deletion: bool,
+    is_fork: bool,
     /// Whether the name stood for a database until now.
     existed: bool,
 }
@@ -46,7 +47,12 @@ impl Timeline {
             self.gate.pass(cut.txid).await;
         }
         let old = &base.image.record;
+        // A fork's name was claimed a moment ago, so its marker need not be looked for again.
+        if new.is_fork {
+            self.marked.cancelled().await;
+        }
         let mut last = DatabaseRecord {
+            has_marker: old.has_marker || new.is_fork,
             revision: base.revision,
             txid: cut.txid,
             age: self.age(writer.tasks.now()),
@@ -71,9 +77,11 @@ impl Timeline {
         if let Some(due) = writer.backend.plan_visit(&mut record) {
             writer.gc.visit_at(&record.name, due);
         }
+        writer.backend.return_loans(&mut record).await;
         // A spill may flush the span that has just been closed, and so hide which layers that names.
         let unspilled = record.clone();
         let spill = Spill::write(writer, why, &mut record).await;
+        let why = if new.is_fork { Purpose::Hurried(&self.account) } else { why };
         let has_won = writer.swap(why, &record, base.version).await?.is_some();
         if has_won {
             spill.map(Spill::named);
@@ -85,7 +93,7 @@ impl Timeline {
                     gc_intent.search_at(writer.tasks.now());
                 }
             }
-            if !new.contents.layers.is_empty() && new.contents.was_written_once {
+            if !new.contents.layers.is_empty() && new.contents.origin == Origin::WrittenOnce {
                 self.pins().account_for_layers();
             }
         } else if let Some(gc_intent) = gc_intent {
@@ -100,7 +108,9 @@ impl Timeline {
 impl<'a> NewContents<'a> {
     pub fn new(replacement: &Replacement, contents: &'a Contents, existed: bool) -> Self {
         let idempotency_record = replacements::own_record(replacement, existed);
-        Self { contents, idempotency_record, is_deletion: replacement.kind.is_deletion(), existed }
+        let (is_deletion, is_fork) =
+            (replacement.kind.is_deletion(), replacement.kind == AdminKind::Fork);
+        Self { contents, idempotency_record, is_deletion, is_fork, existed }
     }
 
     /// The release that puts these contents in the place of a database's `last` state.
@@ -118,6 +128,9 @@ impl<'a> NewContents<'a> {
         last.idempotency_records.iter_mut().for_each(|block| block.replies_at = None);
         last.idempotency_records.push(IdempotencyBlock::pack(std::slice::from_ref(own), last.age));
         marker::make_sure(&writer.backend, &mut last).await;
+        if let (Some(life), Origin::LentBy(parent)) = (&mut last.life, &contents.origin) {
+            life.forks.add_loan(parent.clone(), last.epoch);
+        }
         DatabaseRecord {
             owner: None,
             revision: last.revision + 1,

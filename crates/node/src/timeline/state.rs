@@ -28,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 use super::backend::Backend;
 use super::history::Unsaved;
 use super::pins::Pins;
+use super::wanted_pins::WantedPins;
 use super::writer::Writer;
 use crate::replies::{Found, KeptReplies};
 use crate::request::Extent;
@@ -47,6 +48,7 @@ pub(crate) struct Timeline {
     pub marked: CancellationToken,
     /// The expired replies in its layers when a sleep was last put off to merge them away.
     pub(super) hoard_at_last_merge: AtomicU64,
+    pub wanted_pins: WantedPins,
     /// From format 4 on.
     cipher: Option<CommitCipher>,
     state: Mutex<State>,
@@ -192,6 +194,7 @@ impl Timeline {
             gate: Arc::new(Gate::new(txid)),
             marked: CancellationToken::new(),
             hoard_at_last_merge: AtomicU64::new(0),
+            wanted_pins: WantedPins::default(),
             cipher,
             state: Mutex::new(State {
                 base: Base {
@@ -316,6 +319,13 @@ impl Timeline {
     pub fn has_objects(&self) -> bool {
         let record = &self.state.lock().base.image.record;
         !record.layers.is_empty() || record.history().may_name_objects()
+    }
+
+    /// Whether anything may still read a layer on loan.
+    pub(super) fn reads_a_loan(&self) -> bool {
+        let State { base, dropped, .. } = &*self.state.lock();
+        let mut layers = dropped.iter().filter_map(Weak::upgrade).chain(base.image.layers.clone());
+        layers.any(|layer| layer.reference.id.is_on_loan())
     }
 
     /// A layer that the base has had, if anything still reads it.

@@ -1,6 +1,6 @@
 //! What a fleet that has been left in peace may leave in the bucket.
 
-use roost_format::TermId;
+use roost_format::{PinUse, TermId};
 use roost_layout as layout;
 
 use super::ledger::Ledger;
@@ -38,4 +38,12 @@ pub fn history_is_gone(ledger: &Ledger) -> Finding {
         let oldest = record.history().oldest();
         require(oldest.is_none(), || format!("{} still has {oldest:?}", record.name))
     })
+}
+
+pub fn every_pin_is_used(ledger: &Ledger) -> Finding {
+    let pins = ledger.databases.values().flat_map(|record| record.pins());
+    let unused = Vec::from_iter(
+        pins.filter(|fork| ledger.databases[&fork.child].use_of(fork) != PinUse::Used),
+    );
+    require(unused.is_empty(), || format!("{unused:?}"))
 }

@@ -102,8 +102,10 @@ impl Ledger {
         };
         match change {
             Change::Database(record) => {
-                self.histories
-                    .insert(record.name.clone(), self.history_of(&record).unwrap_or_default());
+                self.histories.insert(
+                    record.name.clone(),
+                    self.history_of(&record).unwrap_or_default().all(),
+                );
                 self.databases.insert(record.name.clone(), record);
             }
             Change::Birth(name) => drop(self.births.insert(name)),
@@ -151,7 +153,7 @@ impl Ledger {
     }
 
     /// The error is the key of a manifest that cannot be read.
-    pub fn history_of(&self, record: &DatabaseRecord) -> Result<BTreeSet<String>, String> {
+    pub fn history_of(&self, record: &DatabaseRecord) -> Result<layout::Named, String> {
         layout::keys_in_history(record, |key| self.layers.get(key))
     }
 
@@ -226,6 +228,8 @@ impl Ledger {
                 let mut parts = database.layers.iter().flat_map(LayerRef::parts);
                 parts.any(|part| keys::part(&database.name, part) == key)
                     || self.histories[&database.name].contains(key)
+                    || keys::part_of(&database.name, key)
+                        .is_some_and(|it| database.forks().keeps(it.layer))
             }),
             // Whether a commit that is still needed points to it shows in what is `recoverable`.
             Some(layout::OVERFLOW) => false,

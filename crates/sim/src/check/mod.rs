@@ -83,6 +83,10 @@ impl Audit {
         garbage::history_is_gone(&self.books.lock().ledger)
     }
 
+    pub(crate) fn every_pin_is_used(&self) -> Finding {
+        garbage::every_pin_is_used(&self.books.lock().ledger)
+    }
+
     pub(crate) fn stop(&self) {
         self.books.lock().is_stopped = true;
     }

@@ -32,6 +32,9 @@ pub enum Moment {
     BorrowedTwice,
     /// A claim gives a life to a database that has data of an earlier format.
     Upgraded,
+    /// A fork is created with layers on loan, and a pin is dropped.
+    Shared,
+    Unpinned,
     /// A claim by a sweep.
     Settled,
     /// A claim or a replacement whose record would have been too large, and names a new layer.
@@ -115,6 +118,7 @@ fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
         return [Moment::Replaced]
             .into_iter()
             .chain(has_spilled.then_some(Moment::Spilled))
+            .chain(new.layers.iter().any(|it| it.id.is_on_loan()).then_some(Moment::Shared))
             .collect();
     }
     let (is_claim, is_held) = (new.epoch != old.epoch, new.owner.is_some());
@@ -133,6 +137,7 @@ fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
         (Moment::Borrowed, is_claim && !new.borrowed.is_empty()),
         (Moment::BorrowedTwice, is_claim && new.borrowed.len() > 1),
         (Moment::Upgraded, old.life.is_none() && new.life.is_some() && new.last_txid().0 > 0),
+        (Moment::Unpinned, new.pins().count() < old.pins().count()),
         (Moment::Settled, is_claim && !is_held),
         (Moment::Spilled, is_claim && top.is_some()),
         (Moment::LayerInParts, top.is_some_and(|layer| layer.parts().count() > 1)),

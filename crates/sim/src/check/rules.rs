@@ -8,7 +8,8 @@ use super::{Finding, require};
 
 type Checker = fn(&Ledger, &Change<'_>) -> Finding;
 
-pub const RULES: [(&str, Checker); 12] = [
+pub const RULES: [(&str, Checker); 13] = [
+    ("a fork has a loan only while its parent has the pin", pins),
     ("an epoch is taken only from a released, sealed or own term", claims),
     ("a record holds only what is durable, and a claim all of it", checkpoints),
     ("no two versions of a record have the same bytes", revisions),
@@ -85,7 +86,7 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
         Change::Database(new) => (new.layers.iter())
             .flat_map(LayerRef::parts)
             .map(|part| keys::part(&new.name, part))
-            .chain(ledger.history_of(new)?)
+            .chain(ledger.history_of(new)?.all())
             .find(|key| !ledger.layers.contains_key(key)),
         Change::Term(new) => (new.packs.iter())
             .map(|pack| keys::pack(pack.id))
@@ -93,6 +94,25 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
         _ => None,
     };
     missing.map_or(Ok(()), Err)
+}
+
+fn pins(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let Change::Database(new) = change else { return Ok(()) };
+    let others = ledger.databases.values().filter(|it| it.name != new.name);
+    others.chain([new]).try_for_each(|child| {
+        let in_history = child.history().open.iter().flat_map(|span| span.objects());
+        let objects = child.layers.iter().map(LayerRef::object).chain(in_history);
+        let mut used = objects.map(|it| it.id).chain(child.forks().pinned());
+        let has_loans =
+            used.all(|id| !id.is_on_loan() || child.loans().any(|it| it.epoch == id.epoch));
+        let has_pins = child.loans().all(|fork| {
+            let parent = (fork.parent == new.name).then_some(new);
+            parent
+                .or(ledger.databases.get(&fork.parent))
+                .is_some_and(|it| it.forks().has_pin(&fork))
+        });
+        require(has_loans && has_pins, || format!("{} after {}", brief(child), brief(new)))
+    })
 }
 
 /// Otherwise its successor would take a sound database for a damaged one.
@@ -127,7 +147,7 @@ fn tidiness(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let lists_it = |term: &TermRecord| term.gc_intents.contains(&new.name);
     let named_by = |record: &DatabaseRecord| {
         let parts = record.layers.iter().flat_map(LayerRef::parts);
-        let mut named = ledger.history_of(record)?;
+        let mut named = ledger.history_of(record)?.own;
         named.extend(parts.map(|part| keys::part(&record.name, part)));
         Ok::<_, String>(named)
     };
@@ -135,7 +155,10 @@ fn tidiness(ledger: &Ledger, change: &Change<'_>) -> Finding {
     require(ledger.terms.values().any(lists_it) || named_by(old)? == named_by(new)?, || {
         brief(new)
     })?;
-    let Some(owner) = old.owner.filter(|_| new.layers != old.layers) else { return Ok(()) };
+    let own = |it: &DatabaseRecord| {
+        Vec::from_iter(it.layers.iter().copied().filter(|it| !it.id.is_on_loan()))
+    };
+    let Some(owner) = old.owner.filter(|_| own(new) != own(old)) else { return Ok(()) };
     let is_listed = if new.epoch == old.epoch {
         lists_it(&ledger.terms[&owner])
     } else {

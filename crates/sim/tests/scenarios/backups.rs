@@ -6,7 +6,7 @@ use futures::future::{join, join_all, join3};
 use roost_format::{Format, TxId};
 use roost_layout as layout;
 use roost_node::backup::{Stopped, Totals};
-use roost_node::{Account, Config, Inspector, Node, Retention};
+use roost_node::{Account, Caller, Config, Inspector, Node, Retention};
 use roost_sim::Fleet;
 use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Machine};
@@ -118,6 +118,38 @@ fn a_later_run_reads_no_unchanged_sleeper_and_carries_changes_and_deletions_over
         assert!(totals.written_bytes < 200_000, "{totals:?}");
         let layers = backup.bucket.keys(layout::LAYERS);
         assert!(!layers.is_empty() && layers.iter().all(|key| !key.contains("/e1/")));
+    });
+}
+
+#[test]
+fn a_fork_is_whole_in_a_backup_without_its_parent_and_can_be_forked_there() {
+    play(2, crate::forks::sharing(), async |stage| {
+        let backup = fill(&stage, 1).await;
+        stage.fork(0, 1).await;
+        stage.fork(1, 2).await;
+        let expected = contents(&stage, 0).await;
+        stage.delete(0).await.unwrap();
+        assert_eq!(stage.audit.record(&name(2)).unwrap().loans().count(), 1);
+        assert_eq!(back_up(&stage, &backup, false).await.unwrap().copied, 2);
+        stage.run(2, &["CREATE TABLE later (x)"]).await;
+        let totals = back_up(&stage, &backup, true).await.unwrap();
+        assert!(totals.copied == 1 && totals.written_bytes < 200_000, "{totals:?}");
+        for database in 0..3 {
+            let record = backup.audit.record(&name(database)).unwrap();
+            assert_eq!(record.pins().chain(record.loans()).count(), 0);
+            sound_txid(&backup, database).await;
+        }
+
+        serve(&stage, &backup).await;
+        let fork_and_delete = async |node: Node| {
+            let [first, second, third] = [1, 2, 3].map(|it| Account::own(&name(it)));
+            node.delete(&first, Caller::ANY_WRITER, None).await?;
+            node.fork(&second, &third, Caller::ANY_WRITER, None).await?;
+            node.delete(&second, Caller::ANY_WRITER, None).await
+        };
+        backup.call(Machine(20), fork_and_delete).await.unwrap();
+        stage.sim.sleep(seconds(500)).await;
+        assert_eq!(contents(&backup, 3).await, expected);
     });
 }
 

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use roost_format::keys;
 use roost_layout as layout;
 use roost_node::{Config, Inspector};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Cut, InForce, Machine, Requests};
+use roost_sim::world::{BucketFault, Climate, Cut, InForce, Machine, Requests, Verb};
 
 use crate::damage::{REMOVE, expect_damage};
 use crate::newer::{restart_in_an_earlier_format, set_upgraded};
-use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
 
 /// It goes to an overflow object, and its checkpoint needs a layer.
 const LARGE: Effect = Effect::Blob { bytes: 300_000 };
@@ -216,4 +216,46 @@ fn a_claim_on_a_fast_link_borrows_nothing() {
         stage.write(0, ROW).await;
         assert_eq!([Moment::Inherited, Moment::Borrowed].map(|it| stage.times(it)), [1, 0]);
     });
+}
+
+/// Prints the figures of journal/format-4.md: what a failover costs if every claim borrows, and as it is.
+#[test]
+#[ignore = "it measures, and judges nothing"]
+fn always_borrowing_against_replaying_into_the_record() {
+    const DATABASES: usize = 300;
+    for (bytes, link_bytes_per_s) in [(1_000, 1e9), (100_000, 1e9), (100_000, 4e6), (400_000, 40e6)]
+    {
+        for config in [config(), borrowing()] {
+            let always = config.borrow_from.0 == 0;
+            let config = Config { bucket_writes_per_s: 130.0, bucket_reads_per_s: 200.0, ..config };
+            play(3, crate::upgrade::of_format_4(config), move |stage| async move {
+                for first in (0..DATABASES).step_by(10) {
+                    join_all((first..first + 10).map(|it| stage.write(it, Effect::Blob { bytes })))
+                        .await;
+                }
+                stage.write_all(DATABASES, Manner::DOGGED).await;
+                stage.sim.sleep(seconds(10)).await;
+                stage
+                    .bucket
+                    .set_climate(Climate { link_bytes_per_s, ..Climate::steady(ROUND_TRIP) });
+                stage.crash(stage.owner(0));
+                let (mut back, mut slowest) = Default::default();
+                let failover = async {
+                    back = stage.write_all(DATABASES, Manner::DOGGED).await;
+                    slowest = stage.keep_writing(DATABASES, seconds(10), Manner::DOGGED).await;
+                };
+                let requests = stage.bucket.requests_during(failover).await;
+                let is_of_a_database = |key: &str| {
+                    [layout::RECORDS, layout::LAYERS].iter().any(|it| layout::selects(it, key))
+                };
+                let writes = requests
+                    .iter()
+                    .filter(|it| it.verb == Verb::Put && is_of_a_database(&it.key))
+                    .count();
+                println!(
+                    "FIGURE {bytes} B, {link_bytes_per_s} B/s, always {always}: back in {back:.2?}, then {slowest:.2?}, {writes} writes"
+                );
+            });
+        }
+    }
 }

@@ -579,7 +579,7 @@ fn nothing_is_erased_on_the_word_of_another_terms_pack() {
 
 #[test]
 fn a_reader_whose_commits_are_erased_under_it_reads_the_record_again() {
-    play(1, wakeful(), async |stage| {
+    play(1, plain(), async |stage| {
         spread_the_secret(&stage).await;
         stage.crash(stage.running()[0]);
         stage.sim.sleep(seconds(1)).await;

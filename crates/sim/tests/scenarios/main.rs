@@ -16,6 +16,7 @@ mod disks;
 mod drains;
 mod failover;
 mod foreign_keys;
+mod forks;
 mod garbage;
 mod garbling;
 mod glances;

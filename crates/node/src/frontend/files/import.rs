@@ -1,4 +1,4 @@
-//! Giving a database other contents: those of a file, or of another database.
+//! Giving a database the contents of a file.
 
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
@@ -9,11 +9,10 @@ use futures::future::{Either, ready, select};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_engine::{Caller, ImportError, Imported, Spool as _};
-use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage, Point};
+use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
-use super::export::Snapshot;
 use super::spool::{Spool, disk_failed};
 use super::stage::{Stretches, replace};
 use super::{FIRST_ANSWER_WITHIN, confirm, in_background, watch_key};
@@ -112,7 +111,7 @@ impl Frontend {
             let Imported { spool, page_count } =
                 checked.map_err(|error| failure(&frontend, error))?;
             let spool = Arc::new(Mutex::new(spool));
-            let read = || ready(seen.hand_over().map(|()| pack(&frontend, &spool, page_count)));
+            let read = |_| ready(seen.hand_over().map(|()| pack(&frontend, &spool, page_count)));
             replace(&frontend, &account, replacement, read).await?;
             frontend.policy.release_database(&name).await;
             Ok(None)
@@ -124,35 +123,6 @@ impl Frontend {
             }
             (ended, _) => Ok(confirm(self, &target, replacement, ended).await.map(drop)?),
         }
-    }
-
-    /// Copies the latest state of `from`, or an earlier one, to `to`, which must not exist. The key belongs to `to`.
-    pub async fn fork(
-        self: &Arc<Self>,
-        (from, point): (&Account, Option<Point>),
-        to: &Account,
-        caller: Caller,
-        key: Option<&str>,
-    ) -> Result<(), Failure> {
-        let mut source = from.database.to_string();
-        if let Some(point) = point {
-            self.check_has_history()?;
-            source = format!("{source} at {point}");
-        }
-        let (frontend, from, target, to) = (self.clone(), from.clone(), to, to.clone());
-        let turn = self.transfers.take(&self.tasks, &from).await?;
-        let replacement = Replacement::new(
-            caller,
-            &from.tenant,
-            frontend.request_keys(key),
-            AdminKind::Fork,
-            source.as_bytes(),
-        );
-        let work = async move {
-            let _turn = turn;
-            replace(&frontend, &to, replacement, || copy(&frontend, &from, point, &to)).await
-        };
-        confirm(self, target, replacement, in_background(self, work).await).await.map(drop)
     }
 }
 
@@ -186,22 +156,6 @@ async fn until_stopped(frontend: &Frontend, account: &Account, caller: Caller) -
             return stopped;
         }
     }
-}
-
-/// The pages are copied as they are packed, and no layer is shared, so each database's are its own to delete.
-pub(super) async fn copy(
-    frontend: &Arc<Frontend>,
-    from: &Account,
-    point: Option<Point>,
-    to: &Account,
-) -> Result<Stretches, Failure> {
-    // The copy would crash a node too.
-    frontend.policy.holds().check_database(&from.database)?;
-    let snapshot =
-        Snapshot::take(frontend, from, point, &frontend.service.memory.holder(to)).await?;
-    let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches_from(1));
-    let staying = async move { snapshot.while_staying(std::future::pending()).await };
-    Ok(Stretches { page_count, pages, meanwhile: Box::pin(staying) })
 }
 
 fn pack(frontend: &Arc<Frontend>, spool: &Arc<Mutex<Spool>>, page_count: u32) -> Stretches {

@@ -4,7 +4,8 @@ use roost_format::Tenant;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare};
 use roost_protocol::scheduler::tuning::transfers::{
-    BUFFER_HALVINGS, TRANSFERS_PER_DATABASE, TRANSFERS_PER_TENANT, TURN_WAIT,
+    BUFFER_HALVINGS, SHARED_FORKS_PER_TENANT, TRANSFERS_PER_DATABASE, TRANSFERS_PER_TENANT,
+    TURN_WAIT,
 };
 
 use crate::request::Failure;
@@ -14,6 +15,7 @@ use crate::runtime::tasks::Tasks;
 pub(crate) struct Turns {
     databases: Semaphores<Account>,
     tenants: Semaphores<Tenant>,
+    sharers: Semaphores<Tenant>,
 }
 
 /// Given back when dropped.
@@ -24,6 +26,7 @@ impl Default for Turns {
         Self {
             databases: Semaphores::new(TRANSFERS_PER_DATABASE),
             tenants: Semaphores::new(TRANSFERS_PER_TENANT),
+            sharers: Semaphores::new(SHARED_FORKS_PER_TENANT),
         }
     }
 }
@@ -38,6 +41,16 @@ impl Turns {
         tasks.within(TURN_WAIT, both).await.ok_or_else(|| {
             Failure::overloaded("This database or its tenant is moving as many files as it may")
         })
+    }
+
+    /// For a fork that moves no more than a record.
+    pub(super) async fn take_to_share(
+        &self,
+        tasks: &Tasks,
+        account: &Account,
+    ) -> Result<Permit<Tenant>, Failure> {
+        let turn = tasks.within(TURN_WAIT, self.sharers.acquire(account.tenant.clone())).await;
+        turn.ok_or_else(|| Failure::overloaded("This tenant is making as many forks as it may"))
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod download;
 mod export;
+mod fork;
 mod import;
 mod limits;
 mod past;

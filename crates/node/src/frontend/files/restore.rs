@@ -10,7 +10,7 @@ use roost_engine::Caller;
 use roost_format::{Point, TxId};
 use roost_protocol::scheduler::Account;
 
-use super::import::copy;
+use super::fork::copy;
 use super::stage::replace;
 use super::{confirm, in_background};
 use crate::cluster::admin::{AdminKind, Replacement};
@@ -34,7 +34,8 @@ impl Frontend {
         let (frontend, own) = (self.clone(), account.clone());
         let work = async move {
             let _turn = turn;
-            replace(&frontend, &own, replacement, || copy(&frontend, &own, Some(point), &own)).await
+            replace(&frontend, &own, replacement, |_| copy(&frontend, &own, Some(point), &own))
+                .await
         };
         let txid = confirm(self, account, replacement, in_background(self, work).await).await?;
         txid.ok_or_else(|| Failure::unknown("The database's owner gave a senseless answer"))

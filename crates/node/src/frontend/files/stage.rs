@@ -11,13 +11,14 @@ use futures::TryStreamExt;
 use futures::future::{Either, select};
 use futures::stream::BoxStream;
 use roost_format::{
-    DatabaseRecord, Format, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, TxId, keys,
+    DatabaseRecord, Epoch, Format, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo,
+    TxId, keys,
 };
 use roost_protocol::scheduler::Account;
 
 use super::limits::size_buffer;
 use super::{MAX_UNWATCHED, ask, conclude, stay, watch_key};
-use crate::cluster::admin::{AdminOp, Answer, Contents, Pin, Replacement};
+use crate::cluster::admin::{AdminOp, Answer, Contents, Origin, Pin, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
@@ -40,12 +41,26 @@ pub(super) struct Stretches {
     pub meanwhile: BoxFuture<'static, ()>,
 }
 
-/// `read` is not called for a repeat, whose source may be gone by now.
-pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
+/// Where a database's next contents come from.
+pub(super) enum Source {
+    Pages(Stretches),
+    /// They are in the bucket already.
+    Lent(Contents),
+}
+
+impl From<Stretches> for Source {
+    fn from(pages: Stretches) -> Self {
+        Self::Pages(pages)
+    }
+}
+
+/// `read` is given the only epoch that may take its contents. It is not called for a repeat, whose
+/// source may be gone by now.
+pub(super) async fn replace<S: Into<Source>, F: Future<Output = Result<S, Failure>>>(
     frontend: &Arc<Frontend>,
     account: &Account,
     replacement: Replacement,
-    read: impl Fn() -> F,
+    read: impl Fn(Epoch) -> F,
 ) -> Result<Option<TxId>, Failure> {
     let name = &account.database;
     for _ in 0..MAX_TRIES {
@@ -54,7 +69,13 @@ pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
             ended => return conclude(name, &ended),
         };
         let mut stage = Stage::new(frontend, account, pin);
-        let write = async { stage.write(read().await?).await };
+        let write = async {
+            let source = read(pin.epoch).await?.into();
+            match source {
+                Source::Pages(pages) => stage.write(pages).await,
+                Source::Lent(contents) => Ok(contents),
+            }
+        };
         let write = unless(stay(frontend, account, pin), write);
         let watch = watch_key(frontend, account, replacement, MAX_UNWATCHED);
         let contents = match select(pin!(write), pin!(watch)).await {
@@ -150,8 +171,8 @@ impl<'a> Stage<'a> {
             record.layers.insert(0, self.write_layer(cold).await?);
         }
         let DatabaseRecord { layers, pages, .. } = record;
-        let (epoch, was_written_once) = (Some(self.pin.epoch), self.was_written_once);
-        Ok(Contents { epoch, page_count, layers, pages, was_written_once })
+        let origin = if self.was_written_once { Origin::WrittenOnce } else { Origin::Written };
+        Ok(Contents { epoch: Some(self.pin.epoch), page_count, layers, pages, origin })
     }
 
     async fn write_layer(&mut self, pages: Vec<(PageNo, PackedPage)>) -> Result<LayerRef, Halt> {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use roost_format::{DatabaseName, LayerRef, NewLayer, NewObject, ObjectRef, SectionRef, keys};
+use roost_format::{
+    AtHome, DatabaseName, LayerRef, NewLayer, NewObject, ObjectRef, SectionRef, keys,
+};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::bucket::Priority;
 
@@ -33,13 +35,13 @@ impl Store {
         &self,
         mut why: Purpose<'_>,
         name: &DatabaseName,
-        layer: impl Into<ObjectRef>,
+        layer: impl AtHome,
         place: Range<u64>,
         check: impl Fn(&Bytes) -> Result<T, Damaged>,
     ) -> Result<T, Damaged> {
-        let (layer, mut doubt) = (layer.into(), self.doubt(why.again()));
+        let ((home, layer), mut doubt) = (layer.at_home(name), self.doubt(why.again()));
         loop {
-            let pieces = self.pieces(why, name, layer, place.clone()).await?;
+            let pieces = self.pieces(why, &home, layer, place.clone()).await?;
             let damaged = match check(&joined(&pieces)) {
                 Ok(checked) => return Ok(checked),
                 Err(damaged) => damaged,
@@ -73,7 +75,8 @@ impl Store {
         layer: &LayerRef,
         place: Range<u64>,
     ) -> Result<Bytes, Damaged> {
-        Ok(joined(&self.pieces(why, name, layer.object(), place).await?))
+        let (home, object) = layer.at_home(name);
+        Ok(joined(&self.pieces(why, &home, object, place).await?))
     }
 
     /// Waits for the token of a client's read, so that what to read can be decided when it is sent.

@@ -188,7 +188,14 @@ impl Store {
 
     /// A later copy of a write mostly finds that the slow one has landed, and needs a read as well.
     fn is_worth_sending_twice(&self, cost: Cost<'_>) -> bool {
-        matches!(cost.trip, Trip::For(Purpose::Seal, Verb::Put))
+        let is_pressing = match cost.trip {
+            Trip::For(Purpose::Seal, Verb::Put) => true,
+            Trip::For(Purpose::Hurried(_), Verb::Put) => {
+                self.is_racing() && self.writes.clients_waiting() == 0
+            }
+            _ => false,
+        };
+        is_pressing
             && cost.bytes as usize <= self.link().tail_bytes / SENT_TWICE_PARTS
             && !self.writes.is_throttled()
     }

@@ -10,6 +10,8 @@ use std::time::Duration;
 pub const TRANSFERS_PER_TENANT: usize = 16;
 /// So that one agent's slow transfers leave turns for the rest of its tenant.
 pub const TRANSFERS_PER_DATABASE: usize = TRANSFERS_PER_TENANT / 4;
+/// A fork that shares its parent's layers holds only the pages of a record, so these hold 20 MB at most.
+pub const SHARED_FORKS_PER_TENANT: usize = 128;
 /// One more waits this long for a turn, which leaves it time to be answered within a usual timeout.
 pub const TURN_WAIT: Duration = Duration::from_secs(10);
 /// When memory is short a buffer is halved, this many times at most. An import's slices stay as

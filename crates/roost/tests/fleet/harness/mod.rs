@@ -29,6 +29,7 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 pub fn roost() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_roost"));
     command.env_clear().kill_on_drop(true);
+    command.envs(std::env::vars_os().filter(|(name, _)| name == "ROOST_TEST_FORMAT"));
     command
 }
 

@@ -1,0 +1,134 @@
+//! Dropping the [pins](crate::timeline::forks) for forks that have no more use for them, and what those alone kept.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use roost_breaks::broken;
+use roost_format::{DatabaseName, DatabaseRecord, ForkId, PinUse};
+
+use super::abandoned::release;
+use super::admin::change_pins;
+use super::{Service, orphans};
+use crate::cluster::envelope;
+use crate::cluster::messages::Message;
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+use crate::storage::record::read_record;
+use crate::timeline::PinChange;
+
+const CHILDREN_AT_ONCE: usize = 32;
+/// Other nodes may be dropping other pins of the same parent.
+const UNPIN_TRIES: usize = 5;
+
+/// What a review has left of the pins that it looked at.
+pub(crate) type Kept = Vec<(ForkId, PinUse)>;
+
+/// Drops the needless pins for these children with one swap. `None` if that or its deletions may be unfinished.
+///
+/// The parent may thereby return a loan of its own. It leaves a note for that, but the last fork of a
+/// long chain could not wait for one at each link, so this goes on up the chain.
+pub(crate) async fn review(
+    service: &Arc<Service>,
+    parent: &DatabaseName,
+    children: BTreeSet<DatabaseName>,
+) -> Option<Kept> {
+    let (kept, mut loans) = Box::pin(review_one(service, parent, children)).await?;
+    while let Some(ForkId { parent, child, .. }) = loans.pop() {
+        let further = Box::pin(review_one(service, &parent, [child].into())).await;
+        loans.extend(further.into_iter().flat_map(|(_, loans)| loans));
+    }
+    Some(kept)
+}
+
+/// For the scrubber, in case a note was lost or a swap landed after the last one.
+pub(crate) async fn review_any(service: &Arc<Service>, parent: &DatabaseRecord) {
+    let count = parent.pins().count();
+    if count > 0 {
+        let pins = parent.pins().chain(parent.pins()).skip(service.tasks.random() as usize % count);
+        let children = pins.take(CHILDREN_AT_ONCE).map(|fork| fork.child).collect();
+        review(service, &parent.name, children).await;
+    }
+}
+
+/// Also returns the parent's own loans, if it has lost a pin.
+async fn review_one(
+    service: &Arc<Service>,
+    name: &DatabaseName,
+    children: BTreeSet<DatabaseName>,
+) -> Option<(Kept, Vec<ForkId>)> {
+    let (parent, _) = read_record(&service.store, Purpose::Cleanup, name).await.ok()?;
+    // Whoever uses a damaged database reports it. Its pin stays meanwhile.
+    let looks = parent.pins().filter(|fork| children.contains(&fork.child)).map(|fork| async {
+        let found = use_of(service, &fork).await.unwrap_or(PinUse::Undecided);
+        (fork, found)
+    });
+    let mut kept: Kept =
+        stream::iter(Vec::from_iter(looks)).buffer_unordered(CHILDREN_AT_ONCE).collect().await;
+    let is_needless = |(_, found): &mut (ForkId, PinUse)| match found {
+        PinUse::Undecided => broken!(APinGoesBeforeItsForkIsDecided),
+        found => *found == PinUse::Needless,
+    };
+    let needless = Vec::from_iter(kept.extract_if(.., is_needless).map(|(fork, _)| fork));
+    // Whoever dropped a pin that is gone may have died before its deletions.
+    if needless.is_empty() && kept.len() >= children.len() {
+        return Some((kept, Vec::new()));
+    }
+    let loans = Vec::from_iter(parent.loans().filter(|_| !needless.is_empty()));
+    for _ in 0..UNPIN_TRIES {
+        if needless.is_empty() || unpin(service, name, &needless).await.ok()? {
+            return orphans::remove(service, name).await.then_some((kept, loans));
+        }
+    }
+    None
+}
+
+async fn use_of(service: &Service, fork: &ForkId) -> Result<PinUse, Damaged> {
+    let (mut child, when) = read_record(&service.store, Purpose::Cleanup, &fork.child).await?;
+    let found = child.use_of(fork);
+    // A living owner ends the epoch when the name goes to sleep. A dead one's swap may land at any
+    // time until another has won, and no sweep comes for a name that has no commits.
+    if found == PinUse::Undecided
+        && let Some(owner) = child.owner
+        && service.cluster.peer(owner).await.is_none()
+        && Box::pin(release(service, &mut child, when)).await?
+    {
+        return Ok(child.use_of(fork));
+    }
+    Ok(found)
+}
+
+/// False unless the pins are known to be gone.
+async fn unpin(
+    service: &Arc<Service>,
+    name: &DatabaseName,
+    forks: &[ForkId],
+) -> Result<bool, Damaged> {
+    let (mut parent, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
+    if !forks.iter().any(|fork| parent.forks().has_pin(fork)) {
+        return Ok(true);
+    }
+    if let Some(owner) = parent.owner
+        && let Some(owner) = service.cluster.peer(owner).await
+    {
+        if owner.member.address == service.config.address {
+            return Ok(unpin_as_owner(service, forks.to_vec()).await);
+        }
+        let (message, route) = (Message::Unpin(forks.to_vec()), owner.route());
+        let answer =
+            envelope::ask(&service.cluster, &owner.member, route.relay.as_deref(), &message);
+        return Ok(service.tasks.within(service.config.patience, answer).await == Some(Ok(true)));
+    }
+    if let Some(life) = &mut parent.life {
+        forks.iter().for_each(|fork| life.forks.unpin(fork));
+    }
+    release(service, &mut parent, when).await
+}
+
+/// False if this node does not hold the forks' parent, or could not swap its record in time.
+pub(crate) async fn unpin_as_owner(service: &Service, forks: Vec<ForkId>) -> bool {
+    let Some((term, first)) = service.term().zip(forks.first()) else { return false };
+    let Some(database) = term.databases.open_database(&first.parent) else { return false };
+    let dropped = change_pins(&term, &database, PinChange::Drop(forks), |_| ());
+    service.tasks.within(service.config.patience, dropped).await == Some(Ok(()))
+}
