@@ -39,7 +39,8 @@ def run_folders(out):
 
 
 def credentials(caller):
-    return {"AWS_ACCESS_KEY_ID": caller, "AWS_SECRET_ACCESS_KEY": "unused", "NO_COLOR": "1"}
+    chosen_format = {name: value for name, value in os.environ.items() if name == "ROOST_TEST_FORMAT"}
+    return {"AWS_ACCESS_KEY_ID": caller, "AWS_SECRET_ACCESS_KEY": "unused", "NO_COLOR": "1", **chosen_format}
 
 
 def spawn(command, log, **options):
