@@ -1,7 +1,6 @@
 """Large commits on a narrow bucket as their owners are killed, and nodes on a copy of the bucket."""
 
 import asyncio
-import re
 from asyncio import gather, sleep
 from urllib.parse import quote
 
@@ -63,10 +62,11 @@ for count, size, mb_s in BULK:
 
 async def copy_bucket(fleet, prefix):
     signed = {"authorization": "AWS4-HMAC-SHA256 Credential=copier/x"}
-    http, keys = Http(*fleet.bucket_http.address, signed), []
-    for kind in (layout.FLEET, layout.RECORDS, layout.MARKERS, layout.LAYERS, layout.TERMS, layout.MEMBERS, layout.PACKS, layout.OVERFLOW, layout.LOG):
-        _, _, listing = await http.send("GET", f"/audit?list-type=2&prefix={layout.prefix_of(kind)}")
-        keys += [key for key in re.findall("<Key>(.*?)</Key>", listing.decode()) if layout.selects(kind, key)]
+    http, found = Http(*fleet.bucket_http.address, signed), {}
+    while page := layout.sizes_in((await http.send("GET", "/audit" + layout.next_page(found)))[2].decode()):
+        found |= page
+    kinds = (layout.FLEET, layout.RECORDS, layout.MARKERS, layout.LAYERS, layout.TERMS, layout.MEMBERS, layout.PACKS, layout.OVERFLOW, layout.LOG)
+    keys = [key for kind in kinds for key in found if layout.selects(kind, key)]
 
     async def copy(key):
         status, _, body = await http.send("GET", f"/audit/{quote(key)}")

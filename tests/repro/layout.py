@@ -6,6 +6,7 @@
 import re
 import zlib
 from collections.abc import Callable
+from urllib.parse import quote
 
 # The kinds of object. RECORDS are those of databases, MARKERS their creation markers, and LOG the
 # cells of every log. There is one object of each of the last two kinds, and the kind is its key.
@@ -25,19 +26,18 @@ STRAY_AMONG_MEMBERS = "members/"
 STRAY_AMONG_TERMS = "terms/ffff"
 
 
-def prefix_of(kind: str) -> str:
-    """A prefix whose listing has every key of the kind. It may have others too."""
+def folder_of(kind: str) -> str:
     return kind if kind in ("", FLEET, POLICY) else f"{kind}/"
 
 
 def selects(kind: str, key: str) -> bool:
-    """Whether a key, relative to the fleet's prefix, is of the kind. Every key is of kind ""."""
-    return key.startswith(prefix_of(kind))
+    """Whether a key, relative to the fleet's prefix, is of the kind, in a shard or not. Every key is of kind ""."""
+    return re.sub("^[0-9a-f]{2}/", "", key).startswith(folder_of(kind))
 
 
 def is_request_for(kind: str, path: str) -> bool:
     """Whether the path of a request to the bucket names an object of the kind."""
-    return f"/{prefix_of(kind)}" in path
+    return f"/{folder_of(kind)}" in path
 
 
 def is_request_for_layer_of(database: str, path: str) -> bool:
@@ -45,10 +45,21 @@ def is_request_for_layer_of(database: str, path: str) -> bool:
 
 
 def sizes(get: Callable[[str], str], kind: str = "") -> dict[str, int]:
-    """The size of each key of the kind, from one page of a listing. `get` sends it the query."""
-    listing = get(f"?list-type=2&prefix={prefix_of(kind)}")
-    keys, found = (re.findall(f"<{tag}>(.*?)</{tag}>", listing) for tag in ("Key", "Size"))
-    return {key: int(size) for key, size in zip(keys, found, strict=True) if selects(kind, key)}
+    """The size of each key of the kind. `get` sends the bucket the query for a page of its listing."""
+    found: dict[str, int] = {}
+    while page := sizes_in(get(next_page(found))):
+        found |= page
+    return {key: size for key, size in found.items() if selects(kind, key)}
+
+
+def next_page(found: dict[str, int]) -> str:
+    """The query for the page of a listing that follows these keys."""
+    return "?list-type=2" + (f"&start-after={quote(max(found))}" if found else "")
+
+
+def sizes_in(page: str) -> dict[str, int]:
+    keys, found = (re.findall(f"<{tag}>(.*?)</{tag}>", page) for tag in ("Key", "Size"))
+    return dict(zip(keys, map(int, found), strict=True))
 
 
 def with_checksum(envelope: bytes) -> bytes:

@@ -3,7 +3,7 @@ a write to the table that was deleted, and that write is in no later read. Its r
 
 It breaks P1 and P3.
 """
-import re, signal
+import signal
 import layout
 from fleet import *
 
@@ -22,7 +22,7 @@ def hold_terms(method, path):
 fleet, is_flowing = Fleet(), threading.Event()
 is_flowing.set()
 fleet.start(0, endpoint=fleet.proxy(hold_terms))
-[term] = re.findall("<Key>(.*?)</Key>", bucket("GET", "?list-type=2&prefix=terms/").decode())
+[term] = layout.sizes(lambda query: bucket("GET", query).decode(), layout.TERMS)
 fleet.start(1)
 fleet.start(2)
 time.sleep(2)

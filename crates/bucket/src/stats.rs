@@ -5,7 +5,7 @@ use std::ops::{Add, Sub};
 
 use serde::{Deserialize, Serialize};
 
-/// A key's **kind** is what comes before its first slash: `log`, `packs`, `entities`.
+/// A key's **kind** is its first folder, after any of two hex digits: `log`, `packs`, `entities`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stats {
     /// Since the bucket started.

@@ -14,7 +14,11 @@ const OTHERS: &str = "(others)";
 
 /// A key with no slash is of the kind with the empty name.
 pub(crate) fn kind_of(key: &str) -> &str {
-    key.split_once('/').map_or("", |(kind, _)| kind)
+    let is_shard = |it: &str| it.len() == 2 && it.bytes().all(|it| it.is_ascii_hexdigit());
+    match key.split_once('/') {
+        Some((first, rest)) if is_shard(first) => rest.split_once('/').map_or("", |(kind, _)| kind),
+        other => other.map_or("", |(kind, _)| kind),
+    }
 }
 
 /// Rows are never removed, so a name always leads to the same row.
