@@ -131,7 +131,7 @@ impl Suspicion {
         self.unreachable.is_some()
     }
 
-    /// Everyone was probed, to see whether the peer is on the smaller side of a split.
+    /// The fleet was counted, to see whether the peer is on the smaller side of a split.
     pub fn handle_count(&mut self, outnumbered: bool) {
         if let Some((_, counts)) = &mut self.unreachable {
             *counts = if outnumbered { *counts + 1 } else { 0 };
@@ -211,6 +211,16 @@ impl Suspicion {
 pub fn is_majority(ours: &[TermId], theirs: &[TermId]) -> bool {
     ours.len() > theirs.len()
         || ours.len() == theirs.len() && ours.iter().min() < theirs.iter().min()
+}
+
+/// Whether a random sample shows which side of a split is the larger, whatever the `unasked` would say.
+///
+/// Its lead must be three standard deviations of a sample from an even split (drawn without replacement). So a
+/// count errs a few times in a thousand if the sides are nearly equal, where it matters least which carries on,
+/// and under once in a million if one side is a third.
+pub fn is_beyond_doubt(ours: usize, theirs: usize, unasked: usize) -> bool {
+    let (lead, asked) = (ours.abs_diff(theirs), ours + theirs);
+    unasked == 0 || lead > unasked || lead.pow(2) * (asked + unasked - 1) >= 9 * asked * unasked
 }
 
 /// Which of the only two nodes of a fleet carries on, when neither reaches the other and both reach the bucket.
@@ -355,6 +365,18 @@ mod tests {
     fn exactly_one_side_of_an_even_split_carries_on() {
         let (left, right) = ([4, 1].map(TermId), [2, 3].map(TermId));
         assert!(is_majority(&left, &right) && !is_majority(&right, &left));
+    }
+
+    #[test]
+    fn a_count_stops_early_unless_the_split_is_nearly_even() {
+        let asked = |fleet: usize, percent_ours: usize| {
+            let ours = |asked: usize| asked * percent_ours / 100;
+            (1..=fleet).find(|&n| is_beyond_doubt(ours(n), n - ours(n), fleet - n)).unwrap()
+        };
+        for fleet in [300, 3000] {
+            assert!(asked(fleet, 100) < 10 && asked(fleet, 67) < 100 && asked(fleet, 33) < 100);
+            assert_eq!(asked(fleet, 50), fleet);
+        }
     }
 
     #[test]

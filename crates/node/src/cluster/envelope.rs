@@ -21,6 +21,12 @@ pub(crate) struct Envelope<M = Message> {
     pub message: M,
 }
 
+impl From<Envelope> for Bytes {
+    fn from(envelope: Envelope) -> Self {
+        encode(&envelope)
+    }
+}
+
 /// Why a message was not acted on.
 #[derive(Debug, Serialize, Deserialize)]
 enum Refusal {

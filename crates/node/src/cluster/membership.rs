@@ -1,13 +1,12 @@
 //! Finding out who is in the fleet, and telling them of changes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use roost_format::keys::{Layout, Shard};
 use roost_format::{
     Damage, FleetRecord, Format, Member, PolicyRecord, Stored, TermId, TermRecord, TermState, keys,
@@ -16,12 +15,12 @@ use roost_format::{
 use super::Cluster;
 use super::envelope::ask;
 use super::identity::list_members;
-use super::messages::{Message, OpenTerm};
+use super::messages::{Message, TermSummary};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::{Store, Written};
-use crate::world::{Condition, Runtime, Version};
+use crate::world::{Condition, Version};
 
 /// Changes are announced. The listing is for when an announcement was missed.
 const LIST_EVERY: Duration = Duration::from_secs(5);
@@ -35,8 +34,6 @@ const READS_AT_ONCE: usize = 16;
 const INFORMANTS: usize = 4;
 /// An informant first looks the joiner up in the bucket.
 const INFORMANT_LIMIT: Duration = Duration::from_secs(1);
-const ANNOUNCEMENTS: usize = 12;
-const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
 
 /// One open term's record in each round, so that no missed change to one stays missed for long.
 async fn read_in_turn(cluster: &Cluster, last_read: &mut TermId) {
@@ -51,6 +48,9 @@ async fn read_in_turn(cluster: &Cluster, last_read: &mut TermId) {
 /// Returns the terms that are listed: those that are alive, and those that are not yet swept.
 pub(crate) async fn refresh(cluster: &Arc<Cluster>) -> Vec<TermId> {
     let listed = list_members(cluster).await;
+    // These have been swept.
+    let unconfirmed = cluster.roster.unconfirmed_seals().into_iter();
+    unconfirmed.filter(|term| !listed.contains(term)).for_each(|term| cluster.roster.forget(term));
     let is_unknown = |term: &TermId| cluster.roster.record(*term).is_none();
     let unknown = || Vec::from_iter(listed.iter().copied().filter(is_unknown));
     while unknown().len() > READ_UNAIDED && learn_from_peers(cluster, unknown()).await {}
@@ -74,64 +74,41 @@ pub(crate) async fn refresh(cluster: &Arc<Cluster>) -> Vec<TermId> {
 async fn learn_from_peers(cluster: &Arc<Cluster>, mut unknown: Vec<TermId>) -> bool {
     unknown.sort_by_cached_key(|_| cluster.tasks.random());
     let (informants, others) = unknown.split_at(INFORMANTS);
-    let question = Message::OpenTerms(others.to_vec());
+    let question = Message::Summarize(others.to_vec());
     let inquire = async |&term: &TermId| {
         let peer = cluster.peer(term).await?;
         let answer = async {
             cluster.identities.until_adopted().await;
-            ask::<Vec<OpenTerm>>(cluster, &peer.member, None, &question).await.ok()
+            ask::<Vec<TermSummary>>(cluster, &peer.member, None, &question).await.ok()
         };
-        let open = cluster.tasks.within(INFORMANT_LIMIT, answer).await??;
-        Some(open).filter(|open| !open.is_empty())
+        let known = cluster.tasks.within(INFORMANT_LIMIT, answer).await??;
+        Some(known).filter(|known| !known.is_empty())
     };
     let answers: FuturesUnordered<_> = informants.iter().map(&inquire).collect();
-    let Some(open) = answers.filter_map(std::future::ready).next().await else { return false };
-    let mut asked_for = open.into_iter().filter(|it| others.contains(&it.member.term)).peekable();
+    let Some(known) = answers.filter_map(std::future::ready).next().await else { return false };
+    let mut asked_for = known.into_iter().filter(|it| others.contains(&it.member.term)).peekable();
     let knew_any = asked_for.peek().is_some();
-    for OpenTerm { member, ring, zone } in asked_for {
-        cluster.roster.learn(TermRecord { zone, ..TermRecord::open(member, ring) });
+    for TermSummary { member, ring, zone, is_sealed } in asked_for {
+        let state = if is_sealed { TermState::Sealed } else { TermState::Open };
+        cluster.roster.hear(TermRecord { state, zone, ..TermRecord::open(member, ring) });
     }
     knew_any
 }
 
-/// Those of `terms` that this node knows to be open.
-pub(crate) fn open_among(cluster: &Cluster, terms: &[TermId]) -> Vec<OpenTerm> {
-    let records = terms.iter().filter_map(|&term| cluster.roster.record(term));
-    let open = records.filter(|record| record.state == TermState::Open);
-    open.map(|it| OpenTerm { member: it.member.clone(), ring: it.ring, zone: it.zone.clone() })
-        .collect()
-}
-
-/// Tells everyone of a change to a term's record.
-pub(crate) fn announce(cluster: &Arc<Cluster>, term: TermId) {
-    let Some(record) = cluster.roster.record(term) else { return };
-    tell_all(cluster, Message::News(Box::new((*record).clone())), Some(record.member.clone()));
-}
-
-/// Keeps others, and this node's own watch, from beginning the same seal again.
-pub(crate) fn say_still_sealing(cluster: &Arc<Cluster>, term: TermId) {
-    cluster.roster.note_sealer(term, cluster.tasks.now());
-    tell_all(cluster, Message::StillSealing(term), None);
-}
-
-/// Those who join in the next seconds are told too, for they may have looked just too soon.
-pub(crate) fn tell_all(cluster: &Arc<Cluster>, message: Message, also: Option<Member>) {
-    let sender = cluster.clone();
-    cluster.tasks.spawn(Runtime::Requests, async move {
-        sender.identities.until_adopted().await;
-        let tell = async |to: Member| ask::<()>(&sender, &to, None, &message).await;
-        let mut told = BTreeSet::new();
-        let mut calls = FuturesUnordered::new();
-        for _ in 0..ANNOUNCEMENTS {
-            let peers = sender.roster.open_terms();
-            let members = peers.iter().map(|peer| &peer.member).chain(&also);
-            let new =
-                members.filter(|to| to.address != sender.config.address && told.insert(to.term));
-            calls.extend(new.cloned().map(&tell));
-            let answers = calls.by_ref().count().then(|_| std::future::pending::<()>());
-            sender.tasks.within(ANNOUNCE_EVERY, answers).await;
-        }
-    });
+/// Those of `terms` that this node knows to be open, or knows or has heard to be sealed.
+pub(crate) fn summarize(cluster: &Cluster, terms: &[TermId]) -> Vec<TermSummary> {
+    let summary = |&term: &TermId| {
+        let record = cluster.roster.record(term)?;
+        let is_sealed = cluster.roster.latest_state(term)? == TermState::Sealed;
+        let (member, ring, zone) = (record.member.clone(), record.ring, record.zone.clone());
+        (is_sealed || record.state == TermState::Open).then_some(TermSummary {
+            member,
+            ring,
+            zone,
+            is_sealed,
+        })
+    };
+    terms.iter().filter_map(summary).collect()
 }
 
 /// Waits for the next round of listing, and makes it. Returns the terms that are listed.
@@ -242,14 +219,10 @@ pub(crate) async fn fleet_record(
 }
 
 /// That a term is open, or is being sealed, only steers requests, so a peer's word will do. Claims
-/// rest on what comes after, and that is read from the bucket.
+/// rest on what comes after, so that is read from the bucket, by the nodes that need it.
 pub(crate) async fn handle_news(cluster: &Cluster, news: TermRecord) {
-    let (roster, term) = (&cluster.roster, news.member.term);
-    if news.state <= TermState::Sealing {
-        roster.learn(news);
-    } else if roster.record(term).is_none_or(|known| known.state < news.state)
-        && roster.is_pressing(term)
-    {
+    let term = news.member.term;
+    if cluster.roster.hear(news) && cluster.roster.is_pressing(term) {
         cluster.read_term(term).await;
     }
 }

@@ -84,20 +84,25 @@ pub(crate) enum Message {
     /// Answered with how long ago you last heard from this term, if you have and know it to be open.
     /// A node asks about its own term to confirm a read.
     Silent(TermId),
-    /// Answered with an [`OpenTerm`] for each of these that you know to be open.
-    OpenTerms(Vec<TermId>),
+    /// Answered with a [`TermSummary`] for each of these that you know to be open or sealed.
+    Summarize(Vec<TermId>),
     /// This term has these packs, and will probably be sealed soon. Answered once you are ready to inherit.
     Ending { term: TermId, packs: Vec<PackRef> },
     /// These forks of one database of yours will never need their pins. Answered with whether those are gone.
     Unpin(Vec<roost_format::ForkId>),
+    /// Be the [herald](super::news) of this message. Answered with those of these terms that you have reached.
+    Spread { news: Bytes, to: Vec<TermId> },
+    /// Messages that I pass on as a herald.
+    Bulletin(Vec<Bytes>),
 }
 
-/// What an open term's record held when it was first written.
+/// What a term's record held when it was first written, and whether it has been sealed since.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct OpenTerm {
+pub(crate) struct TermSummary {
     pub member: Member,
     pub ring: Ring,
     pub zone: Option<String>,
+    pub is_sealed: bool,
 }
 
 /// A record that has just been written, and its version in the bucket.

@@ -8,6 +8,7 @@ pub(crate) mod identity;
 pub(crate) mod joining;
 pub(crate) mod membership;
 pub(crate) mod messages;
+pub(crate) mod news;
 mod permits;
 pub(crate) mod placement;
 pub(crate) mod policy;
@@ -25,6 +26,7 @@ use roost_protocol::suspicion::Demand;
 
 use self::dialling::Outbound;
 use self::identity::Identities;
+use self::news::Outbox;
 use self::roster::{Peer, Roster};
 use self::unlisted::KnownSealed;
 use crate::config::Config;
@@ -34,7 +36,7 @@ use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::Storage;
 use crate::storage::store::Store;
-use crate::world::{Network, Version};
+use crate::world::{Network, Runtime, Version};
 
 /// This node's view of its fleet, and its means of reaching the others.
 pub(crate) struct Cluster {
@@ -49,6 +51,7 @@ pub(crate) struct Cluster {
     pub demand: Mutex<Demand>,
     format: Mutex<Format>,
     known_sealed: KnownSealed,
+    outbox: Outbox,
 }
 
 impl Cluster {
@@ -65,6 +68,7 @@ impl Cluster {
             demand: Mutex::default(),
             format: Mutex::new(Format::V2),
             known_sealed: KnownSealed::default(),
+            outbox: Outbox::default(),
         });
         cluster.store.set_witness(witness::peers_of(&cluster));
         cluster.store.set_carrier(carrier::peers_of(&cluster));
@@ -100,10 +104,22 @@ impl Cluster {
     }
 
     /// The holder of a term, if it is open as far as we know.
-    pub async fn peer(&self, term: TermId) -> Option<Arc<Peer>> {
+    pub async fn peer(self: &Arc<Self>, term: TermId) -> Option<Arc<Peer>> {
         if self.roster.record(term).is_none() {
             Box::pin(self.read_term(term)).await;
         }
-        self.roster.peer(term)
+        let peer = self.roster.peer(term);
+        if peer.is_none() {
+            self.follow_seal(term);
+        }
+        peer
+    }
+
+    /// From now on each step of the term's seal is read from the bucket as soon as it is heard of.
+    pub fn follow_seal(self: &Arc<Self>, term: TermId) {
+        if self.roster.await_seal(term) {
+            let reader = self.clone();
+            self.tasks.spawn(Runtime::Log, async move { drop(reader.read_term(term).await) });
+        }
     }
 }

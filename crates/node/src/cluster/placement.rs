@@ -12,8 +12,8 @@ use roost_format::{Damage, PlacementRecord, Stored, keys};
 
 use super::Cluster;
 use super::envelope::ask;
-use super::membership::tell_all;
 use super::messages::Message;
+use super::news::tell_all;
 use super::roster::Peer;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::{Store, Written};

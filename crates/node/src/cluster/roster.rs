@@ -1,5 +1,8 @@
 //! This node's picture of the fleet. Every entry is a term record as it once was, and records
 //! only move forward, so the picture can be out of date but never wrong about a seal.
+//!
+//! A record is fenced or sealed here only if this node has seen that in the bucket. A peer's word for
+//! either is kept beside the record, which then says no more than that a seal has begun.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use roost_format::{
     DatabaseName, Member, PlacementRecord, SealNote, Slot, TermId, TermRecord, TermState,
 };
@@ -172,11 +175,27 @@ struct Known {
     open: BTreeMap<TermId, Arc<Peer>>,
     /// The terms for whose seals a claim has waited.
     awaited: BTreeSet<TermId>,
+    /// States later than the records', which peers have reported since this node last read them.
+    reported: BTreeMap<TermId, TermState>,
     /// When the sealer of a term that is being sealed was last known to be at work.
     sealers: BTreeMap<TermId, Instant>,
     placement: Arc<PlacementRecord>,
     /// Built when it is next needed, because changes come in bursts.
     view: Option<Arc<View>>,
+}
+
+impl Known {
+    fn seal_step(&self, term: TermId) -> Option<TermState> {
+        let recorded = self.records.get(&term)?.state;
+        let step = self.reported.get(&term).copied().unwrap_or(recorded);
+        let is_done = step == TermState::Sealed && !self.awaited.contains(&term);
+        (recorded.is_being_sealed() && !is_done).then_some(step)
+    }
+
+    /// The terms that are over, and whose seals this node has not seen finished in the bucket.
+    fn unsealed(&self) -> impl Iterator<Item = TermId> {
+        self.records.values().filter(|it| it.state.is_being_sealed()).map(|it| it.member.term)
+    }
 }
 
 impl Roster {
@@ -225,10 +244,36 @@ impl Roster {
         self.known.lock().open.values().cloned().collect()
     }
 
+    /// By this node's own reads or by a peer's word. No claim may rest on it.
+    pub fn latest_state(&self, term: TermId) -> Option<TermState> {
+        let known = self.known.lock();
+        known.reported.get(&term).copied().or(known.records.get(&term).map(|record| record.state))
+    }
+
+    /// The terms whose seals have begun, and may not be finished. A peer's word will do unless a claim waits.
     pub fn sealing_terms(&self) -> Vec<TermId> {
         let known = self.known.lock();
-        let sealing = known.records.values().filter(|record| record.state.is_being_sealed());
-        sealing.map(|record| record.member.term).collect()
+        known.unsealed().filter(|&term| known.seal_step(term).is_some()).collect()
+    }
+
+    /// How far the seal of one of the [`sealing_terms`](Self::sealing_terms) is said to have come.
+    pub fn seal_step(&self, term: TermId) -> Option<TermState> {
+        self.known.lock().seal_step(term)
+    }
+
+    pub fn is_awaited(&self, term: TermId) -> bool {
+        self.known.lock().awaited.contains(&term)
+    }
+
+    pub fn has_seen_every_seal_end(&self) -> bool {
+        self.known.lock().unsealed().next().is_none()
+    }
+
+    /// The terms that are sealed only by a peer's word.
+    pub fn unconfirmed_seals(&self) -> Vec<TermId> {
+        let known = self.known.lock();
+        let sealed = known.reported.iter().filter(|&(_, &state)| state == TermState::Sealed);
+        sealed.map(|(&term, _)| term).collect()
     }
 
     /// The terms that are known to be over.
@@ -242,9 +287,7 @@ impl Roster {
     /// every seal, a fleet that restarts would do little else.
     pub fn is_pressing(&self, term: TermId) -> bool {
         let known = self.known.lock();
-        let is_news = known.open.contains_key(&term) || known.awaited.contains(&term);
-        drop(known);
-        is_news || self.sealing_terms().len() <= FOLLOWED
+        known.awaited.contains(&term) || known.unsealed().nth(FOLLOWED).is_none()
     }
 
     pub fn note_sealer(&self, term: TermId, now: Instant) {
@@ -258,11 +301,12 @@ impl Roster {
         self.known.lock().sealers.get(&term).copied()
     }
 
-    pub fn await_seal(&self, term: TermId) {
+    /// True if there is a report that nobody is going to check, since the term was not awaited before.
+    pub(super) fn await_seal(&self, term: TermId) -> bool {
         let known = &mut *self.known.lock();
-        if known.records.get(&term).is_some_and(|record| record.state != TermState::Sealed) {
-            known.awaited.insert(term);
-        }
+        known.records.get(&term).is_some_and(|record| record.state != TermState::Sealed)
+            && known.awaited.insert(term)
+            && known.reported.contains_key(&term)
     }
 
     pub fn suspect(&self, peer: &Peer) {
@@ -278,6 +322,9 @@ impl Roster {
             return;
         }
         known.records.remove(&term);
+        known.reported.remove(&term);
+        known.awaited.remove(&term);
+        known.sealers.remove(&term);
         if let Some(peer) = known.open.remove(&term) {
             peer.over.cancel();
             known.view = None;
@@ -286,10 +333,29 @@ impl Roster {
         self.changed.notify_waiters();
     }
 
-    /// Takes note of a record, unless a later one is known.
+    /// Takes note of a record that this node has read or written, unless a later one is known.
     pub fn learn(&self, record: TermRecord) {
-        let term = record.member.term;
         let mut known = self.known.lock();
+        // If the report was wrong, or came after the read, the watch now sees that seal through.
+        known.reported.remove(&record.member.term);
+        self.insert(known, record);
+    }
+
+    /// Takes note of a record that a peer has sent. True if it reports a new state that only the bucket can confirm.
+    pub fn hear(&self, news: TermRecord) -> bool {
+        let (term, mut known) = (news.member.term, self.known.lock());
+        let recorded = known.records.get(&term).map(|record| record.state);
+        let latest = recorded.max(known.reported.get(&term).copied());
+        let is_unconfirmed = Some(news.state) > latest.max(Some(TermState::Sealing));
+        if is_unconfirmed {
+            known.reported.insert(term, news.state);
+        }
+        self.insert(known, TermRecord { state: news.state.min(TermState::Sealing), ..news });
+        is_unconfirmed
+    }
+
+    fn insert(&self, mut known: MutexGuard<'_, Known>, record: TermRecord) {
+        let term = record.member.term;
         let before = known.records.get(&term).map(|before| (before.state, before.revision));
         if before >= Some((record.state, record.revision)) {
             return;

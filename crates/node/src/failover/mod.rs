@@ -1,6 +1,7 @@
 //! Ending a term: noticing that a peer, or this node, has failed, sealing its log, and sweeping up
 //! what its successors leave. The searches for garbage that outlives a sweep are here too.
 
+mod count;
 mod erase;
 pub(crate) mod health;
 mod rehearsal;

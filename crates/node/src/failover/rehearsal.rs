@@ -8,8 +8,8 @@ use futures::future::join;
 use roost_format::{Slot, TermId};
 
 use super::Failover;
-use crate::cluster::membership::tell_all;
 use crate::cluster::messages::Message;
+use crate::cluster::news::tell_all;
 use crate::database::succession;
 use crate::wal::look;
 use crate::wal::taker::EarlyReads;

@@ -19,7 +19,7 @@ use roost_protocol::suspicion::Reason;
 use super::Failover;
 use super::slots::fence;
 use super::watch::SEAL_TIME;
-use crate::cluster::membership::{announce, say_still_sealing};
+use crate::cluster::news::{announce, say_still_sealing};
 use crate::database::{Term, succession};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;

@@ -11,8 +11,8 @@ use roost_format::{LogRecord, PackRef, Slot, TermId, TermRecord};
 use roost_protocol::seal::Tail;
 
 use super::Failover;
-use crate::cluster::membership::tell_all;
 use crate::cluster::messages::Message;
+use crate::cluster::news::tell_all;
 use crate::request::Damaged;
 use crate::wal::taker::{EarlyReads, Found, Taker, too_new};
 use crate::wal::{Look, Remembered, pack_for_another};

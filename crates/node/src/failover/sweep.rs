@@ -68,6 +68,9 @@ impl Sweeps {
         });
         let peers = roster.open_terms();
         let able = || peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
+        let unconfirmed = roster.unconfirmed_seals().into_iter();
+        let ours = unconfirmed.filter(|&dead| sweeper(dead, able()) == Some(term.id));
+        ours.for_each(|dead| term.service.cluster.follow_seal(dead));
         for &dead in listed {
             let record = roster.record(dead);
             if !record.clone().is_none_or(is_sealed) {

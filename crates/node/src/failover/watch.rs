@@ -15,6 +15,7 @@ use roost_protocol::suspicion;
 use roost_protocol::suspicion::{Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS};
 
 use super::Failover;
+use super::count::{Counts, SAMPLE, Sides};
 use super::rehearsal::rehearse;
 use super::seal::{Leads, seal};
 use crate::cluster::envelope::ask;
@@ -31,9 +32,11 @@ use crate::world::Instant;
 const ROUND: Duration = Duration::from_millis(250);
 /// A term in doubt is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(400);
+/// With more terms in doubt than this, those that a node does not watch are pinged less often.
+const PINGS_PER_ROUND: usize = 8;
 /// Enough for a queue that is as long as a request may wait.
 const PINGS_AWAITED: usize = 50;
-/// A count probes every node, so a watcher first waits this long for each. In a large fleet, silence has
+/// A count may probe every node, so a watcher first waits this long for each. In a large fleet, silence has
 /// convicted a dead peer before that, and a peer that was only slow has answered.
 const WAIT_PER_NODE_COUNTED: Duration = Duration::from_millis(6);
 const TELL_EVERY: Duration = Duration::from_secs(2);
@@ -54,11 +57,13 @@ struct Watcher {
     tasks: Tasks,
     wal: Arc<Wal>,
     failover: Arc<Failover>,
+    counts: Counts,
 }
 
 /// Keeps one inquiry going for each term that is watched, suspected, or half sealed.
 pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
-    let watcher = Watcher { id: wal.id, tasks: wal.tasks.clone(), wal, failover };
+    let watcher =
+        Watcher { id: wal.id, tasks: wal.tasks.clone(), wal, failover, counts: Counts::default() };
     let (failover, roster) = (&watcher.failover, &watcher.failover.cluster.roster);
     let mut inquiries = FuturesUnordered::new();
     let mut busy = BTreeSet::new();
@@ -191,7 +196,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
 
     let keep_probing = async {
         loop {
-            watcher.tasks.sleep(PING_EVERY).await;
+            watcher.tasks.sleep(ping_gap(watcher, peer)).await;
             let asked = progress();
             let found = probe(&failover.cluster, peer).await;
             if is_cleared(found) {
@@ -201,15 +206,14 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         }
     };
     let keep_counting = async {
+        watcher.tasks.sleep(wait_before_a_count(watcher)).await;
         loop {
-            let wait = wait_before_a_count(watcher);
-            watcher.tasks.sleep(wait).await;
             if is_our_turn(watcher, peer, began) && suspicion.lock().is_unreachable() {
                 let count = is_outnumbered(watcher, peer, &tiebreak);
                 let (outnumbered, ()) = join(count, ask_who_hears(watcher, peer, &suspicion)).await;
                 suspicion.lock().handle_count(outnumbered);
             }
-            watcher.tasks.sleep(PING_EVERY.saturating_sub(wait)).await;
+            watcher.tasks.sleep(PING_EVERY.max(wait_before_a_count(watcher) / 2)).await;
         }
     };
     let keep_telling = async {
@@ -286,7 +290,10 @@ async fn keep_listening(watcher: &Watcher, peer: &Peer, suspicion: &Mutex<Suspic
             _ => {}
         }
         let answers = join(bare.by_ref().count(), padded.by_ref().count());
-        watcher.tasks.within(PING_EVERY, answers.then(|_| std::future::pending::<()>())).await;
+        watcher
+            .tasks
+            .within(ping_gap(watcher, peer), answers.then(|_| std::future::pending::<()>()))
+            .await;
     }
 }
 
@@ -303,8 +310,9 @@ async fn ask_who_hears(watcher: &Watcher, subject: &Peer, suspicion: &Mutex<Susp
         silence.inspect(|&silence| suspicion.lock().handle_sign_of_life(asked, silence));
     };
     note(cluster.roster.silence_of(term, asked));
-    let mut others = cluster.roster.open_terms();
-    others.retain(|peer| peer.is_reachable() && ![watcher.id, term].contains(&peer.member.term));
+    let mut others = Vec::from_iter(cluster.roster.view().following(watcher.id).cloned());
+    others.retain(|peer| peer.is_reachable() && peer.member.term != term);
+    others.truncate(SAMPLE);
     let hear = async |peer: &Arc<Peer>| {
         note(ask(cluster, &peer.member, None, &message).await.unwrap_or(None));
     };
@@ -383,30 +391,27 @@ fn wait_before_a_count(watcher: &Watcher) -> Duration {
     RANK_STEP.min(WAIT_PER_NODE_COUNTED * nodes)
 }
 
-/// Probes everyone, and says whether this node is on the larger side and `subject` on the other.
+/// Whether this node is on the larger side and `subject` on the other.
 async fn is_outnumbered(watcher: &Watcher, subject: &Peer, tiebreak: &Mutex<Tiebreak>) -> bool {
     // Answers come through the threads that are behind, so their silence may be our own.
     if watcher.failover.service.scheduler.load() == CpuLoad::Lagging {
         return false;
     }
-    let mut peers = watcher.failover.cluster.roster.open_terms();
-    peers.retain(|peer| peer.member.term != watcher.id);
     // All get pings as large as the subject's, or a node whose own path drops those would blame each in turn.
-    let cluster = &watcher.failover.cluster;
+    let (cluster, term) = (&watcher.failover.cluster, subject.member.term);
     let padding = padding_for(cluster, subject);
-    let probes = join_all(peers.iter().map(|peer| padded_probe(cluster, peer, padding))).await;
-    let (mut ours, mut theirs) = (vec![watcher.id], Vec::new());
-    for (peer, found) in peers.iter().zip(probes) {
-        match found {
-            Probe::Gone | Probe::GivenUp => {}
-            Probe::Unreachable | Probe::Refused => theirs.push(peer.member.term),
-            _ => ours.push(peer.member.term),
+    // A sample may leave it out.
+    let ask_subject = async {
+        if cluster.roster.view().ring.len() > SAMPLE + 1 {
+            padded_probe(cluster, subject, padding).await;
         }
-    }
-    if ours.len() == 1 && theirs == [subject.member.term] {
+    };
+    let (sides, ()) = join(watcher.counts.count(cluster, watcher.id, padding), ask_subject).await;
+    let Sides { ours, theirs } = &*sides;
+    if ours.len() == 1 && *theirs == [term] {
         return tiebreak.lock().is_our_turn(*cluster.demand.lock(), watcher.tasks.now());
     }
-    theirs.contains(&subject.member.term) && suspicion::is_majority(&ours, &theirs)
+    !ours.contains(&term) && !subject.is_reachable() && suspicion::is_majority(ours, theirs)
 }
 
 /// Waits for someone else's seal to be finished, and finishes it if that takes too long.
@@ -415,7 +420,7 @@ async fn is_outnumbered(watcher: &Watcher, subject: &Peer, tiebreak: &Mutex<Tieb
 async fn see_seal_through(watcher: &Watcher, subject: TermId) {
     let (failover, began) = (&watcher.failover, watcher.tasks.now());
     let roster = &failover.cluster.roster;
-    let step = || roster.record(subject).map(|it| it.state).filter(|it| it.is_being_sealed());
+    let step = || roster.seal_step(subject);
     let (mut last_step, mut last_news) = (step(), began);
     while last_step.is_some() {
         let heard = roster.sealer_last_at_work(subject).map_or(began, |at| at.max(began));
@@ -424,7 +429,8 @@ async fn see_seal_through(watcher: &Watcher, subject: TermId) {
             watcher.tasks.sleep_about(READ_EVERY).await;
         }
         watcher.tasks.sleep_about(READ_EVERY / 5).await;
-        let gap = if roster.is_pressing(subject) { READ_EVERY } else { read_gap(watcher) };
+        let gap =
+            if roster.is_awaited(subject) { READ_EVERY } else { read_gap(watcher).max(SEAL_TIME) };
         if step() != last_step {
             (last_step, last_news) = (step(), watcher.tasks.now());
         } else if watcher.tasks.now() - last_news >= gap {
@@ -435,8 +441,19 @@ async fn see_seal_through(watcher: &Watcher, subject: TermId) {
 }
 
 fn read_gap(watcher: &Watcher) -> Duration {
+    READ_EVERY * terms_in_doubt(watcher).div_ceil(READS_PER_ROUND).max(1) as u32
+}
+
+/// A node that is no watcher of a peer's only wants a way to it, and tries less often when it misses many.
+fn ping_gap(watcher: &Watcher, peer: &Peer) -> Duration {
+    if is_among_first(watcher, WATCHERS, peer) {
+        return PING_EVERY;
+    }
+    PING_EVERY * terms_in_doubt(watcher).div_ceil(PINGS_PER_ROUND).max(1) as u32
+}
+
+fn terms_in_doubt(watcher: &Watcher) -> usize {
     let roster = &watcher.failover.cluster.roster;
     let unreachable = roster.view().ring.iter().filter(|peer| !peer.is_reachable()).count();
-    let in_doubt = unreachable + roster.sealing_terms().len();
-    READ_EVERY * in_doubt.div_ceil(READS_PER_ROUND).max(1) as u32
+    unreachable + roster.sealing_terms().len()
 }

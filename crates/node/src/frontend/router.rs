@@ -198,6 +198,7 @@ impl Journey<'_> {
                             self.in_doubt.clear();
                             return Err(held);
                         }
+                        self.in_doubt.iter().for_each(|&it| self.frontend.cluster.follow_seal(it));
                     }
                     Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
                     Outcome::Failed(Failure::Overloaded(_)) if !self.in_doubt.is_empty() => {

@@ -30,6 +30,8 @@ pub(super) async fn ask_every_term(
     let Backend { cluster, config, .. } = backend;
     let mut members = membership::refresh(cluster).await;
     members.extend(unlisted::find(cluster, why, &members).await);
+    let unconfirmed = cluster.roster.unconfirmed_seals();
+    join_all(unconfirmed.into_iter().map(|term| cluster.read_term(term))).await;
     let question = Message::Holds(account.database.clone());
     let denies = async |peer: &Arc<Peer>| {
         let relay = peer.route().relay;
@@ -39,7 +41,7 @@ pub(super) async fn ask_every_term(
     };
     let peers = cluster.roster.open_terms();
     let denials = join_all(peers.iter().map(&denies)).await;
-    if denials.contains(&false) || !cluster.roster.sealing_terms().is_empty() {
+    if denials.contains(&false) || !cluster.roster.has_seen_every_seal_end() {
         return Err(Failure::retry("The database may still have an owner"));
     }
     let mut unrecorded = Vec::new();

@@ -10,8 +10,8 @@ use roost_format::Reason;
 
 use super::Server;
 use crate::cluster::joining::Joiner;
-use crate::cluster::membership;
 use crate::cluster::membership::Reserved;
+use crate::cluster::{membership, news};
 use crate::database::{Service, Term};
 use crate::failover;
 use crate::failover::{Failover, health};
@@ -33,7 +33,7 @@ impl Server {
             self.tasks
                 .spawn(Runtime::Log, resign_if_contradicted(self.failover.clone(), term.clone()));
             tracing::info!(term = %id, "joined the fleet");
-            membership::announce(&self.cluster, id);
+            news::announce(&self.cluster, id);
             term.tasks.spawn(Runtime::Log, self.policy.handle_joining());
             if let Some(listed) = self.cluster.roster.peer(id) {
                 // Those who joined at the same moment have not heard of us, nor we of them.

@@ -25,7 +25,7 @@ use self::observe::{History, LatestRanking};
 use crate::cluster::membership::fleet_record;
 use crate::cluster::policy::quarantine::{CrashExit, ListedCrash};
 use crate::cluster::policy::{FirstRead, Policy};
-use crate::cluster::{Cluster, dialling, membership, placement};
+use crate::cluster::{Cluster, dialling, membership, news, placement};
 use crate::config::Config;
 use crate::database::Service;
 use crate::failover;
@@ -379,6 +379,7 @@ impl Server {
         tasks.spawn(Runtime::Background, observe::keep_history(self.clone()));
         tasks.spawn(Runtime::Background, observe::keep_ranking(self.clone()));
         tasks.spawn(Runtime::Requests, dialling::watch(self.cluster.clone()));
+        tasks.spawn(Runtime::Requests, news::send_bulletins(self.cluster.clone()));
         tasks.spawn(Runtime::Log, health::monitor(failover.clone()));
         tasks.spawn(Runtime::Log, failover::follow_members(service.clone()));
         tasks.spawn(Runtime::Log, self.clone().hold_terms(first_listing));

@@ -10,11 +10,11 @@ use super::{Node, observe};
 use crate::cluster::envelope::{Envelope, Reply};
 use crate::cluster::messages::{Ending, Message, Pong};
 use crate::cluster::witness;
-use crate::cluster::{dialling, envelope, membership, placement, probe};
+use crate::cluster::{dialling, envelope, membership, news, placement, probe};
 use crate::database::{self, Origin, handover, succession};
 use crate::failover::health;
 use crate::runtime::tasks::unless;
-use crate::world::{CallError, HangUp};
+use crate::world::{CallError, HangUp, Line, Runtime};
 
 impl Node {
     pub async fn answer_peer(&self, envelope: Bytes, hang_up: HangUp) -> Bytes {
@@ -129,13 +129,21 @@ impl Node {
                 Reply::of(&server.cluster.roster.silence_of(term, server.tasks.now()))
             }
             // A node without a term is told of no seal.
-            Message::OpenTerms(terms) => {
+            Message::Summarize(terms) => {
                 let terms = if server.service.term().is_some_and(|it| !it.tasks.has_ended()) {
                     &terms[..]
                 } else {
                     &[]
                 };
-                Reply::of(&membership::open_among(&server.cluster, terms))
+                Reply::of(&membership::summarize(&server.cluster, terms))
+            }
+            Message::Spread { news, to } => {
+                Reply::of(&Box::pin(news::spread(&server.cluster, news, to)).await)
+            }
+            Message::Bulletin(items) => {
+                let messages = items.iter().filter_map(|item| news::read_item(item));
+                messages.for_each(|message| self.hear(Envelope { from, to, message }));
+                Reply::of(&())
             }
             Message::Relay { address, envelope } => {
                 let answer =
@@ -146,5 +154,14 @@ impl Node {
         let reply = Bytes::from(reply);
         server.metrics.peer_bytes.inc_by((envelope.len() + reply.len()) as u64);
         reply
+    }
+
+    /// Acts on a message as if it had come by itself, and drops the answer.
+    fn hear(&self, envelope: Envelope) {
+        let (node, (line, hang_up)) = (self.clone(), Line::open());
+        self.0.tasks.spawn(Runtime::Requests, async move {
+            node.answer_peer(envelope.into(), hang_up).await;
+            drop(line);
+        });
     }
 }

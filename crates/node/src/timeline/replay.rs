@@ -147,6 +147,6 @@ async fn reached(
         Some(record) => (record.state >= state).then_some(Ok(record)),
         None => Some(Err(Unreadable::Stale)),
     };
-    backend.cluster.roster.await_seal(term);
+    backend.cluster.follow_seal(term);
     until(&backend.cluster.roster.changed, moved_on).await
 }

@@ -111,9 +111,8 @@ fn no_node_reads_the_record_of_every_term_that_joins() {
     assert_reads_of_terms(&[Event::AllStart], 40);
 }
 
-/// That would be 20 reads for each node. See journal/takeover-steps.md, on the sealer's word.
+/// That would be 20 reads for each node.
 #[test]
-#[should_panic = "reads of terms"]
 fn no_node_reads_the_record_of_every_term_that_dies() {
     assert_reads_of_terms(&[Event::AllStart, Event::AThirdLosesPower], 5);
 }
