@@ -30,6 +30,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let fleet: Value = args.connection.open()?.get("fleet?load").await?;
     let parts = [
         summary,
+        headroom,
         nodes,
         usage::tenants,
         usage::databases,
@@ -52,6 +53,41 @@ fn summary(fleet: &Value) -> String {
          Each second: {commits} commits, {reads} reads, {failures} failures; \
          {writes} writes and {bucket_reads} reads of the bucket."
     )
+}
+
+fn headroom(fleet: &Value) -> String {
+    let (headroom, loss) = (&fleet["headroom"], &fleet["headroom"]["zone_loss"]);
+    if headroom.is_null() {
+        return "Room for failures is unknown: a node is silent, or of an earlier build.".into();
+    }
+    let nodes = count(loss["nodes"].as_u64().unwrap_or(0) as usize, "node");
+    let loss = match loss["zone"].as_str() {
+        _ if loss.is_null() => "a zone: no, since no node would be left".into(),
+        Some(zone) => format!("zone {} ({nodes}): {}", one_line(zone), verdict(loss)),
+        None => format!("a third of the fleet ({nodes}): {}", verdict(loss)),
+    };
+    let restart = verdict(&headroom["restart"]);
+    format!("Back within 20 s of losing {loss}.\nBack within 20 s of restarting: {restart}.")
+}
+
+fn verdict(estimate: &Value) -> String {
+    let time = (estimate["seconds"].as_f64())
+        .map_or("not under this load".into(), |seconds| format!("about {seconds:.0} s"));
+    let remedy = |resource| match word(resource) {
+        "reads" => "reads (--bucket-reads-per-s)",
+        "writes" => "writes (--bucket-writes-per-s)",
+        "memory" => "memory (--memory-mb, or more nodes)",
+        "cpu" => "CPU (--threads, or more nodes)",
+        "time" => "time (the bucket answers too slowly)",
+        other => other,
+    };
+    match items(&estimate["short_of"]) {
+        [] => format!("yes, {time}"),
+        short => {
+            let short = Vec::from_iter(short.iter().map(remedy)).join(" and ");
+            format!("no, {time}. It is short of {}", one_line(&short))
+        }
+    }
 }
 
 fn nodes(fleet: &Value) -> String {
@@ -155,5 +191,27 @@ pub fn figure(value: &Value) -> String {
         Some(small) if small < 10.0 && small.fract() != 0.0 => format!("{small:.1}"),
         Some(figure) => format!("{figure:.0}"),
         None => "-".into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_verdict_names_what_is_short_and_the_flag_that_gives_more() {
+        let fleet = json!({"headroom": {
+            "zone_loss": {"zone": "b", "nodes": 2, "seconds": 7.0, "short_of": []},
+            "restart": {"seconds": 33.0, "short_of": ["reads"]},
+        }});
+        assert_eq!(
+            headroom(&fleet),
+            "Back within 20 s of losing zone b (2 nodes): yes, about 7 s.\n\
+             Back within 20 s of restarting: no, about 33 s. \
+             It is short of reads (--bucket-reads-per-s)."
+        );
+        assert!(headroom(&json!({})).contains("unknown"));
     }
 }

@@ -63,6 +63,6 @@ pub use roost_protocol::scheduler::Account;
 pub use runtime::waiters::{Waiters, Waiting};
 pub use server::Node;
 pub use server::observe::{
-    DatabaseUsage, Fleet, FleetNode, Heaviest, Levels, Load, Point, Rates, State, Survey,
-    SurveyedNode, Takeover, TenantUsage, Used,
+    DatabaseUsage, Fleet, FleetNode, Headroom, Heaviest, Levels, Load, Point, Rates, State, Survey,
+    SurveyedNode, Takeover, TenantUsage, Used, ZoneLoss,
 };

@@ -4,6 +4,7 @@ pub mod breaker;
 pub mod custody;
 pub mod dialling;
 pub mod disk_space;
+pub mod headroom;
 pub mod health;
 pub mod hedging;
 pub mod idempotency;

@@ -61,6 +61,13 @@ pub(crate) struct Term {
     pub(super) alarms: Mutex<BTreeMap<TermId, Instant>>,
 }
 
+impl Term {
+    /// How many layers its open databases have in all.
+    pub fn open_layers(&self) -> usize {
+        self.databases.open_databases().iter().map(|it| it.timeline.image().layers.len()).sum()
+    }
+}
+
 impl Service {
     pub fn new(
         storage: Arc<Storage>,

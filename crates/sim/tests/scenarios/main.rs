@@ -21,6 +21,7 @@ mod garbage;
 mod garbling;
 mod glances;
 mod handover;
+mod headroom;
 mod health;
 mod hidden_pauses;
 mod history;

@@ -1,10 +1,12 @@
 //! What a node tells its operators. Nothing here is read back to decide anything.
 
+mod headroom;
 mod history;
 mod survey;
 mod usage;
 mod vitals;
 
+pub use headroom::{Headroom, ZoneLoss};
 pub use history::Rates;
 pub(super) use history::{History, keep_history};
 pub(super) use survey::report;

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use roost_format::{Member, PlacementRecord, Reason, SealNote};
+use roost_protocol::headroom::{Budget, Holdings};
 use serde::{Deserialize, Serialize};
 
+use super::headroom::{Headroom, holdings};
 use super::history::{KEPT, Rates, TICK, Tally};
 use super::usage::Heaviest;
 use super::vitals::{Levels, State, VERSION};
@@ -57,6 +59,8 @@ pub struct Survey {
     pub fleet: Fleet<SurveyedNode>,
     pub now_ms: u64,
     pub total: Rates,
+    /// `None` if a node did not answer, or is of an earlier build.
+    pub headroom: Option<Headroom>,
     pub heaviest: Heaviest,
     /// Newest first.
     pub takeovers: Vec<Takeover>,
@@ -110,6 +114,8 @@ pub(crate) struct Report {
     /// Newest first, by age, so that it does not matter whose clock is wrong.
     ticks: Vec<(Duration, Tally)>,
     seals: Vec<(Member, SealNote)>,
+    #[serde(deserialize_with = "roost_format::appended")]
+    holdings: Option<Holdings>,
 }
 
 impl Report {
@@ -124,13 +130,16 @@ pub(in crate::server) fn report(server: &Server, question: Question) -> Report {
     let mut seals = if question.seals { server.cluster.roster.seals() } else { Vec::new() };
     seals.sort_by_key(|(_, note)| Reverse(note.began_ms));
     seals.truncate(TAKEOVERS_SHOWN);
-    Report {
+    let report = Report {
         state: State::of(server),
         version: VERSION.into(),
         levels: Levels::of(server),
         ticks: server.history.last(span, server.tasks.now()),
         seals,
-    }
+        holdings: None,
+    };
+    let holdings = holdings(server, &report.recent().rates(TICK * RECENT_TICKS));
+    Report { holdings: Some(holdings), ..report }
 }
 
 impl Node {
@@ -156,11 +165,19 @@ impl Node {
         seals.extend(answered().flat_map(|report| report.seals.iter().cloned()));
         let total = answered().map(Report::recent).fold(Tally::default(), Tally::plus);
         let nodes = view.peers.iter().zip(&reports);
+        let holdings = nodes
+            .clone()
+            .map(|(peer, answer)| Some((peer.zone.as_deref(), answer.as_ref()?.0.holdings?)));
+        let holdings = holdings.collect::<Option<Vec<_>>>().filter(|all| !all.is_empty());
+        let config = &server.config;
+        let budget =
+            Budget { reads: config.bucket_reads_per_s, writes: config.bucket_writes_per_s };
         let nodes = nodes.map(|(peer, answer)| surveyed(peer, answer.as_ref().map(|(it, _)| it)));
         Survey {
             fleet: fleet_of(server, nodes.collect()),
             now_ms: now.as_millis() as u64,
             total: total.rates(TICK * RECENT_TICKS),
+            headroom: holdings.map(|all| Headroom::of(all, budget)),
             heaviest,
             takeovers: takeovers(seals),
             quarantine: server.policy.list_crashes(),

@@ -1,0 +1,56 @@
+//! What `roost status` says of a zone's loss and of a restart, beside what then happens.
+
+use std::time::Duration;
+
+use roost_node::Config;
+use roost_protocol::headroom::{Estimate, LIMIT, Resource};
+use roost_sim::clients::Manner;
+use roost_sim::world::Machine;
+
+use crate::stage::{Stage, config, play_seeds, seconds};
+
+const ZONES: [&str; 3] = ["a", "b", "c"];
+const DATABASES: usize = 60;
+
+fn start(stage: &Stage, config: &Config) {
+    for (number, zone) in ZONES.into_iter().enumerate() {
+        stage.start_with(Machine(number), Config { zone: Some(zone.into()), ..config.clone() });
+    }
+}
+
+/// For a zone's loss, and for a restart.
+async fn estimates_under_load(stage: &Stage, config: &Config) -> [Estimate; 2] {
+    start(stage, config);
+    stage.until(|| stage.has_settled()).await;
+    stage.keep_writing(DATABASES, seconds(8), Manner::DOGGED).await;
+    let survey = stage.call(Machine(0), async |node| Ok(node.survey(Duration::ZERO).await)).await;
+    let headroom = survey.unwrap().headroom.unwrap();
+    [headroom.zone_loss.unwrap().estimate, headroom.restart]
+}
+
+#[test]
+fn a_fleet_that_is_said_to_have_room_is_back_about_when_it_was_said_to_be() {
+    play_seeds(1, 0, config(), async |stage| {
+        let estimates = estimates_under_load(&stage, &config()).await;
+        let manner = Manner { via: Some(Machine(0)), ..Manner::DOGGED };
+        let _dark = stage.host(Machine(2)).unwrap().freeze(None);
+        let after_loss = stage.write_all(DATABASES, manner).await;
+        stage.running().into_iter().for_each(|machine| stage.crash(machine));
+        start(&stage, &config());
+        let after_restart = stage.write_all(DATABASES, manner).await;
+        for (estimate, took) in estimates.into_iter().zip([after_loss, after_restart]) {
+            assert!(estimate.short_of.is_empty() && took < LIMIT, "{estimate:?}, {took:?}");
+            let error = estimate.seconds.unwrap() - took.as_secs_f64();
+            assert!((-1.0..3.0).contains(&error), "{estimate:?}, {took:?}");
+        }
+    });
+}
+
+#[test]
+fn a_budget_that_would_do_for_one_zone_is_said_to_be_short_for_a_restart() {
+    play_seeds(1, 0, config(), async |stage| {
+        let config = Config { bucket_reads_per_s: 3.0, ..config() };
+        let [zone_loss, restart] = estimates_under_load(&stage, &config).await;
+        assert_eq!((zone_loss.short_of, restart.short_of), (vec![], vec![Resource::Reads]));
+    });
+}
