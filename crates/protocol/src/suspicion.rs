@@ -23,6 +23,8 @@ pub const RANK_STEP: Duration = Duration::from_secs(2);
 
 /// An idle log's heartbeats, on a bucket that is slow, are no further apart than this.
 const SILENCE: Duration = Duration::from_millis(1400);
+/// How long a watcher goes by a pause that one of its peers came back from.
+const PAUSE_REMEMBERED: Duration = Duration::from_secs(600);
 const ISOLATION: Duration = Duration::from_millis(3500);
 /// For a peer whose answers have been late. It leaves time for a failover.
 const LONGEST_ISOLATION: Duration = Duration::from_secs(10);
@@ -87,6 +89,26 @@ impl Silence {
     }
 }
 
+/// The longest time for which a watched peer has lately left a ping unanswered, and then answered it.
+///
+/// Until it ends, a pause looks just like a power cut. So where machines are known to pause, silence must last
+/// longer to convict, and elsewhere a dead node is replaced as soon as can be.
+#[derive(Debug, Default)]
+pub struct LongestPause(Option<(Duration, Instant)>);
+
+impl LongestPause {
+    pub fn handle_answer(&mut self, sent: Instant, now: Instant) {
+        if now - sent >= self.get(now) {
+            self.0 = Some((now - sent, now));
+        }
+    }
+
+    pub fn get(&self, now: Instant) -> Duration {
+        let recent = self.0.filter(|&(_, ended)| now - ended < PAUSE_REMEMBERED);
+        recent.map_or(Duration::ZERO, |(pause, _)| pause)
+    }
+}
+
 /// The evidence against one term.
 #[derive(Debug)]
 pub struct Suspicion {
@@ -102,15 +124,31 @@ pub struct Suspicion {
     reported: Silence,
     /// How long it may be unreachable while its log is alive.
     isolation: Duration,
+    /// How long its log may be silent while it does not answer.
+    silence: Duration,
 }
 
 impl Suspicion {
     pub fn new(probe: Probe, now: Reading) -> Self {
         let (seen, reported) = Default::default();
         let (unreachable, sighting, moves_seen, isolation) = (None, None, 0, ISOLATION);
-        let mut new = Self { probe, unreachable, sighting, moves_seen, seen, reported, isolation };
+        let mut new = Self {
+            probe,
+            unreachable,
+            sighting,
+            moves_seen,
+            seen,
+            reported,
+            isolation,
+            silence: SILENCE,
+        };
         new.handle_probe(probe, now, now);
         new
+    }
+
+    #[must_use]
+    pub fn allowing_for(self, pause: Duration) -> Self {
+        Self { silence: (pause * 3 / 2).clamp(SILENCE, SILENCE * 2), ..self }
     }
 
     pub fn handle_probe(&mut self, probe: Probe, asked: Reading, answered: Reading) {
@@ -202,7 +240,7 @@ impl Suspicion {
         if self.probe.is_answer() {
             lease.min(SILENCE * 2) + now.round_trip
         } else {
-            lease.min(SILENCE)
+            lease.min(self.silence)
         }
     }
 }
@@ -327,6 +365,22 @@ mod tests {
             suspicion.verdict(now, LEASE)
         });
         assert_eq!(verdicts, [None, None, None, Some(Reason::Silent)]);
+    }
+
+    #[test]
+    fn silence_must_last_longer_for_ten_minutes_after_a_peer_has_paused() {
+        let mut pause = LongestPause::default();
+        pause.handle_answer(at(0), at(2));
+        let convicted_after_s = |began| {
+            let mut suspicion = Suspicion::new(Probe::Unreachable, reading(began, began))
+                .allowing_for(pause.get(at(began)));
+            (0..10).find(|after| {
+                let now = reading(began + after, began + after);
+                suspicion.handle_look(Sighting { newest: Some(Slot(7)), at: now.at }, now, now);
+                suspicion.verdict(now, LEASE).is_some()
+            })
+        };
+        assert_eq!([10, 700].map(convicted_after_s), [Some(3), Some(2)]);
     }
 
     /// The verdict after each answer, which is a reported slot and the two times of a [`reading`].

@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use roost_format::TermId;
 use roost_protocol::progress::Reading;
 use roost_protocol::suspicion;
-use roost_protocol::suspicion::{Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS};
+use roost_protocol::suspicion::{
+    LongestPause, Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS,
+};
 
 use super::Failover;
 use super::count::{Counts, SAMPLE, Sides};
@@ -20,13 +22,13 @@ use super::rehearsal::rehearse;
 use super::seal::{Leads, seal};
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
-use crate::cluster::probe::{HEAD_START, padded_ping, padded_probe, padding_for, probe};
+use crate::cluster::probe::{HEAD_START, padded_ping, padded_probe, padding_for, ping, probe};
 use crate::cluster::roster::{Peer, View};
 use crate::runtime::scheduler::CpuLoad;
 use crate::runtime::tasks::{Tasks, unless};
 use crate::wal::taker::EarlyReads;
 use crate::wal::{Look, Wal, look};
-use crate::world::Instant;
+use crate::world::{Instant, Runtime};
 
 /// Each round pings the terms that this node watches.
 const ROUND: Duration = Duration::from_millis(250);
@@ -39,6 +41,8 @@ const PINGS_AWAITED: usize = 50;
 /// A count may probe every node, so a watcher first waits this long for each. In a large fleet, silence has
 /// convicted a dead peer before that, and a peer that was only slow has answered.
 const WAIT_PER_NODE_COUNTED: Duration = Duration::from_millis(6);
+/// A longer pause, after a probe has given up, would cost a term whatever was allowed for.
+const LONGEST_PAUSE_TIMED: Duration = Duration::from_secs(3);
 const TELL_EVERY: Duration = Duration::from_secs(2);
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// A term in doubt has its record read this often, in case an announcement was missed.
@@ -58,12 +62,19 @@ struct Watcher {
     wal: Arc<Wal>,
     failover: Arc<Failover>,
     counts: Counts,
+    longest_pause: Arc<Mutex<LongestPause>>,
 }
 
 /// Keeps one inquiry going for each term that is watched, suspected, or half sealed.
 pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
-    let watcher =
-        Watcher { id: wal.id, tasks: wal.tasks.clone(), wal, failover, counts: Counts::default() };
+    let watcher = Watcher {
+        id: wal.id,
+        tasks: wal.tasks.clone(),
+        wal,
+        failover,
+        counts: Counts::default(),
+        longest_pause: Arc::default(),
+    };
     let (failover, roster) = (&watcher.failover, &watcher.failover.cluster.roster);
     let mut inquiries = FuturesUnordered::new();
     let mut busy = BTreeSet::new();
@@ -172,12 +183,17 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         Probe::Unleased(_) => !is_among_first(watcher, WATCHERS, peer),
         Probe::Unreachable | Probe::Refused | Probe::Gone | Probe::GivenUp => false,
     };
+    let first_asked = watcher.tasks.now();
     let (first, glimpse) = probe_and_glimpse(watcher, peer).await;
     if is_cleared(first) {
         return None;
     }
     let (began, progress) = (watcher.tasks.now(), || watcher.wal.log.progress());
-    let suspicion = Mutex::new(Suspicion::new(first, progress()));
+    if first == Probe::Unreachable && is_among_first(watcher, WATCHERS, peer) {
+        time_its_pause(watcher, peer, first_asked);
+    }
+    let pause = watcher.longest_pause.lock().get(began);
+    let suspicion = Mutex::new(Suspicion::new(first, progress()).allowing_for(pause));
     let tiebreak = Tiebreak::new(watcher.id, subject, began);
     let is_padded = padding_for(&failover.cluster, peer) > 0;
     let tiebreak = Mutex::new(if is_padded { tiebreak.found_late() } else { tiebreak });
@@ -267,6 +283,18 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let listening = keep_listening(watcher, peer, &suspicion);
     let background = join4(keep_reading, listening, keep_counting, keep_telling);
     unless(join(background, rehearsal), select(keep_probing, judge)).await?.factor_first().0
+}
+
+/// It outlasts the inquiry, so that a peer that is sealed for a pause teaches the watcher too.
+fn time_its_pause(watcher: &Watcher, peer: &Peer, since: Instant) {
+    let (cluster, peer) = (watcher.failover.cluster.clone(), peer.member.clone());
+    let longest = watcher.longest_pause.clone();
+    watcher.tasks.spawn(Runtime::Log, async move {
+        let answer = cluster.tasks.within(LONGEST_PAUSE_TIMED, ping(&cluster, &peer, None)).await;
+        if let Some(Ok(_)) = answer {
+            longest.lock().handle_answer(since, cluster.tasks.now());
+        }
+    });
 }
 
 /// A peer that is only overwhelmed answers long after a probe has given up on it. Bare pings do not wait for

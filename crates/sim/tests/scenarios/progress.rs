@@ -204,6 +204,15 @@ fn trouble_that_every_node_shares_seals_nobody() {
     }
 }
 
+/// A watcher's first may take it by surprise. Without its memory, about one pause in seven costs a term.
+#[test]
+fn machines_that_keep_pausing_for_two_seconds_are_seldom_sealed() {
+    play(NODES, config(), async |stage| {
+        let seals = seals_of_healthy_nodes(&stage, Weather::Pauses(2.5), seconds(120)).await;
+        assert!(seals <= 1, "{seals} seals");
+    });
+}
+
 /// The results of a story with many seeds, in ascending order.
 fn sample<T: Ord + Send + 'static, F: Future<Output = T> + Send + 'static>(
     story: impl Fn(Stage) -> F + Copy + Send + 'static,
@@ -243,7 +252,7 @@ fn measure_how_soon_failed_nodes_are_replaced() {
 #[ignore = "a measurement, for journal/progress-clock.md"]
 fn measure_how_often_healthy_nodes_are_sealed() {
     std::thread::scope(|scope| {
-        for weather in MILD.into_iter().chain(SEVERE).chain([Weather::Pauses(2.5)]) {
+        for weather in MILD.into_iter().chain(SEVERE).chain([2.5, 3.5].map(Weather::Pauses)) {
             scope.spawn(move || {
                 let seals = sample(move |stage| async move {
                     seals_of_healthy_nodes(&stage, weather, seconds(300)).await
