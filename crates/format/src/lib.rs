@@ -60,7 +60,7 @@ pub use moment::{BadTime, Moment, Point, Timestamp};
 pub use name::{BadName, DatabaseName};
 pub use object::{AtHome, NewObject, NewSection, ObjectRef, PART_BYTES, PartId, SectionRef};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
-pub use placement::{Assignment, PlacementRecord, Unit};
+pub use placement::{Assignment, PlacementRecord, Seat, Unit};
 pub use policy::{EditIntent, OperatorReplies, OperatorReply, PolicyRecord, Quota, Rules};
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};

@@ -12,6 +12,22 @@ pub struct PlacementRecord {
     pub revision: u64,
     /// At most one for each unit.
     pub assignments: Vec<Assignment>,
+    /// Empty before format 4, since an earlier build would pass over them and find other homes.
+    #[serde(
+        default,
+        deserialize_with = "crate::envelope::appended",
+        skip_serializing_if = "Vec::is_empty"
+    )]
+    pub seats: Vec<Seat>,
+}
+
+/// A node that is in the fleet, or was lately.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub node: String,
+    pub zone: Option<String>,
+    /// Taken from its hash for every range of names.
+    pub handicap: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

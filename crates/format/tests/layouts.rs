@@ -138,7 +138,7 @@ fn operator_replies() -> OperatorReplies {
 fn placement() -> PlacementRecord {
     let units = [Unit::Database(name()), Unit::Shard { of: "peer".into(), number: 1 }];
     let assignments = units.map(|unit| Assignment { unit, node: "node".into(), revision: 2 });
-    PlacementRecord { revision: 3, assignments: assignments.into() }
+    PlacementRecord { revision: 3, assignments: assignments.into(), seats: Vec::new() }
 }
 
 fn search(subject: Subject) -> (String, Bytes) {

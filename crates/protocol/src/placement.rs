@@ -4,22 +4,30 @@
 //! comes or goes moves only its own share. That spreads databases evenly, but not their load.
 //! [`rebalance`](crate::rebalance) corrects it with *assignments*, each of which gives another home to
 //! one heavy database, or to one *shard* of the many light ones that hash to a node.
+//!
+//! From format 4 on, [`seating`] adds the nodes' zones, and evens out a large fleet.
+
+pub mod seating;
 
 use std::sync::OnceLock;
 
-use roost_format::{Assignment, DatabaseName, Unit};
+use roost_format::{Assignment, DatabaseName, PlacementRecord, Seat, Unit};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RANGES: u64 = 16_384;
 /// For each node. Enough to even out a fleet to a few percent, and few enough to list them all.
 pub const SHARDS: usize = 32;
+/// Zones are avoided only while at least one node in this many is outside them. Fewer would be overwhelmed.
+const LEAST_PART_OUTSIDE: usize = 4;
+/// A range whose first so many choices are all away goes to the best node that is left, in whatever zone.
+const CHOICES_BY_ZONE: usize = 6;
 
 /// The homes of all names, for one list of node names. Nodes are given by their index in that list.
 #[derive(Debug)]
 pub struct Placement {
-    /// The nodes, and after them any that are away and have shards with others. Those are still
-    /// ranked, so that their shards stay where they are while they restart.
+    /// The nodes, and after them any that are away and have seats, or shards with others. Those are still
+    /// ranked, so that their ranges leave their zones, and their shards stay where they are while they restart.
     candidates: Vec<Candidate>,
     nodes: usize,
     databases: FxHashMap<DatabaseName, usize>,
@@ -32,6 +40,9 @@ pub struct Placement {
 struct Candidate {
     name: String,
     seed: u64,
+    handicap: u64,
+    /// A hash of its zone's name, if its seat has one.
+    zone: Option<u64>,
     /// The node that each of its shards is assigned to.
     shards: [Option<u16>; SHARDS],
 }
@@ -48,25 +59,48 @@ struct Range {
 impl Candidate {
     fn new(name: &str) -> Self {
         let seed = xxh3_64_with_seed(name.as_bytes(), 0);
-        Self { name: name.to_owned(), seed, shards: [None; SHARDS] }
+        Self { name: name.to_owned(), seed, handicap: 0, zone: None, shards: [None; SHARDS] }
+    }
+
+    fn is_outside(&self, zones: &[u64]) -> bool {
+        self.zone.is_none_or(|zone| !zones.contains(&zone))
+    }
+
+    fn score(&self, range: u64) -> u64 {
+        xxh3_64_with_seed(&range.to_le_bytes(), self.seed).saturating_sub(self.handicap)
     }
 }
 
 impl Placement {
     /// By hashing alone.
     pub fn new<S: AsRef<str>>(nodes: &[S]) -> Self {
-        Self::with_assignments(nodes, &[])
+        Self::of(nodes, &PlacementRecord::default())
     }
 
-    pub fn with_assignments<S: AsRef<str>>(nodes: &[S], assignments: &[Assignment]) -> Self {
+    pub fn of<S: AsRef<str>>(nodes: &[S], record: &PlacementRecord) -> Self {
         let mut placement = Self {
             candidates: nodes.iter().map(|node| Candidate::new(node.as_ref())).collect(),
             nodes: nodes.len(),
             databases: FxHashMap::default(),
             ranges: vec![OnceLock::new(); RANGES as usize],
         };
-        assignments.iter().for_each(|assignment| placement.assign(assignment));
+        for Seat { node, zone, handicap } in &record.seats {
+            let candidate = placement.candidate(node);
+            candidate.handicap = *handicap;
+            candidate.zone = zone.as_ref().map(|zone| xxh3_64_with_seed(zone.as_bytes(), 0));
+        }
+        record.assignments.iter().for_each(|assignment| placement.assign(assignment));
         placement
+    }
+
+    /// One that is not known is added as away.
+    fn candidate(&mut self, node: &str) -> &mut Candidate {
+        let known = self.candidates.iter().position(|candidate| candidate.name == node);
+        let index = known.unwrap_or_else(|| {
+            self.candidates.push(Candidate::new(node));
+            self.candidates.len() - 1
+        });
+        &mut self.candidates[index]
     }
 
     fn assign(&mut self, Assignment { unit, node, .. }: &Assignment) {
@@ -74,12 +108,7 @@ impl Placement {
         match unit {
             Unit::Database(name) => _ = self.databases.insert(name.clone(), home),
             Unit::Shard { of, number } => {
-                let known = self.candidates.iter().position(|candidate| candidate.name == *of);
-                let index = known.unwrap_or_else(|| {
-                    self.candidates.push(Candidate::new(of));
-                    self.candidates.len() - 1
-                });
-                self.candidates[index].shards[usize::from(*number) % SHARDS] = Some(home as u16);
+                self.candidate(of).shards[usize::from(*number) % SHARDS] = Some(home as u16);
             }
         }
     }
@@ -127,15 +156,38 @@ impl Placement {
         (self.nodes > 0).then(|| *self.ranges[range as usize].get_or_init(work_out))
     }
 
-    /// The candidate that ranks highest of those that can give the range a home, and that home.
+    /// The first choice that can give the range a home, and that home.
+    ///
+    /// Each choice is the candidate that ranks highest outside the zones of those before it, as Cassandra places
+    /// replicas on racks. That order does not depend on who is away, so a node that leaves moves only its own ranges.
     fn best(&self, range: u64, without: Option<u16>) -> Option<(u16, u16)> {
         let is_here = |node: &u16| usize::from(*node) < self.nodes && Some(*node) != without;
-        let offers = (0u16..).zip(&self.candidates).filter_map(|(index, candidate)| {
+        let offer = |(index, candidate): (u16, &Candidate)| {
             let assigned = candidate.shards[shard_number(range)].filter(is_here);
-            let home = assigned.or(Some(index).filter(is_here))?;
-            Some((xxh3_64_with_seed(&range.to_le_bytes(), candidate.seed), index, home))
-        });
-        offers.max().map(|(_, index, home)| (index, home))
+            Some((index, assigned.or(Some(index).filter(is_here))?))
+        };
+        let (all, score) = (
+            || (0u16..=u16::MAX).zip(&self.candidates),
+            |it: &(u16, &Candidate)| it.1.score(range),
+        );
+        let (mut passed_over, mut avoided) = (Vec::new(), Vec::new());
+        for _ in 0..CHOICES_BY_ZONE {
+            let left =
+                all().filter(|(index, it)| !passed_over.contains(index) && it.is_outside(&avoided));
+            let Some(choice) = left.max_by_key(score) else { break };
+            if let Some(offer) = offer(choice) {
+                return Some(offer);
+            }
+            passed_over.push(choice.0);
+            avoided.extend(choice.1.zone);
+            let outside = |zones: &[u64]| all().filter(|(_, it)| it.is_outside(zones)).count();
+            while !avoided.is_empty()
+                && outside(&avoided) * LEAST_PART_OUTSIDE < self.candidates.len()
+            {
+                avoided.remove(0);
+            }
+        }
+        all().filter(|&it| offer(it).is_some()).max_by_key(score).and_then(offer)
     }
 }
 
@@ -158,18 +210,20 @@ mod tests {
     }
 
     /// A quarter of a's shards are on b, and a few databases from anywhere on c.
-    fn assignments() -> Vec<Assignment> {
+    fn assignments() -> PlacementRecord {
         let shards = (0..8).map(|number| (Unit::Shard { of: "a".into(), number }, "b"));
         let units = shards.chain(names().take(20).map(|name| (Unit::Database(name), "c")));
-        units.map(|(unit, node)| Assignment { unit, node: node.into(), revision: 1 }).collect()
+        let assignments =
+            units.map(|(unit, node)| Assignment { unit, node: node.into(), revision: 1 });
+        PlacementRecord { assignments: assignments.collect(), ..PlacementRecord::default() }
     }
 
     #[test]
     fn a_node_that_leaves_moves_only_its_own_databases_and_to_their_successors() {
-        let before = Placement::with_assignments(&NODES, &assignments());
+        let before = Placement::of(&NODES, &assignments());
         for (leaver, gone) in NODES.into_iter().enumerate() {
             let others: Vec<_> = NODES.into_iter().filter(|&node| node != gone).collect();
-            let after = Placement::with_assignments(&others, &assignments());
+            let after = Placement::of(&others, &assignments());
             for name in names() {
                 let successor = before.successor(&name, leaver).unwrap();
                 assert_eq!(home(&after, &name), NODES[successor]);
@@ -181,7 +235,7 @@ mod tests {
     #[test]
     fn an_assignment_moves_its_unit_and_nothing_else() {
         let hashed = Placement::new(&NODES);
-        let assigned = Placement::with_assignments(&NODES, &assignments());
+        let assigned = Placement::of(&NODES, &assignments());
         assert!(names().take(20).all(|name| home(&assigned, &name) == "c"));
         let moved: Vec<_> = names().skip(20).filter(|name| assigned.is_assigned(name)).collect();
         assert!((1_100..1_400).contains(&moved.len()), "{}", moved.len());

@@ -96,8 +96,8 @@ impl Homes {
             let live: Vec<usize> = (0..nodes.len()).filter(|&node| !is_away(node)).collect();
             let names: Vec<&String> = live.iter().map(|&node| &nodes[node]).collect();
             let latest = timeline.rebalancings.iter().rfind(|it| began(it) <= from);
-            let assignments = latest.map_or(&[][..], |it| &it.record.assignments);
-            Era { from, live, placement: Placement::with_assignments(&names, assignments) }
+            let placement = latest.map(|it| Placement::of(&names, &it.record));
+            Era { from, live, placement: placement.unwrap_or_else(|| Placement::new(&names)) }
         };
         Self { eras: edges.into_iter().filter(|&from| from != Time::NEVER).map(era).collect() }
     }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::{Damage, PlacementRecord, Stored, keys};
+use roost_format::{Damage, Format, PlacementRecord, Stored, keys};
+use roost_protocol::placement::seating::{Seating, seat};
 
 use super::Cluster;
 use super::envelope::ask;
@@ -21,6 +22,7 @@ use crate::world::{Condition, Runtime};
 
 /// For any message about placement. Nothing depends on an answer, so a slow peer is simply left out.
 pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+const REVIEW_SEATS_EVERY: Duration = Duration::from_secs(5);
 
 /// One that is missing or damaged counts as empty, since it is only a hint. The condition for
 /// replacing it is `None` if a newer node wrote it.
@@ -48,6 +50,31 @@ pub(crate) async fn publish(cluster: &Arc<Cluster>, record: PlacementRecord) -> 
         spread(cluster, record);
     }
     has_won
+}
+
+/// The first node on the ring keeps the [seats](roost_protocol::placement::seating) up to date.
+pub(crate) async fn keep_seats(cluster: Arc<Cluster>) {
+    let (mut seating, mut last_seated) = (Seating::default(), None);
+    loop {
+        cluster.tasks.sleep(REVIEW_SEATS_EVERY).await;
+        if cluster.format() < Format::V4 {
+            continue;
+        }
+        let (view, record) = (cluster.roster.view(), cluster.roster.placement());
+        let present = view.peers.iter().map(|peer| (peer.member.name.clone(), peer.zone.clone()));
+        let first = view.ring.iter().find(|peer| peer.is_reachable());
+        if let Some(nodes) = seating.review(&record.seats, present.collect(), cluster.tasks.now())
+            && first.is_some_and(|peer| cluster.identities.is_own(peer.member.term))
+        {
+            // A fleet that needs no seats comes here each time.
+            last_seated.take_if(|(last, _)| *last != nodes);
+            let (_, seats) = last_seated.get_or_insert_with(|| (nodes.clone(), seat(nodes)));
+            if *seats != record.seats {
+                let (revision, seats) = (record.revision + 1, seats.clone());
+                publish(&cluster, PlacementRecord { revision, seats, ..(*record).clone() }).await;
+            }
+        }
+    }
 }
 
 fn spread(cluster: &Arc<Cluster>, record: PlacementRecord) {

@@ -124,7 +124,7 @@ impl View {
         peers.sort_by_key(|&peer| (&peer.member.name, Reverse(peer.member.started_ms)));
         peers.dedup_by_key(|&mut peer| &peer.member.name);
         let names: Vec<&str> = peers.iter().map(|peer| &*peer.member.name).collect();
-        let placement = Placement::with_assignments(&names, &record.assignments);
+        let placement = Placement::of(&names, &record);
         Self { peers: peers.into_iter().cloned().collect(), ring, record, placement }
     }
 

@@ -378,6 +378,7 @@ impl Server {
         tasks.spawn(Runtime::Background, service.storage.clone().tend_caches());
         tasks.spawn(Runtime::Background, observe::keep_history(self.clone()));
         tasks.spawn(Runtime::Background, observe::keep_ranking(self.clone()));
+        tasks.spawn(Runtime::Background, placement::keep_seats(self.cluster.clone()));
         tasks.spawn(Runtime::Requests, dialling::watch(self.cluster.clone()));
         tasks.spawn(Runtime::Requests, news::send_bulletins(self.cluster.clone()));
         tasks.spawn(Runtime::Log, health::monitor(failover.clone()));

@@ -161,8 +161,11 @@ impl Balancer {
                 assignments.push(Assignment { unit, node, revision });
             }
         }
-        (assignments != outlook.record.assignments)
-            .then_some(PlacementRecord { revision, assignments })
+        (assignments != outlook.record.assignments).then(|| PlacementRecord {
+            revision,
+            assignments,
+            seats: outlook.record.seats.clone(),
+        })
     }
 
     /// Returns the shards that are to go back. That is a move like any other, so that they do not all

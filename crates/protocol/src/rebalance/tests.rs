@@ -44,7 +44,7 @@ impl Fleet {
     }
 
     fn placement(&self) -> Placement {
-        Placement::with_assignments(&self.nodes, &self.record.assignments)
+        Placement::of(&self.nodes, &self.record)
     }
 
     fn homes(&self, names: &[DatabaseName]) -> Vec<String> {

@@ -1,13 +1,14 @@
-//! A zone's loss leaves each of its nodes a first watcher.
+//! A zone's loss leaves each of its nodes a first watcher, and from format 4 on each database its successor.
 
 use std::time::Duration;
 
+use roost_format::Format;
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::Machine;
 
-use crate::stage::{Stage, config, play_seeds, seconds};
+use crate::stage::{Stage, config, name, play_seeds, seconds};
 
 const NODES: usize = 12;
 const DATABASES: usize = 40;
@@ -46,5 +47,28 @@ fn they_are_found_too_while_only_some_nodes_name_a_zone() {
     play_seeds(6, 0, config(), async |stage| {
         let took = lose_a_zone(&stage, |number| (number < 8).then(|| ["a", "b"][number % 2])).await;
         assert!(took < seconds(5), "{took:?}");
+    });
+}
+
+#[test]
+fn a_dead_nodes_databases_go_to_other_zones_and_come_back_with_it() {
+    let config = || Config { format: Format::V4, ..config() };
+    play_seeds(1, 0, config(), move |stage| async move {
+        let zone_of = |Machine(number)| Some(["a", "b", "c"][number % 3].to_owned());
+        let start = |it| drop(stage.start_with(it, Config { zone: zone_of(it), ..config() }));
+        (0..9).map(Machine).for_each(start);
+        stage.until(|| stage.has_settled()).await;
+        stage.sim.sleep(seconds(6)).await;
+        stage.write_all(150, Manner::DOGGED).await;
+        let victim = stage.owner(0);
+        let its = Vec::from_iter((0..150).filter(|&database| stage.owner(database) == victim));
+        assert!(its.len() >= 12, "too few to tell from luck");
+
+        stage.crash(victim);
+        stage.write_all(150, Manner::DOGGED).await;
+        assert!(its.iter().all(|&database| zone_of(stage.owner(database)) != zone_of(victim)));
+        start(victim);
+        stage.until(|| its.iter().all(|&it| stage.audit.owner(&name(it)) == Some(victim))).await;
+        stage.read_back(DATABASES).await;
     });
 }

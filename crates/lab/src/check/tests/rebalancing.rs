@@ -22,7 +22,7 @@ fn assigning(units: &[Unit], seen_s: u64) -> Rebalancing {
     let assign =
         |unit: &Unit| Assignment { unit: unit.clone(), node: nodes()[OTHER].clone(), revision: 1 };
     let assignments = units.iter().map(assign).collect();
-    let record = PlacementRecord { revision: seen_s, assignments };
+    let record = PlacementRecord { revision: seen_s, assignments, seats: Vec::new() };
     Rebalancing { seen: Duration::from_secs(seen_s), record }
 }
 
