@@ -9,9 +9,9 @@ use roost_protocol::vetting::Standing;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Cluster;
 use super::identity::{settled_standing, standing};
 use super::messages::{Message, decode, encode};
+use super::{Cluster, former};
 use crate::world::{BoxFuture, CallError, Network};
 
 #[derive(Serialize, Deserialize)]
@@ -153,6 +153,7 @@ pub(crate) async fn open(cluster: &Arc<Cluster>, bytes: &[u8]) -> Result<Envelop
     };
     let mut sender = standing(cluster, from);
     if !cluster.identities.is_own(to) {
+        former::note_call_for(cluster, to);
         return refuse(Refusal::Misaddressed(cluster.identities.own()));
     }
     if sender == Standing::Pending {

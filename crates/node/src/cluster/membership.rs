@@ -12,15 +12,16 @@ use roost_format::{
     Damage, FleetRecord, Format, Member, PolicyRecord, Stored, TermId, TermRecord, TermState, keys,
 };
 
-use super::Cluster;
 use super::envelope::ask;
 use super::identity::list_members;
 use super::messages::{Message, TermSummary};
+use super::probe::ping;
+use super::{Cluster, former};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::{Store, Written};
-use crate::world::{Condition, Version};
+use crate::world::{CallError, Condition, Version};
 
 /// Changes are announced. The listing is for when an announcement was missed.
 const LIST_EVERY: Duration = Duration::from_secs(5);
@@ -47,52 +48,114 @@ async fn read_in_turn(cluster: &Cluster, last_read: &mut TermId) {
 
 /// Returns the terms that are listed: those that are alive, and those that are not yet swept.
 pub(crate) async fn refresh(cluster: &Arc<Cluster>) -> Vec<TermId> {
+    learn_members(cluster, false).await
+}
+
+/// The same, but afterwards every listed term whose record can be read is in the roster.
+pub(crate) async fn refresh_fully(cluster: &Arc<Cluster>) -> Vec<TermId> {
+    cluster.former.clear();
+    refresh(cluster).await
+}
+
+/// A process's first listing, which may find that it follows a [former fleet](super::former).
+pub(crate) async fn first_refresh(cluster: &Arc<Cluster>) {
+    learn_members(cluster, true).await;
+}
+
+async fn learn_members(cluster: &Arc<Cluster>, is_first: bool) -> Vec<TermId> {
     let listed = list_members(cluster).await;
     // These have been swept.
     let unconfirmed = cluster.roster.unconfirmed_seals().into_iter();
     unconfirmed.filter(|term| !listed.contains(term)).for_each(|term| cluster.roster.forget(term));
     let is_unknown = |term: &TermId| cluster.roster.record(*term).is_none();
-    let unknown = || Vec::from_iter(listed.iter().copied().filter(is_unknown));
-    while unknown().len() > READ_UNAIDED && learn_from_peers(cluster, unknown()).await {}
+    let unknown = |are_former| {
+        let terms = listed.iter().copied().filter(is_unknown);
+        Vec::from_iter(terms.filter(|&term| cluster.former.contains(term) == are_former))
+    };
+    while let terms = unknown(false)
+        && terms.len() > READ_UNAIDED
+    {
+        let mut found = learn_from_peers(cluster, terms.clone(), INFORMANTS).await;
+        if found == Found::Nobody && is_first && terms.len() > former::LEAST_TERMS {
+            found = learn_from_peers(cluster, terms.clone(), former::SAMPLE).await;
+            if found == Found::Nobody {
+                cluster.former.add(terms);
+            }
+        }
+        if found != Found::News {
+            break;
+        }
+    }
     let open = cluster.roster.open_terms();
     let gone = open.iter().map(|peer| peer.member.term).filter(|term| !listed.contains(term));
-    // A term may be announced while it waits for its turn.
-    let read_if_unknown = async |term| {
-        if is_unknown(&term) {
+    // A term may be announced while it waits for its turn, or come to be another node's affair.
+    let read_if_needed = async |term| {
+        if is_unknown(&term) && !former::is_left_to_others(cluster, term) {
             cluster.read_term(term).await;
         }
     };
-    let reads = Vec::from_iter(unknown().into_iter().map(&read_if_unknown));
+    let reads =
+        Vec::from_iter(unknown(false).into_iter().chain(unknown(true)).map(&read_if_needed));
     let new = stream::iter(reads).buffer_unordered(READS_AT_ONCE).count();
-    join(new, join_all(gone.map(|term| cluster.read_term(term)))).await;
+    let gossip = async {
+        let terms = Some(unknown(true)).filter(|terms| !terms.is_empty())?;
+        Some(inquire(cluster, &former::any_successor(cluster)?.member, &terms).await)
+    };
+    join3(new, gossip, join_all(gone.map(|term| cluster.read_term(term)))).await;
     listed
 }
 
-/// Reads a few of the `unknown` terms, and asks their holders about the others. Returns whether they knew any.
+/// What came of asking peers about terms. A later one outweighs an earlier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Found {
+    Nobody,
+    /// A node that is alive, and of a build that does not know the question.
+    EarlierBuild,
+    News,
+}
+
+/// Reads so many of the `unknown` terms, and asks their holders about the others.
 ///
 /// If every joiner read every record, a fleet that starts would cost the square of its size.
-async fn learn_from_peers(cluster: &Arc<Cluster>, mut unknown: Vec<TermId>) -> bool {
+async fn learn_from_peers(cluster: &Arc<Cluster>, mut unknown: Vec<TermId>, asked: usize) -> Found {
     unknown.sort_by_cached_key(|_| cluster.tasks.random());
-    let (informants, others) = unknown.split_at(INFORMANTS);
-    let question = Message::Summarize(others.to_vec());
-    let inquire = async |&term: &TermId| {
-        let peer = cluster.peer(term).await?;
-        let answer = async {
-            cluster.identities.until_adopted().await;
-            ask::<Vec<TermSummary>>(cluster, &peer.member, None, &question).await.ok()
-        };
-        let known = cluster.tasks.within(INFORMANT_LIMIT, answer).await??;
-        Some(known).filter(|known| !known.is_empty())
+    let (informants, others) = unknown.split_at(asked);
+    let ask_holder = async |&term: &TermId| {
+        cluster.read_term(term).await;
+        let Some(peer) = cluster.roster.peer(term) else { return Found::Nobody };
+        inquire(cluster, &peer.member, others).await
     };
-    let answers: FuturesUnordered<_> = informants.iter().map(&inquire).collect();
-    let Some(known) = answers.filter_map(std::future::ready).next().await else { return false };
-    let mut asked_for = known.into_iter().filter(|it| others.contains(&it.member.term)).peekable();
-    let knew_any = asked_for.peek().is_some();
-    for TermSummary { member, ring, zone, is_sealed } in asked_for {
-        let state = if is_sealed { TermState::Sealed } else { TermState::Open };
-        cluster.roster.hear(TermRecord { state, zone, ..TermRecord::open(member, ring) });
+    let mut answers: FuturesUnordered<_> = informants.iter().map(&ask_holder).collect();
+    let mut found = Found::Nobody;
+    while found != Found::News
+        && let Some(answer) = answers.next().await
+    {
+        found = found.max(answer);
     }
-    knew_any
+    found
+}
+
+async fn inquire(cluster: &Arc<Cluster>, informant: &Member, terms: &[TermId]) -> Found {
+    let inquiry = async {
+        cluster.identities.until_adopted().await;
+        let question = Message::Summarize(terms.to_vec());
+        let known = match ask::<Vec<TermSummary>>(cluster, informant, None, &question).await {
+            Err(CallError::NotSent) if ping(cluster, informant, None).await.is_ok() => {
+                return Found::EarlierBuild;
+            }
+            answer => answer.unwrap_or_default(),
+        };
+        let mut found = Found::Nobody;
+        for TermSummary { member, ring, zone, is_sealed } in known {
+            if terms.contains(&member.term) {
+                let state = if is_sealed { TermState::Sealed } else { TermState::Open };
+                cluster.roster.hear(TermRecord { state, zone, ..TermRecord::open(member, ring) });
+                found = Found::News;
+            }
+        }
+        found
+    };
+    cluster.tasks.within(INFORMANT_LIMIT, inquiry).await.unwrap_or(Found::Nobody)
 }
 
 /// Those of `terms` that this node knows to be open, or knows or has heard to be sealed.

@@ -4,6 +4,7 @@ pub(crate) mod admin;
 mod carrier;
 pub(crate) mod dialling;
 pub(crate) mod envelope;
+mod former;
 pub(crate) mod identity;
 pub(crate) mod joining;
 pub(crate) mod membership;
@@ -25,6 +26,7 @@ use roost_format::{Damage, Format, TermId, TermRecord, keys};
 use roost_protocol::suspicion::Demand;
 
 use self::dialling::Outbound;
+use self::former::FormerTerms;
 use self::identity::Identities;
 use self::news::Outbox;
 use self::roster::{Peer, Roster};
@@ -52,6 +54,7 @@ pub(crate) struct Cluster {
     format: Mutex<Format>,
     known_sealed: KnownSealed,
     outbox: Outbox,
+    former: FormerTerms,
 }
 
 impl Cluster {
@@ -69,6 +72,7 @@ impl Cluster {
             format: Mutex::new(Format::V2),
             known_sealed: KnownSealed::default(),
             outbox: Outbox::default(),
+            former: FormerTerms::default(),
         });
         cluster.store.set_witness(witness::peers_of(&cluster));
         cluster.store.set_carrier(carrier::peers_of(&cluster));

@@ -208,6 +208,9 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         suspicion.lock().handle_look(found.sighting, asked, answered);
     }
     // Whoever answers at its address now, or was asked to take over, is the first in line.
+    if first == Probe::Gone && peer.member.address == failover.config.address {
+        return Some((Reason::Gone, Leads::default()));
+    }
     let line_opens = if first.is_over() { began + RANK_STEP } else { began };
 
     let keep_probing = async {

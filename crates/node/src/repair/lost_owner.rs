@@ -28,7 +28,7 @@ pub(super) async fn ask_every_term(
 ) -> Result<Vec<TermId>, Failure> {
     let (backend, why) = (&*writer.backend, Purpose::Client(account));
     let Backend { cluster, config, .. } = backend;
-    let mut members = membership::refresh(cluster).await;
+    let mut members = membership::refresh_fully(cluster).await;
     members.extend(unlisted::find(cluster, why, &members).await);
     let unconfirmed = cluster.roster.unconfirmed_seals();
     join_all(unconfirmed.into_iter().map(|term| cluster.read_term(term))).await;

@@ -78,7 +78,7 @@ impl Node {
         // A fleet that restarts serves nothing until its last terms are found and sealed.
         let (lister, (listed, first_listing)) = (cluster.clone(), oneshot::channel());
         tasks.spawn(Runtime::Log, async move {
-            membership::refresh(&lister).await;
+            membership::first_refresh(&lister).await;
             let _ = listed.send(());
         });
         let (fleet, policy, (homes, _)) = join3(

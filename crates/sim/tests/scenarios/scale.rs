@@ -89,6 +89,11 @@ fn config_for(nodes: usize) -> Config {
     Config { bucket_writes_per_s, bucket_reads_per_s, sleep_after: seconds(600), ..config() }
 }
 
+fn reads_of_terms(requests: &[BucketRequest]) -> usize {
+    let of_terms = |it: &&BucketRequest| layout::selects(layout::TERMS, &it.key);
+    requests.iter().filter(of_terms).filter(|it| it.verb == Verb::Get).count()
+}
+
 /// Reads of terms' records in a fleet of 60, for each node, during the last of these events.
 fn assert_reads_of_terms(events: &'static [Event], most_for_each_node: usize) {
     const NODES: usize = 60;
@@ -99,8 +104,7 @@ fn assert_reads_of_terms(events: &'static [Event], most_for_each_node: usize) {
         }
         let deaths = events.iter().filter(|it| matches!(it, Event::AThirdLosesPower)).count();
         assert_eq!(stage.times(Moment::SealBegun), (deaths * NODES / 3) as u64);
-        let of_terms = |it: &&BucketRequest| layout::selects(layout::TERMS, &it.key);
-        let reads = requests.iter().filter(of_terms).filter(|it| it.verb == Verb::Get).count();
+        let reads = reads_of_terms(&requests);
         assert!(reads <= NODES * most_for_each_node, "{reads} reads of terms");
     });
 }
@@ -115,6 +119,37 @@ fn no_node_reads_the_record_of_every_term_that_joins() {
 #[test]
 fn no_node_reads_the_record_of_every_term_that_dies() {
     assert_reads_of_terms(&[Event::AllStart, Event::AThirdLosesPower], 5);
+}
+
+/// The dead are too many to be read by all: that would be 120 reads for each node, and their seals as many again.
+#[test]
+fn no_node_reads_the_record_of_every_term_when_all_restart() {
+    const NODES: usize = 120;
+    play_seeds(1, 0, config_for(NODES), async |stage| {
+        Event::AllStart.happen(&stage, NODES).await;
+        let Bill { took, requests, .. } = Event::AllRestart.bill(&stage, NODES).await;
+        let reads = reads_of_terms(&requests);
+        assert!(reads < NODES * NODES && took < seconds(6), "{reads} reads, {took:?}");
+        assert_eq!(stage.times(Moment::SealBegun), NODES as u64);
+    });
+}
+
+/// Every node is told within a second, though the sender's first heralds are silent.
+#[test]
+fn news_passes_heralds_that_have_just_lost_power() {
+    const NODES: usize = 48;
+    play_seeds(1, NODES, config_for(NODES), async |stage| {
+        let dark = Vec::from_iter((1..NODES).step_by(3).map(Machine));
+        let _frozen = Vec::from_iter(dark.iter().map(|&it| stage.host(it).unwrap().freeze(None)));
+        let leaver = stage.node(Machine(0)).unwrap().fleet().node;
+        let has_heard = |machine: &Machine| {
+            dark.contains(machine)
+                || stage.node(*machine).unwrap().fleet().nodes.iter().all(|it| it.name != leaver)
+        };
+        let have_all_heard = || stage.all_but(Machine(0)).iter().all(has_heard);
+        let heard = stage.sim.eventually(Duration::from_millis(1300), have_all_heard);
+        assert!(join(stage.drain(Machine(0)), heard).await.1);
+    });
 }
 
 /// The smaller side is sealed, and its juries must then keep most of it out.
