@@ -16,7 +16,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::{select_ok, try_join_all};
+use futures::future::select_ok;
 use parking_lot::Mutex;
 use roost_bucket::{BucketConfig, Control};
 use roost_format::DatabaseName;
@@ -293,17 +293,22 @@ impl Fleet {
         node.begin_life(Process::spawn(command, &node.log, &self.janitor)?, proxy)
     }
 
+    /// One node is asked at a time. Each answer lists the whole fleet, and hundreds of them ten times a second
+    /// would take the CPU that the nodes need to start.
     async fn settle(&self, nodes: &[Node]) -> Result<()> {
-        try_join_all(nodes.iter().map(|node| async move {
+        let deadline = Instant::now() + START_LIMIT;
+        for node in nodes {
             let is_settled = async || {
-                node.ensure_no_crash()?;
-                Ok(self.is_ready_and_knows(node, nodes).await.unwrap_or(false))
+                let is_settled = self.is_ready_and_knows(node, nodes).await.unwrap_or(false);
+                if !is_settled {
+                    nodes.iter().try_for_each(Node::ensure_no_crash)?;
+                }
+                Ok(is_settled)
             };
             let waiting = || format!("waiting for {} to be ready and know its peers", node.name);
-            until(START_LIMIT, is_settled).await.with_context(waiting)
-        }))
-        .await
-        .map(drop)
+            until(deadline - Instant::now(), is_settled).await.with_context(waiting)?;
+        }
+        Ok(())
     }
 
     async fn is_ready_and_knows(&self, node: &Node, peers: &[Node]) -> Result<bool> {
