@@ -62,6 +62,9 @@ pub const THREADS_STUCK: Duration = Duration::from_secs(8);
 pub const ROUND: Duration = Duration::from_millis(250);
 /// The same when the sum is at either of its ends, which it may be for hours.
 const SETTLED_ROUND: Duration = Duration::from_secs(1);
+/// While its peers share its trouble, a node waits this long for each of them, up to the second figure. So a slow
+/// bucket gets no more trials from 300 nodes than from 80.
+const SHARED_ROUND: (Duration, Duration) = (Duration::from_millis(12), Duration::from_secs(4));
 const LIMIT: u32 = 10;
 /// A pause counts as the rounds that it has cost, but one alone never reaches the limit.
 const PAUSE_WEIGHT: u32 = 6;
@@ -162,6 +165,11 @@ impl Health {
     /// Whether what ails this node has just been shown to ail a peer too, so that a seal would not help.
     pub fn is_excused(&self, now: Instant) -> bool {
         self.is_clear() && self.both_failed_at.is_some_and(|at| now - at < ROUND_COUNTS_FOR)
+    }
+
+    pub fn gap_in_a_fleet_of(&self, nodes: usize, now: Instant) -> Duration {
+        let (for_each, most) = SHARED_ROUND;
+        if self.is_excused(now) { most.min(for_each * nodes as u32) } else { Duration::ZERO }
     }
 
     /// The time from a round to the next, given its trial's size and the time that those bytes take.

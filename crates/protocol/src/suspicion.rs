@@ -17,7 +17,7 @@ use crate::progress::Reading;
 pub const WATCHERS: usize = 3;
 /// How far along the ring a watcher of another zone is sought. Were there no limit, a node that is alone in
 /// its zone would watch the whole fleet. With three equal zones, one node in 6,500 has none so near.
-const ZONE_REACH: usize = 8;
+pub const ZONE_REACH: usize = 8;
 /// The second in rank steps in this long after the first.
 pub const RANK_STEP: Duration = Duration::from_secs(2);
 
@@ -163,6 +163,10 @@ impl Suspicion {
     /// Whether its silence may decide. One move of its log may be a last write that was still in flight.
     pub fn may_be_silent(&self) -> bool {
         self.probe.is_answer() || self.moves_seen < 2
+    }
+
+    pub fn has_log_moved(&self) -> bool {
+        self.moves_seen > 0
     }
 
     pub fn is_unreachable(&self) -> bool {

@@ -20,8 +20,7 @@ pub(crate) fn peers_of(cluster: &Arc<Cluster>) -> Carrier {
 }
 
 async fn ask_a_peer(cluster: &Arc<Cluster>, parcel: Parcel) -> Option<Version> {
-    let mut peers = cluster.roster.open_terms();
-    peers.retain(|peer| peer.member.address != cluster.config.address && peer.is_reachable());
+    let peers = cluster.neighbours();
     let peer = peers.iter().min_by_key(|_| cluster.tasks.random())?;
     let (route, message) = (peer.route(), Message::Carry(Box::new(parcel)));
     let answer = ask(cluster, &peer.member, route.relay.as_deref(), &message);

@@ -29,7 +29,7 @@ use self::dialling::Outbound;
 use self::former::FormerTerms;
 use self::identity::Identities;
 use self::news::Outbox;
-use self::roster::{Peer, Roster};
+use self::roster::{NEIGHBOURS, Peer, Roster};
 use self::unlisted::KnownSealed;
 use crate::config::Config;
 use crate::request::Damaged;
@@ -117,6 +117,13 @@ impl Cluster {
             self.follow_seal(term);
         }
         peer
+    }
+
+    /// The nearest other nodes that are not known to be unreachable.
+    pub fn neighbours(&self) -> Vec<Arc<Peer>> {
+        let (view, us) = (self.roster.view(), self.identities.own().unwrap_or(TermId(0)));
+        let others = view.following(us).filter(|peer| peer.member.address != self.config.address);
+        others.filter(|peer| peer.is_reachable()).take(NEIGHBOURS).cloned().collect()
     }
 
     /// From now on each step of the term's seal is read from the bucket as soon as it is heard of.

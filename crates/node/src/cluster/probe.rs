@@ -95,15 +95,7 @@ pub(crate) async fn probe(cluster: &Arc<Cluster>, peer: &Peer) -> Probe {
 /// The same, with no less than so much padding.
 pub(crate) async fn padded_probe(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Probe {
     let pong = find_way(cluster, peer, padding.max(padding_for(cluster, peer))).await;
-    let probe = match &pong {
-        Ok(pong) if pong.gave_up == Some(peer.member.term) => Probe::GivenUp,
-        Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,
-        Ok(pong) if pong.has_read_lease || pong.excused => Probe::Healthy,
-        Ok(pong) => Probe::Unleased(pong.landed_to),
-        Err(CallError::Replaced) => Probe::Gone,
-        Err(CallError::Refused) => Probe::Refused,
-        Err(_) => Probe::Unreachable,
-    };
+    let probe = read_pong(peer, &pong);
     if let Some(pong) = pong.ok().filter(|pong| pong.term == Some(peer.member.term)) {
         *peer.landed_to.lock() = Some(pong.landed_to);
         placement::compare(cluster, peer, pong.placement_revision);
@@ -111,6 +103,26 @@ pub(crate) async fn padded_probe(cluster: &Arc<Cluster>, peer: &Peer, padding: u
     let is_unreachable = !probe.is_answer();
     peer.unreachable.store(is_unreachable, Ordering::Relaxed);
     probe
+}
+
+/// A probe that looks for no new route, and leaves no mark on the peer.
+pub(crate) async fn sound_out(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Probe {
+    let relay = peer.route().relay;
+    let pong = padded_ping(cluster, &peer.member, relay.as_deref(), padding);
+    let pong = cluster.tasks.within(HEAD_START + LIMIT, pong).await;
+    pong.map_or(Probe::Unreachable, |pong| read_pong(peer, &pong))
+}
+
+fn read_pong(peer: &Peer, pong: &Result<Pong, CallError>) -> Probe {
+    match pong {
+        Ok(pong) if pong.gave_up == Some(peer.member.term) => Probe::GivenUp,
+        Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,
+        Ok(pong) if pong.has_read_lease || pong.excused => Probe::Healthy,
+        Ok(pong) => Probe::Unleased(pong.landed_to),
+        Err(CallError::Replaced) => Probe::Gone,
+        Err(CallError::Refused) => Probe::Refused,
+        Err(_) => Probe::Unreachable,
+    }
 }
 
 async fn find_way(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Result<Pong, CallError> {
@@ -170,12 +182,8 @@ async fn relay_works(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> boo
 }
 
 fn choose_relays(cluster: &Cluster, target: &Peer) -> Vec<Arc<Member>> {
-    let mut others = cluster.roster.open_terms();
-    others.retain(|other| {
-        let address = &other.member.address;
-        let is_third = *address != target.member.address && *address != cluster.config.address;
-        is_third && other.is_reachable() && other.route().relay.is_none()
-    });
+    let mut others = cluster.neighbours();
+    others.retain(|it| it.member.address != target.member.address && it.route().relay.is_none());
     let start = cluster.tasks.random() as usize % others.len().max(1);
     others.rotate_left(start);
     others.iter().take(RELAYS_ASKED).map(|other| Arc::new(other.member.clone())).collect()

@@ -30,6 +30,10 @@ const SEALED_KEPT: usize = 1024;
 /// While no more terms than this are being sealed, each is followed closely.
 const FOLLOWED: usize = 4;
 
+/// Where any peer would do, a node turns to these many that follow it on the ring. Choosing among hundreds would open
+/// a new connection each time, just when the fleet is in trouble.
+pub(crate) const NEIGHBOURS: usize = 24;
+
 /// An open term.
 pub(crate) struct Peer {
     pub member: Member,
@@ -129,10 +133,15 @@ impl View {
     }
 
     /// Once round the ring, from after `term` to before it.
-    pub fn following(&self, term: TermId) -> impl Iterator<Item = &Arc<Peer>> + Clone {
+    pub fn following(&self, term: TermId) -> impl DoubleEndedIterator<Item = &Arc<Peer>> + Clone {
         let (before, after) =
             self.ring.split_at(self.ring.partition_point(|peer| peer.member.term < term));
         after.iter().chain(before).filter(move |peer| peer.member.term != term)
+    }
+
+    /// Whether some nodes are not each other's neighbours.
+    pub fn is_large(&self) -> bool {
+        self.ring.len() > NEIGHBOURS + 1
     }
 
     pub fn home(&self, name: &DatabaseName) -> Option<&Arc<Peer>> {

@@ -25,8 +25,7 @@ pub(crate) fn peers_of(cluster: &Arc<Cluster>) -> Witness {
 }
 
 async fn ask_peers(cluster: &Arc<Cluster>, excerpt: Excerpt) -> Option<Fingerprint> {
-    let mut peers = cluster.roster.open_terms();
-    peers.retain(|peer| peer.member.address != cluster.config.address && peer.is_reachable());
+    let mut peers = cluster.neighbours();
     peers.sort_by_cached_key(|_| cluster.tasks.random());
     peers.truncate(PEERS_ASKED);
     let message = Message::Reread(excerpt);

@@ -14,11 +14,10 @@ use roost_format::TermId;
 use roost_protocol::suspicion::{Probe, is_beyond_doubt};
 
 use crate::cluster::Cluster;
-use crate::cluster::probe::{HEAD_START, padded_probe};
+use crate::cluster::probe::{HEAD_START, padded_probe, sound_out};
+use crate::cluster::roster::{NEIGHBOURS, Peer};
 use crate::world::{BoxFuture, Instant};
 
-/// The first wave. Each further one is as large as all before it.
-pub(super) const SAMPLE: usize = 24;
 /// An inquiry joins a count that is under way, unless that began longer ago than this.
 const JOINED_WITHIN: Duration = HEAD_START;
 
@@ -63,21 +62,29 @@ impl Counts {
             return under_way;
         }
         // Each wave waits for those who are silent, so a split that goes on is counted in fewer.
-        let first_wave = SAMPLE.max(2 * state.last_missed);
+        let first_wave = NEIGHBOURS.max(2 * state.last_missed);
         let counting = count(cluster.clone(), us, padding, first_wave).boxed().shared();
         state.latest = counting.downgrade().map(|weak| (now, padding, weak));
         counting
     }
 }
 
-/// The ring's order is random, so those who follow this node are a fair sample.
+/// The ring's order is random, so those who follow this node are a fair sample. Each wave doubles it.
 async fn count(cluster: Arc<Cluster>, us: TermId, padding: usize, first_wave: usize) -> Arc<Sides> {
     let peers = Vec::from_iter(cluster.roster.view().following(us).cloned());
     let (mut sides, mut left) = (Sides { ours: vec![us], theirs: Vec::new() }, &peers[..]);
+    let ask = async |peer: &Arc<Peer>| {
+        // Among few, one broken link could tip the count, so a way round it is sought.
+        if peers.len() > NEIGHBOURS {
+            sound_out(&cluster, peer, padding).await
+        } else {
+            padded_probe(&cluster, peer, padding).await
+        }
+    };
     while !is_beyond_doubt(sides.ours.len(), sides.theirs.len(), left.len()) {
         let wave;
         (wave, left) = left.split_at(first_wave.max(peers.len() - left.len()).min(left.len()));
-        let probes = join_all(wave.iter().map(|peer| padded_probe(&cluster, peer, padding))).await;
+        let probes = join_all(wave.iter().map(&ask)).await;
         for (peer, found) in wave.iter().zip(probes) {
             match found {
                 Probe::Gone | Probe::GivenUp => {}

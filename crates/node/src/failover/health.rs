@@ -133,7 +133,11 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
         };
         let bytes = trial.upload_bytes();
         let transfer_time = failover.store.transfer_time(bytes);
-        let gap = failover.health.state.lock().health.gap(bytes, transfer_time);
+        let nodes = failover.cluster.roster.view().ring.len();
+        let gap = {
+            let health = &failover.health.state.lock().health;
+            health.gap(bytes, transfer_time).max(health.gap_in_a_fleet_of(nodes, now))
+        };
         // Sent faster than the link carries them, trials would fail each other, and convict a sound node.
         if since_last_round >= gap.max(failover.store.measured_time(bytes)) {
             last_round = now;
@@ -293,11 +297,8 @@ async fn ask_peers(
 fn choose_peers(failover: &Failover, count: usize) -> Vec<Arc<Peer>> {
     let better = failover.health.state.lock().better_peers.pop();
     let mut chosen = Vec::from_iter(better.filter(|peer| !peer.over.is_cancelled()));
-    let mut others = failover.cluster.roster.open_terms();
-    others.retain(|peer| {
-        let is_chosen = chosen.iter().any(|chosen| Arc::ptr_eq(chosen, peer));
-        peer.member.address != failover.config.address && peer.is_reachable() && !is_chosen
-    });
+    let mut others = failover.cluster.neighbours();
+    others.retain(|peer| !chosen.iter().any(|chosen| Arc::ptr_eq(chosen, peer)));
     let wanted = count - chosen.len();
     chosen.extend(std::iter::from_fn(|| take_any(failover, &mut others)).take(wanted));
     chosen

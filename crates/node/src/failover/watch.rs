@@ -13,11 +13,11 @@ use roost_format::TermId;
 use roost_protocol::progress::Reading;
 use roost_protocol::suspicion;
 use roost_protocol::suspicion::{
-    LongestPause, Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS,
+    LongestPause, Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS, ZONE_REACH,
 };
 
 use super::Failover;
-use super::count::{Counts, SAMPLE, Sides};
+use super::count::{Counts, Sides};
 use super::rehearsal::rehearse;
 use super::seal::{Leads, seal};
 use crate::cluster::envelope::ask;
@@ -34,13 +34,10 @@ use crate::world::{Instant, Runtime};
 const ROUND: Duration = Duration::from_millis(250);
 /// A term in doubt is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(400);
-/// With more terms in doubt than this, those that a node does not watch are pinged less often.
-const PINGS_PER_ROUND: usize = 8;
+/// In a large fleet, further suspects that a node does not watch wait until one of so many inquiries has ended.
+const INQUIRIES_AT_ONCE: usize = 6;
 /// Enough for a queue that is as long as a request may wait.
 const PINGS_AWAITED: usize = 50;
-/// A count may probe every node, so a watcher first waits this long for each. In a large fleet, silence has
-/// convicted a dead peer before that, and a peer that was only slow has answered.
-const WAIT_PER_NODE_COUNTED: Duration = Duration::from_millis(6);
 /// A longer pause, after a probe has given up, would cost a term whatever was allowed for.
 const LONGEST_PAUSE_TIMED: Duration = Duration::from_secs(3);
 const TELL_EVERY: Duration = Duration::from_secs(2);
@@ -65,6 +62,22 @@ struct Watcher {
     longest_pause: Arc<Mutex<LongestPause>>,
 }
 
+impl Watcher {
+    fn is_in_a_large_fleet(&self) -> bool {
+        self.failover.cluster.roster.view().is_large()
+    }
+
+    /// A watcher that has no read lease itself could serve nothing that it took, and its trouble may be everyone's. Hundreds that all
+    /// inquired then would keep the bucket and each other overloaded. So it holds back, as in Lifeguard.
+    fn holds_back(&self) -> bool {
+        self.is_in_a_large_fleet() && !self.wal.log.has_read_lease()
+    }
+
+    fn paced(&self, gap: Duration) -> Duration {
+        if self.holds_back() { gap * 4 } else { gap }
+    }
+}
+
 /// Keeps one inquiry going for each term that is watched, suspected, or half sealed.
 pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
     let watcher = Watcher {
@@ -86,12 +99,21 @@ pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
             next_round = watcher.tasks.now() + ROUND;
         }
         failover.store.share_among(view.ring.len(), roster.sealing_terms().len());
-        for peer in view.following(watcher.id) {
-            let is_due =
-                || is_among_first(&watcher, WATCHERS, peer) || peer.route().relay.is_some();
-            if (peer.suspected.load(Ordering::Relaxed) || is_round && is_due())
-                && busy.insert(peer.member.term)
-            {
+        let watched = if is_round { watched(&watcher, &view) } else { Vec::new() };
+        let suspects = view.following(watcher.id).filter(|peer| {
+            peer.suspected.load(Ordering::Relaxed) || is_round && peer.route().relay.is_some()
+        });
+        let mut room = if view.is_large() {
+            INQUIRIES_AT_ONCE.saturating_sub(busy.iter().filter_map(|&it| roster.peer(it)).count())
+        } else {
+            usize::MAX
+        };
+        let always = if watcher.holds_back() { watched.len().min(WATCHERS) } else { watched.len() };
+        for (index, peer) in watched.into_iter().chain(suspects).enumerate() {
+            // A relay is checked with one ping, and must not keep the same few ahead of all other suspects.
+            let is_routine = index < always || peer.route().relay.is_some() && peer.is_reachable();
+            if (is_routine || room > 0) && busy.insert(peer.member.term) {
+                room -= usize::from(!is_routine);
                 let subject = peer.member.term;
                 inquiries.push(look_into(&watcher, peer.clone()).map(move |()| subject).boxed());
             }
@@ -128,6 +150,17 @@ pub(crate) async fn follow_suspects(failover: Arc<Failover>) {
         let reads = join_all(suspects.iter().map(|peer| cluster.read_term(peer.member.term)));
         join(reads, tasks.sleep(ROUND * suspects.len().max(1) as u32)).await;
     }
+}
+
+/// The terms among whose watchers this node is. Only the nearest few before it on the ring can be.
+fn watched<'a>(watcher: &Watcher, view: &'a View) -> Vec<&'a Arc<Peer>> {
+    let mut able_between = 0;
+    let near = view.following(watcher.id).rev().take_while(|peer| {
+        let is_near = able_between < ZONE_REACH;
+        able_between += usize::from(peer.is_reachable());
+        is_near
+    });
+    near.filter(|peer| is_among_first(watcher, WATCHERS, peer)).collect()
 }
 
 /// Those who would seal `subject`, in order.
@@ -192,8 +225,8 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     if first == Probe::Unreachable && is_among_first(watcher, WATCHERS, peer) {
         time_its_pause(watcher, peer, first_asked);
     }
-    let pause = watcher.longest_pause.lock().get(began);
-    let suspicion = Mutex::new(Suspicion::new(first, progress()).allowing_for(pause));
+    let (start, pause) = (progress(), watcher.longest_pause.lock().get(began));
+    let suspicion = Mutex::new(Suspicion::new(first, start).allowing_for(pause));
     let tiebreak = Tiebreak::new(watcher.id, subject, began);
     let is_padded = padding_for(&failover.cluster, peer) > 0;
     let tiebreak = Mutex::new(if is_padded { tiebreak.found_late() } else { tiebreak });
@@ -215,7 +248,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
 
     let keep_probing = async {
         loop {
-            watcher.tasks.sleep(ping_gap(watcher, peer)).await;
+            watcher.tasks.sleep(watcher.paced(PING_EVERY)).await;
             let asked = progress();
             let found = probe(&failover.cluster, peer).await;
             if is_cleared(found) {
@@ -225,14 +258,15 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         }
     };
     let keep_counting = async {
-        watcher.tasks.sleep(wait_before_a_count(watcher)).await;
         loop {
-            if is_our_turn(watcher, peer, began) && suspicion.lock().is_unreachable() {
+            // Silence will convict a dead peer, and a slow one will answer. Among many, that is waited for.
+            let is_due = !watcher.is_in_a_large_fleet() || suspicion.lock().has_log_moved();
+            if is_due && is_our_turn(watcher, peer, began) && suspicion.lock().is_unreachable() {
                 let count = is_outnumbered(watcher, peer, &tiebreak);
                 let (outnumbered, ()) = join(count, ask_who_hears(watcher, peer, &suspicion)).await;
                 suspicion.lock().handle_count(outnumbered);
             }
-            watcher.tasks.sleep(PING_EVERY.max(wait_before_a_count(watcher) / 2)).await;
+            watcher.tasks.sleep(count_gap(watcher)).await;
         }
     };
     let keep_telling = async {
@@ -257,13 +291,13 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         loop {
             if is_our_turn(watcher, peer, line_opens) {
                 // The heartbeats of an idle log alone would make a coarse clock, which luck could decide.
-                if suspicion.lock().may_be_silent() {
+                if suspicion.lock().may_be_silent() && !watcher.holds_back() {
                     watcher.wal.log.want_segment();
                 }
                 let verdict = suspicion.lock().verdict(progress(), failover.config.lease);
                 match verdict {
                     Some(Reason::Refusing) if !refuses_alone(watcher, peer, &tiebreak).await => {
-                        watcher.tasks.sleep(wait_before_a_count(watcher).max(PING_EVERY / 2)).await;
+                        watcher.tasks.sleep(count_gap(watcher) / 2).await;
                     }
                     // With any other verdict the log has moved on since the last look.
                     Some(reason @ (Reason::Silent | Reason::Unleased)) => {
@@ -272,7 +306,9 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
                     Some(reason) => return Some((reason, Leads::default())),
                     None => {}
                 }
-                if suspicion.lock().is_look_due(progress(), failover.config.lease) {
+                let may_look =
+                    !watcher.holds_back() || progress().progress_since(start) >= PING_EVERY;
+                if may_look && suspicion.lock().is_look_due(progress(), failover.config.lease) {
                     leads = listen_to_log(watcher, peer, &suspicion).await;
                     if verdict != suspicion.lock().verdict(progress(), failover.config.lease) {
                         continue;
@@ -323,7 +359,7 @@ async fn keep_listening(watcher: &Watcher, peer: &Peer, suspicion: &Mutex<Suspic
         let answers = join(bare.by_ref().count(), padded.by_ref().count());
         watcher
             .tasks
-            .within(ping_gap(watcher, peer), answers.then(|_| std::future::pending::<()>()))
+            .within(watcher.paced(PING_EVERY), answers.then(|_| std::future::pending::<()>()))
             .await;
     }
 }
@@ -341,9 +377,8 @@ async fn ask_who_hears(watcher: &Watcher, subject: &Peer, suspicion: &Mutex<Susp
         silence.inspect(|&silence| suspicion.lock().handle_sign_of_life(asked, silence));
     };
     note(cluster.roster.silence_of(term, asked));
-    let mut others = Vec::from_iter(cluster.roster.view().following(watcher.id).cloned());
-    others.retain(|peer| peer.is_reachable() && peer.member.term != term);
-    others.truncate(SAMPLE);
+    let mut others = cluster.neighbours();
+    others.retain(|peer| peer.member.term != term);
     let hear = async |peer: &Arc<Peer>| {
         note(ask(cluster, &peer.member, None, &message).await.unwrap_or(None));
     };
@@ -380,6 +415,7 @@ async fn probe_and_glimpse(
         let is_calm =
             failover.service.scheduler.load() < CpuLoad::Lagging && !failover.store.is_throttled();
         if is_calm
+            && !watcher.holds_back()
             && peer.route().relay.is_none()
             && is_among_first(watcher, 1, peer)
             && let Some(record) = failover.cluster.roster.record(subject)
@@ -416,10 +452,8 @@ async fn refuses_alone(watcher: &Watcher, peer: &Peer, tiebreak: &Mutex<Tiebreak
         && matches!(probe(&watcher.failover.cluster, peer).await, Probe::Refused | Probe::Gone)
 }
 
-fn wait_before_a_count(watcher: &Watcher) -> Duration {
-    let nodes = watcher.failover.cluster.roster.view().ring.len() as u32;
-    // Three counts must leave time for a failover.
-    RANK_STEP.min(WAIT_PER_NODE_COUNTED * nodes)
+fn count_gap(watcher: &Watcher) -> Duration {
+    if watcher.is_in_a_large_fleet() { watcher.paced(PING_EVERY * 2) } else { PING_EVERY }
 }
 
 /// Whether this node is on the larger side and `subject` on the other.
@@ -433,7 +467,7 @@ async fn is_outnumbered(watcher: &Watcher, subject: &Peer, tiebreak: &Mutex<Tieb
     let padding = padding_for(cluster, subject);
     // A sample may leave it out.
     let ask_subject = async {
-        if cluster.roster.view().ring.len() > SAMPLE + 1 {
+        if watcher.is_in_a_large_fleet() {
             padded_probe(cluster, subject, padding).await;
         }
     };
@@ -455,16 +489,19 @@ async fn see_seal_through(watcher: &Watcher, subject: TermId) {
     let (mut last_step, mut last_news) = (step(), began);
     while last_step.is_some() {
         let heard = roster.sealer_last_at_work(subject).map_or(began, |at| at.max(began));
-        if is_our_turn_to_rescue(watcher, subject, heard) {
+        if watcher.tasks.now() >= heard + SEAL_TIME
+            && is_our_turn_to_rescue(watcher, subject, heard)
+        {
             seal(failover, subject, Reason::Unfinished, Leads::default()).await;
             watcher.tasks.sleep_about(READ_EVERY).await;
         }
         watcher.tasks.sleep_about(READ_EVERY / 5).await;
-        let gap =
-            if roster.is_awaited(subject) { READ_EVERY } else { read_gap(watcher).max(SEAL_TIME) };
+        let quiet = watcher.tasks.now() - last_news;
         if step() != last_step {
             (last_step, last_news) = (step(), watcher.tasks.now());
-        } else if watcher.tasks.now() - last_news >= gap {
+        } else if quiet >= READ_EVERY && roster.is_awaited(subject)
+            || quiet >= SEAL_TIME && quiet >= read_gap(watcher)
+        {
             last_news = watcher.tasks.now();
             failover.cluster.read_term(subject).await;
         }
@@ -472,19 +509,8 @@ async fn see_seal_through(watcher: &Watcher, subject: TermId) {
 }
 
 fn read_gap(watcher: &Watcher) -> Duration {
-    READ_EVERY * terms_in_doubt(watcher).div_ceil(READS_PER_ROUND).max(1) as u32
-}
-
-/// A node that is no watcher of a peer's only wants a way to it, and tries less often when it misses many.
-fn ping_gap(watcher: &Watcher, peer: &Peer) -> Duration {
-    if is_among_first(watcher, WATCHERS, peer) {
-        return PING_EVERY;
-    }
-    PING_EVERY * terms_in_doubt(watcher).div_ceil(PINGS_PER_ROUND).max(1) as u32
-}
-
-fn terms_in_doubt(watcher: &Watcher) -> usize {
     let roster = &watcher.failover.cluster.roster;
     let unreachable = roster.view().ring.iter().filter(|peer| !peer.is_reachable()).count();
-    unreachable + roster.sealing_terms().len()
+    let in_doubt = unreachable + roster.sealing_terms().len();
+    watcher.paced(READ_EVERY) * in_doubt.div_ceil(READS_PER_ROUND).max(1) as u32
 }

@@ -8,7 +8,7 @@ use roost_layout as layout;
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
-use roost_sim::world::{BucketRequest, Cut, Machine, Verb};
+use roost_sim::world::{BucketFault, BucketRequest, Cut, Machine, Verb};
 
 use crate::stage::{Stage, config, play_seeds, seconds};
 
@@ -152,10 +152,31 @@ fn news_passes_heralds_that_have_just_lost_power() {
     });
 }
 
+/// No watcher has a read lease, so all hold back. That must only slow them.
+#[test]
+fn a_large_fleet_on_a_very_slow_bucket_still_replaces_a_dead_node() {
+    const NODES: usize = 30;
+    play_seeds(1, NODES, config_for(NODES), async |stage| {
+        let _slow =
+            stage.bucket.inject(None, BucketFault::SlowRoute { by: seconds(2), over: seconds(1) });
+        stage.sim.sleep(seconds(5)).await;
+        let _dark = stage.host(Machine(1)).unwrap().freeze(None);
+        assert!(stage.sim.eventually(seconds(16), || stage.times(Moment::SealBegun) == 1).await);
+    });
+}
+
 /// The smaller side is sealed, and its juries must then keep most of it out.
 #[test]
 fn a_split_of_a_fleet_that_is_larger_than_a_jury_settles_on_the_larger_side() {
-    const NODES: usize = 24;
+    split_settles_on_the_larger_side::<24>();
+}
+
+#[test]
+fn so_does_a_split_of_one_whose_watchers_count_only_samples() {
+    split_settles_on_the_larger_side::<48>();
+}
+
+fn split_settles_on_the_larger_side<const NODES: usize>() {
     play_seeds(2, NODES, config_for(NODES), async |stage| {
         stage.write_all(NODES, Manner::DOGGED).await;
         let machines = stage.running();
