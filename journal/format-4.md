@@ -313,12 +313,10 @@ For three million sleepers that is nine minutes at 5,500 reads a second. An oper
 
 ## Zones and large fleets
 
-Two things cannot be done while nodes of format 3 may be running. Neither is built or modelled.
+`placement` gains **seats**: every node's name, zone and handicap, kept for ten minutes after it has gone. With them a range's successor is in another zone, and the fullest of hundreds of nodes has a tenth more than the mean.
+An earlier build would pass over them and find other homes, so only a fleet of format 4 writes them. They are built: see [zones](zones.md#successors).
 
-- **Successors in another zone.** Let `placement` list every node's name and zone, those that are away included, until an operator or a long absence removes one. A range's first choice is the best of that list by today's hash.
-  While that node is away, the range goes to the best open node of another zone, and to one of the same zone only if there is none. All nodes then agree, given the same revision. A zone's loss spreads as it does today, and a single node's load falls on the other zones alone.
-- **A roster in one object.** When a whole fleet restarts, no peer can tell a joiner who the dead were, so [each reads every record](large-fleets.md#what-is-left). The same list, with each node's address and latest term, would let it read only its own predecessor's and its jury's.
-  Put a sealed term's mark under another prefix than an open one's too, so that a joiner reads no record of a term that only waits for its sweep.
+A roster in one object is no longer planned. [A restart now reads few records](large-fleets.md#a-restart) in any format.
 
 ## The five bugs
 

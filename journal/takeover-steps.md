@@ -44,8 +44,7 @@ So it is as true as the receiver's own read would be, and like that read it can 
 
 That was the argument, and it was built (`49419080`). It saved a round trip after a kill, and took the reads of terms' records, when 20 of 60 nodes lose power, from 1,006 to under 300.
 **It was taken out again.** The fuzzer that garbles messages then left a fleet that did not serve again: a claim rested on a record that the bucket had never held. A read of the bucket has a checksum, and a mistake in one node's memory stays in that node.
-So a fenced or sealed term is read from the bucket, and `no_node_reads_the_record_of_every_term_that_dies` is an expected failure.
-Not tried: take such news only as a hint that the term is no longer open, and read the record when a claim or a sweep needs it.
+So such news is now [only a hint](large-fleets.md#the-second-round) that the term is no longer open, and the record is read when a claim or a sweep needs it.
 
 ## What is next
 
