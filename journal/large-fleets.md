@@ -11,14 +11,13 @@
 | A joiner read every term's record. | With over 32 unknown it reads four, and asks their holders about the rest. An earlier build does not answer that, and then it reads them, sixteen at a time. |
 | It asked every node to ping it, and on failure read every record again, each second. | It asks a jury of fifteen, and reads only theirs again, up to 4 s apart. |
 | Every node read a joiner's record, to see that it shares the bucket. | A listing of `members/` shows that for all of them. A node with over three look-ups under way lists instead. |
-| Every node read each step of each seal, while up to four were under way. | It still does. [Believing the sealer](takeover-steps.md#the-sealers-word) ended that, and is in the figures for deaths below, but was taken out again. |
+| Every node read each step of each seal, while up to four were under way. | [Believing the sealer](takeover-steps.md#the-sealers-word) ended that, and is in the figures for deaths below, but was taken out again. |
 | Each suspect had its watcher probe the whole fleet at once, and again every 0.4 s. | It first waits 6 ms for each node. Among 300, silence has convicted a dead peer by then, and a slow one has answered. |
 | Each death had every node read `policy` and list `rules/`. | After one such read a node waits 5 ms for each node. |
 | Each round of pings counted every node's rank for every other. | The line is walked from its subject, and only as far as the third. |
 | A refused read of a record or a log was repeated within 120 ms for ever. | After 2 s the pause grows, to 1 s. |
 
 A jury is a sample. If a third of a large fleet is split off, about 9% of that side's joiners have a jury that lets them in, and each costs one more failover. A jury drawn anew for each attempt would let every one in, sooner or later.
-The watchers' count is no sample, since a wrong one seals a node that is serving.
 
 ## Counts
 
@@ -46,9 +45,22 @@ Among 300 nodes, one that is cut off from its peers alone is sealed about 4 s la
 **`many-nodes` still does not form,** on twelve cores. 294 of the 300 had joined within 8 s. From the third second on the test bucket stopped answering many nodes, its queue of connections overflowed, and after 25 s peers began to seal those that landed nothing.
 The bucket had 20,000 descriptors, 66 for each node, and 90,000 TLS handshakes between nodes fell in the same seconds. We did not separate the two. A joiner could then have 64 reads in flight, which is why it now has sixteen; that was not run at 300.
 
+## The second round
+
+| it was | it is |
+|---|---|
+| Every announcement called every node, so a start opened 90,000 connections in seconds. | Among over 32 nodes, news goes to one *herald* in each eighth of the ring, which passes on what many have said in one bulletin. |
+| Every node read each seal's record. | A peer's word only takes the term out of the ring. The record is read when a claim or a sweep needs it. |
+| A watcher's count probed the whole fleet. | It probes 24, and doubles that until one side leads by three standard deviations. All of its inquiries share one count. |
+| Each late answer began probes, looks and trials, which made other answers late. | A node looks into six suspects at once, turns only to its 24 neighbours, and does a quarter as much while it has no read lease itself. |
+| The lab asked all 300 nodes for the fleet's list ten times a second. | It asks one at a time. |
+
+## A restart
+
+No living peer can tell a joiner who the dead were, so each read every record. A roster in one object was planned for that, and would have needed format 4.
+But a dead term matters only to its watchers, to the process at its address, and to those who claim its databases. So if over 96 terms are listed and none of 28 has a living holder, a joiner reads only those.
+
 ## What is left
 
-- **A restart of the whole fleet is still quadratic.** No peer is there to ask, so each joiner reads every dead term. So does any joiner read each sealed term until its sweep, six minutes later. [format-4.md](format-4.md#zones-and-large-fleets) has a roster for both.
-- **Every pair of nodes opens two connections,** at the first announcement. Passing announcements along a tree would put that off until a request needs one.
-- **A stall makes a node open more connections,** for copies, segments and trials. Nothing bounds their sum, and on a store that is short of connections that feeds on itself.
+- **A stall makes a node open more connections,** for copies and segments. Nothing bounds their sum, and on a store that is short of connections that feeds on itself.
 - Every successor reads the index of each pack of each dead node that it inherits from.

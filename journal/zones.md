@@ -20,7 +20,13 @@ In the simulator, twelve idle nodes in two zones lost one zone, with six seeds. 
 
 ## Successors
 
-They are not chosen by zone. A database's home is a function of the open terms alone, and every node must compute the same one, or requests are passed back and forth.
-"The best node outside the dead owner's zone" needs a memory of the dead, which earlier builds do not have. [format-4.md](format-4.md#zones-and-large-fleets) has a design.
+A database's home must be the same for every node, or requests are passed back and forth. "The best node outside the dead owner's zone" needs a memory of the dead, which the open terms do not give.
 
-Little is lost meanwhile. A database whose next home died with it goes to the one after, at no further step. Only the layout of the dead log's packs suffers: that successor's share is in one piece, which several nodes then read parts of.
+| | |
+|---|---|
+| Each node remembers the zones of sealed terms | A node that started later remembers others, and the two disagree. |
+| **`placement` lists every node's name and zone, and keeps them for ten minutes after it has gone** | Built, as *seats*. Each choice for a range is the best node outside the zones of the choices before it. So a successor is the same whether one node dies or its whole zone. |
+
+An earlier build would pass over the seats and find other homes, so only a fleet of format 4 writes them. Little is lost in format 3: a database whose next home died with it goes to the one after, at no further step.
+
+Seats also carry a *handicap*, found by an auction, which takes the fullest of 320 nodes from over 1.3 times the mean of the ranges to under 1.12. A unit test holds both figures.

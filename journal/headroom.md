@@ -1,0 +1,19 @@
+# Whether a fleet could lose a zone, or restart, in time
+
+## The problem
+
+`cold-start` was short of reads, and `zone-loss` of CPU. An operator could learn either only from the failure itself.
+
+## The options
+
+| | |
+|---|---|
+| A rule of thumb for each resource, such as databases for each read of the budget | It ignores which databases are asked for, and the backlog that grows while the claims go on. |
+| A drill that reads what a takeover would | It costs the bucket as much as the failure. |
+| **A fluid model, from what each node reports that it holds** | Built, as `protocol::headroom`. A resource has caught up when what it can spare covers all that has been asked of it so far. |
+
+The model's constants (2 ms of CPU for a claim, 200 MB replayed in a second of CPU, ten round trips) are guesses.
+
+## Beside runs
+
+In the simulator, with three nodes and 60 databases, a test holds both estimates to between 1 s under and 3 s over what then happens.
