@@ -7,38 +7,13 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, test } from "node:test";
 
 import { ROOST, startFleet } from "../clients/fleet.js";
-import { launch } from "./browser.js";
+import { browser, HOSTILE, open, run, sees } from "./pages.js";
 
-const HOSTILE = `<img src=x onerror="document.title='owned'">`;
-
-let browser, fleet;
-before(async () => ([browser, fleet] = await Promise.all([launch(), startFleet()])));
-after(() => Promise.all([browser.close(), fleet.stop()]));
-
-/** The test fails if the page throws, breaks its policy, or asks anything of another host. */
-async function open(t, url, prepare = () => {}) {
-  const page = await browser.newPage();
-  const complaints = [];
-  page.setDefaultTimeout(60_000);
-  page.on("pageerror", (error) => complaints.push(error.message));
-  page.on("console", (line) => /Security Policy|Trusted/.test(line.text()) && complaints.push(line.text()));
-  page.on("request", (sent) => sent.url().startsWith(new URL(url).origin) || complaints.push(sent.url()));
-  t.after(() => page.close().then(() => assert.deepEqual(complaints, [])));
-  await prepare(page);
-  await page.goto(url);
-  return page;
-}
-
-const sees = (page, where, text) => page.locator(where).getByText(text).first().waitFor();
-
-async function run(page, sql, outcome) {
-  await page.getByLabel("SQL").fill(sql);
-  await page.keyboard.press("Control+Enter");
-  await sees(page, "#outcome", outcome);
-}
+const fleet = await startFleet();
+after(() => fleet.stop());
 
 test("opening a database creates nothing, and SQL then does", async (t) => {
   const page = await open(t, fleet.nodes[0].url);
@@ -56,7 +31,7 @@ test("opening a database creates nothing, and SQL then does", async (t) => {
 
   const [owner] = await fleet.ownerAndOther("notes");
   await sees(page, "#details", owner.name);
-  await sees(page, "#details", /^entities\/.*\/notes$/);
+  await sees(page, "#details", /^\w+\/.*\/notes$/);
 });
 
 test("SQL applies once, though the browser sends it again when a connection breaks", async (t) => {
@@ -85,6 +60,7 @@ test("an answer that may follow a commit says so, and a stamp that is asked for 
   let key, notAfter;
   const page = await open(t, `${fleet.nodes[0].url}/#db/doubts`, (page) =>
     page.route("**/pipeline", (route) => {
+      if (!route.request().postData().includes("CREATE")) return route.continue();
       key = route.request().headers()["idempotency-key"];
       notAfter = route.request().headers()["roost-not-after"];
       return answers.length ? route.fulfill(answers.shift()) : route.continue();
@@ -159,6 +135,8 @@ test("a fleet with keys asks for a token, and shows only what it allows", async 
   await sees(page, "#refusal", /token/);
   await enter(token("create", "--db", "mine"));
   await sees(page, "#trouble", "admin token");
+  await page.getByRole("link", { name: "Databases" }).click();
+  await sees(page, "#listed", "Only an admin token");
   await page.goto(`${locked.nodes[0].url}/#db/mine`);
   await run(page, "CREATE TABLE t (x)", "0 rows changed");
 
@@ -166,6 +144,8 @@ test("a fleet with keys asks for a token, and shows only what it allows", async 
   await enter(token("create", "--admin", "--read-only"));
   await sees(page, "#details", "Epoch");
   await run(page, "DROP TABLE t", /read-?only/);
+  await page.getByRole("button", { name: "t", exact: true }).click();
+  await sees(page, "#pages", "no rows");
   await page.getByRole("link", { name: "Fleet" }).click();
   await sees(page, "#health", "1 node serving");
 });

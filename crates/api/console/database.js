@@ -1,34 +1,42 @@
-// One database's page: where it is, what the bucket holds of it, and a box for SQL.
+// The page of databases: their list, or one of them with its tables, its history and a box for SQL.
 
 import { request } from "./api.js";
-import { $, html } from "./dom.js";
-import { bytes, count, plural, span, wait } from "./format.js";
+import { $, button, facts, html } from "./dom.js";
+import { bytes, count, plural, span } from "./format.js";
+import { resetHistory, showHistory } from "./history.js";
+import { hideList, listDatabases } from "./list.js";
+import { awaitRows } from "./rows.js";
+import { runSql } from "./sql.js";
+import { tableButtons } from "./tables.js";
 
-const ROWS_SHOWN = 500;
-const CHARACTERS_SHOWN = 2000;
-const WRAPPED_FROM = 40;
+const TYPING_MS = 250;
 
 let opened = "";
-/** What the keys must begin with, if a database has lost some of its own. */
-let keyStamp = "";
+let typing;
 
-/** Only looks: a link to this page must neither create a database nor run anything. */
+/** Only looks: a link to this page must not create, wake or change a database. */
 export async function openDatabase(name) {
   // Anything else could make its requests go to another path.
   opened = /^[\w-][\w.-]{0,127}$/.test(name) ? name : "";
   $("name").value = opened;
   $("opened").hidden = !opened;
-  for (const id of ["details", "rows", "outcome"]) $(id).replaceChildren();
-  if (opened) await showDetails(opened);
-  else $("name").focus();
+  clearTimeout(typing);
+  for (const id of ["details", "tables"]) $(id).replaceChildren();
+  if (!opened) {
+    $("name").focus();
+    return listDatabases("");
+  }
+  const showAfresh = () => {
+    awaitRows();
+    return showDetails(name);
+  };
+  hideList();
+  resetHistory(name, showAfresh);
+  await showAfresh();
 }
 
-function facts(pairs) {
-  return html("dl", {}, pairs.flatMap(([label, value]) => [html("dt", {}, label), html("dd", {}, value)]));
-}
-
-async function showDetails(name) {
-  const [now, stored] = await Promise.allSettled([request(`/db/${name}`), request(`/db/${name}/record`)]);
+async function showDetails(name, { mayWake = false } = {}) {
+  const [now, stored, history] = await Promise.allSettled(["", "/record", "/history"].map((part) => request(`/db/${name}${part}`)));
   if (name !== opened) return;
   const isAbsent = now.reason?.status === 404;
   const part = ({ value, reason }, show) => (value ? show(value) : [html("p", { class: "faint" }, reason.message)]);
@@ -38,6 +46,12 @@ async function showDetails(name) {
     ...part(now, description),
     ...(isAbsent ? [] : [html("h2", {}, "In the bucket", html("small", {}, "as of its last checkpoint")), ...part(stored, record)]),
   );
+  // Any SQL would create a database that is absent.
+  if (!now.value) return;
+  showHistory(history);
+  const offer = button("Wake it and show its tables", () => showDetails(name, { mayWake: true }));
+  const tables = mayWake || now.value.owner ? await tableButtons(name) : [offer];
+  if (name === opened) $("tables").replaceChildren(...tables);
 }
 
 function description({ owner, epoch, txid, size_bytes }) {
@@ -61,84 +75,31 @@ function record({ key, owner, txid, awake_s, inline_pages, inline_idempotency_re
   ];
 }
 
-async function send(name, work) {
-  const requests = [work, { type: "close" }];
-  // A browser sends even a POST again, unasked, if a connection that it has used before breaks.
-  const key = keyStamp + crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const { results } = await request(`/db/${name}/v3/pipeline`, { method: "POST", key, body: JSON.stringify({ requests }) });
-  const [{ response, error }] = results;
-  return { result: response?.result, error };
-}
-
-async function execute(name, sql) {
-  const single = await send(name, { type: "execute", stmt: { sql } });
-  return single.error?.code === "SQL_MANY_STATEMENTS" ? send(name, { type: "sequence", sql }) : single;
-}
-
-function cell({ type, value, base64 }) {
-  if (type === "null") return html("td", { class: "faint" }, "NULL");
-  if (type === "blob") return html("td", { class: "faint" }, `blob of ${bytes(atob(base64).length)}`);
-  if (type !== "text") return html("td", { class: "number" }, String(value));
-  const shown = value.length > CHARACTERS_SHOWN ? `${value.slice(0, CHARACTERS_SHOWN)}…` : value;
-  return html("td", { class: value.length > WRAPPED_FROM ? "long" : null }, shown);
-}
-
-function showRows({ cols, rows }) {
-  const isNumber = (n) => ["integer", "float"].includes(rows[0]?.[n].type);
-  const heading = ({ name }, n) => html("th", { class: isNumber(n) ? "number" : null }, name);
-  $("rows").replaceChildren(
-    html("thead", {}, html("tr", {}, cols.map(heading))),
-    html("tbody", {}, rows.slice(0, ROWS_SHOWN).map((row) => html("tr", {}, row.map(cell)))),
-  );
-}
-
-function summary(result) {
-  if (!result) return "The statements ran. Run one alone to see its rows";
-  if (!result.cols.length) return `${plural(result.affected_row_count, "row")} changed`;
-  const cut = result.rows.length > ROWS_SHOWN ? ` (the first ${ROWS_SHOWN} are shown)` : "";
-  return plural(result.rows.length, "row") + cut;
-}
-
-function say(kind, words) {
-  $("outcome").replaceChildren(html("span", { class: kind }, words));
-}
-
-/** The answer may be a proxy's, or be to the browser's second copy and say nothing of the first. */
-function failure({ status, code, message }) {
-  if (code === "KEYS_LOST") {
-    keyStamp = message.match(/after-[0-9a-f]{8}-/)?.[0] ?? "";
-    return "This database was damaged lately, and cannot tell whether the SQL has run. Look, and then run it again.";
-  }
-  const isOfOneCopy = !code || ["BODY_INCOMPLETE", "REPLY_DELETED", "TENANT_SUSPENDED", "TOO_LATE"].includes(code);
-  const isRefusal = status < 500 && status !== 429 && !isOfOneCopy;
-  return isRefusal ? message : `${message.replace(/\.$/, "")}. The SQL may or may not have run.`;
-}
-
-async function run(name) {
-  const began = performance.now();
-  const { result, error } = await execute(name, $("sql").value).catch((error) => ({
-    error: { message: failure(error) },
-  }));
-  if (name !== opened) return;
-  if (error) return say("bad", error.message);
-  if (result?.cols.length) showRows(result);
-  say("faint", `${summary(result)} · ${wait(performance.now() - began)}`);
-  showDetails(name);
-}
+$("name").oninput = () => {
+  clearTimeout(typing);
+  if ($("name").validity.patternMismatch) hideList();
+  else typing = setTimeout(listDatabases, TYPING_MS, $("name").value);
+};
 
 $("find").onsubmit = (event) => {
   event.preventDefault();
-  if ($("name").value === opened) showDetails(opened);
+  if ($("name").value === opened) openDatabase(opened);
   else location.hash = `db/${$("name").value}`;
+};
+
+// A link to the database that is open changes no address.
+$("names").onclick = ({ target }) => {
+  if (target.hash === location.hash) openDatabase(opened);
 };
 
 $("query").onsubmit = async (event) => {
   event.preventDefault();
   if ($("run").disabled) return;
-  $("run").disabled = true;
-  $("rows").replaceChildren();
-  say("faint", "Running…");
-  await run(opened).finally(() => ($("run").disabled = false));
+  const name = opened;
+  // Browsing a table meanwhile would hide the SQL's outcome.
+  $("run").disabled = $("tables").disabled = true;
+  await runSql(name).finally(() => ($("run").disabled = $("tables").disabled = false));
+  showDetails(name, { mayWake: true });
 };
 
 $("sql").onkeydown = (event) => {

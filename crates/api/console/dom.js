@@ -19,6 +19,21 @@ export function svg(tag, attributes = {}, ...children) {
   return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+export function button(label, onclick, attributes = {}) {
+  return Object.assign(html("button", { type: "button", class: "quiet", ...attributes }, label), { onclick });
+}
+
+export const databaseLink = (name) => html("a", { href: `#db/${encodeURIComponent(name)}` }, name);
+
+export function facts(pairs) {
+  return html("dl", {}, pairs.flatMap(([label, value]) => [html("dt", {}, label), html("dd", {}, value)]));
+}
+
+/** Replaces what an element says. `kind` is "faint", "good" or "bad". */
+export function say(id, kind, ...words) {
+  $(id).replaceChildren(html("span", { class: kind }, words));
+}
+
 /** Shows an error above the page, or takes it away. */
 export function showTrouble(error) {
   $("trouble").hidden = !error;

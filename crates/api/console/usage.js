@@ -1,6 +1,6 @@
 // The tables of the heaviest tenants and databases.
 
-import { $, html } from "./dom.js";
+import { $, databaseLink, html } from "./dom.js";
 import { bytes, count, percent } from "./format.js";
 
 /** A heading, what it means, and a row's cell. */
@@ -20,7 +20,7 @@ const TENANTS = [
 ];
 
 /** The fleet's own databases start with a dot, and cannot be opened. */
-const link = ({ name }) => (name.startsWith(".") ? name : html("a", { href: `#db/${encodeURIComponent(name)}` }, name));
+const link = ({ name }) => (name.startsWith(".") ? name : databaseLink(name));
 const DATABASES = [["Database", "", link], ["Tenant", "", (row) => row.tenant], ...FIGURES];
 
 function show(table, columns, rows) {

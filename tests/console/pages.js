@@ -1,0 +1,34 @@
+// What the console's tests do with a page.
+
+import assert from "node:assert/strict";
+import { after, before } from "node:test";
+
+import { launch } from "./browser.js";
+
+export const HOSTILE = `<img src=x onerror="document.title='owned'">`;
+
+export let browser;
+before(async () => (browser = await launch()));
+after(() => browser.close());
+
+/** The test fails if the page throws, breaks its policy, or asks anything of another host. */
+export async function open(t, url, prepare = () => {}) {
+  const page = await browser.newPage();
+  const complaints = [];
+  page.setDefaultTimeout(60_000);
+  page.on("pageerror", (error) => complaints.push(error.message));
+  page.on("console", (line) => /Security Policy|Trusted/.test(line.text()) && complaints.push(line.text()));
+  page.on("request", (sent) => sent.url().startsWith(new URL(url).origin) || complaints.push(sent.url()));
+  t.after(() => page.close().then(() => assert.deepEqual(complaints, [])));
+  await prepare(page);
+  await page.goto(url);
+  return page;
+}
+
+export const sees = (page, where, text) => page.locator(where).getByText(text).first().waitFor();
+
+export async function run(page, sql, outcome) {
+  await page.getByLabel("SQL").fill(sql);
+  await page.keyboard.press("Control+Enter");
+  await sees(page, "#outcome", outcome);
+}
