@@ -80,6 +80,11 @@ impl<'a> Job<'a> {
                 Ran { error: Some(_), .. } if !exists(client, database).await? => {
                     return Ok(Done::Gone);
                 }
+                // A migration may not even compile against the schema that it has made.
+                Ran { error: Some(_), .. } if self.has_marked(client, database).await? => {
+                    self.writes.set(true);
+                    return Ok(Done::Before);
+                }
                 ran => return self.own_results(ran).map(Done::Read),
             }
         }
@@ -89,6 +94,12 @@ impl<'a> Job<'a> {
             }
             done => Ok(done),
         }
+    }
+
+    async fn has_marked(&self, client: &Client, database: &DatabaseName) -> Result<bool> {
+        let sql = format!("SELECT 1 FROM {MARKS} WHERE name = '{}'", self.name);
+        let ran = Stream::new(client, database).run_and_close(&[&sql], &[]).await?;
+        Ok(ran.results.first().is_some_and(|found| !found.rows.is_empty()))
     }
 
     /// A write would create a database that has been deleted. So unless it `may_be_empty`, one with

@@ -59,6 +59,7 @@ async fn a_script_that_fails_on_one_database_leaves_it_as_it_was_and_can_be_fini
 
     fleet.db(0, "empty").run(&["SELECT 1"]).await;
     fleet.roost(&["sql", "-p", "e", "CREATE TABLE t (x)"]).await.fails(0, "applied to 1 database");
+    fleet.roost(&["sql", "-p", "e", "CREATE TABLE t (x)"]).await.fails(0, "Skipped 1 database");
     fleet.roost(&["sql", "-p", "", "VACUUM"]).await.fails(0, "applied to 4 databases");
     fleet.roost(&["sql", "-p", "none", ADD]).await.fails(0, "No database has such a name");
     fleet.roost(&["sql", "-p", "a-", "DELETE FROM notes; ROLLBACK"]).await.fails(2, "--dry-run");
