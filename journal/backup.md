@@ -22,3 +22,8 @@ and never swaps a record that a node has claimed. A drill therefore costs a copy
 
 - The first version read each part of a layer whole. The store takes a whole object with no envelope for a proxy's page, and asked again for ever. Parts are now read by range.
 - Saving the hashes in the loop that drives the copies could have stopped for ever: the copies held the link, and nothing polled them. This was found by reading.
+
+## A drill under load
+
+Four writers counted upwards, a row at a time, beside the load of [the timed run](../docs/performance.md#commands-on-a-whole-fleet). They had been told of 251 to 255 rows when the second backup began.
+A node that was started on that backup, beside the live fleet, showed 281 to 289 rows with no gap, and `verify --quick` passed.
