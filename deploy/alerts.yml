@@ -1,5 +1,5 @@
 # Prometheus rules for a fleet that is scraped as the job "roost".
-# docs/operating.md says what to do about each. The thresholds are a place to start.
+# docs/alarms.md says what to do about each. The thresholds are a place to start.
 # Test a change with: promtool test rules tests/alerts.yml
 
 groups:

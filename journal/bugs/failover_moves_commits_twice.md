@@ -30,7 +30,7 @@ until then too, and the sweep may come two minutes later. The commits are still 
   That build's `verify` says that it could not check the database. This build's `verify` and `export --bucket` read all of it.
 - *Nodes of the earlier build joining* beside a living borrower. One became the database's home, and so every node answered `DAMAGED`, the borrower too, for as long as the checkpoint was held up.
 
-Each time a node of this build then had every row. But after a rollback the database stays refused until one runs, which [operating.md](../../docs/operating.md#draining-and-upgrades) now says.
+Each time a node of this build then had every row. But after a rollback the database stays refused until one runs, which [upgrading.md](../../docs/upgrading.md) now says.
 The version of `fleet` was not raised, so an earlier build still started on such a bucket, which is [mended](fleet_version_not_raised.md).
 
 In the simulator: checkpoints held up for 500 s, with borrowers that die and claims that land late; seven borrowers on a node of 256 MB; and three on a link of 1.25 MB/s, which were back in 12 s and not 24, and held up no neighbour.

@@ -25,7 +25,7 @@ const DELETE_PAUSE: Duration = Duration::from_millis(250);
 const DELETES_AT_ONCE: usize = 100;
 
 const DURABILITY: &str = "cannot be tested by a client. Make sure that the store acknowledges a write only once it \
-    would survive a power cut: SeaweedFS, for one, does not by default (docs/operating.md)";
+    would survive a power cut: SeaweedFS, for one, does not by default (docs/bucket.md)";
 
 const EXAMPLES: &str =
     "Run it where the nodes will run, with their credentials. It writes under probes/, and deletes

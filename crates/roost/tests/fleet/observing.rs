@@ -136,7 +136,10 @@ async fn the_heaviest_tenants_and_databases_are_shown_in_a_bounded_number_of_ser
 }
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
-const MANUAL: &str = include_str!("../../../../docs/operating.md");
+const MANUAL: &str = concat!(
+    include_str!("../../../../docs/monitoring.md"),
+    include_str!("../../../../docs/alarms.md")
+);
 
 fn metrics_named_in(text: &str) -> BTreeSet<&str> {
     let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');

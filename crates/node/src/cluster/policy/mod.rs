@@ -115,7 +115,7 @@ impl FirstRead {
     pub async fn insist(store: &Store, tasks: &Tasks) -> Result<Self, Damaged> {
         let consequence = "this node waits, since it cannot tell which tokens are revoked; a node \
             that is running writes the object again, and if there is none, restore it from a backup \
-            (see \"A lost policy\" in docs/operating.md)";
+            (see \"A lost policy\" in docs/bucket.md)";
         loop {
             match Self::attempt(store, tasks).await {
                 Err(damaged) if !damaged.damage.is_of_version() => {
