@@ -232,7 +232,7 @@ async fn report_settings(bucket: Location, endpoint: Option<String>) -> Finding 
     let witness = Witness::Existing(keys::FLEET.into());
     let surveyed = Survey::begin(&bucket, endpoint.as_deref(), witness, MANY_ATTEMPTS).await;
     let review = match surveyed {
-        Ok(survey) => survey.review(keys::ROOTS),
+        Ok(survey) => survey.review(keys::ROOTS, keys::Layout::spellings),
         Err(why) => Review::unknown(&why),
     };
     let lifecycle = review.lifecycle.clone();

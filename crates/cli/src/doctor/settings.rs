@@ -25,7 +25,7 @@ pub(super) async fn review(scratch: &Scratch, place: &Place) -> Review {
         let witnesses = join_all(keys::ROOTS.iter().map(|root| witness(scratch, root))).await;
         survey.look_at(&witnesses.into_iter().flatten().collect::<Vec<_>>()).await;
     }
-    survey.review(keys::ROOTS)
+    survey.review(keys::ROOTS, keys::Layout::spellings)
 }
 
 /// A rule for `log/` alone shows only in replies about objects there, so if there is none we write one.

@@ -133,6 +133,12 @@ impl Layout {
         self == Self::HashFirst && split(prefix).is_some_and(|(_, rest)| rest.is_empty())
     }
 
+    /// The stored prefixes of one of the [`ROOTS`], in both layouts.
+    pub fn spellings(root: &str) -> Vec<String> {
+        let shards = Shard::all().filter(|_| Self::HashFirst.scatters(root));
+        shards.map(|shard| shard.directory(root)).chain([root.into()]).collect()
+    }
+
     pub fn place(self, key: &str) -> Place {
         let shard = Shard::of(key);
         let kind = match (self, shard) {

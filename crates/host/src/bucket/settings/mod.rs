@@ -42,6 +42,9 @@ pub struct Survey {
     consistency: Option<Finding>,
 }
 
+/// The prefixes under which the keys of a root may be stored.
+pub type Spellings = fn(&str) -> Vec<String>;
+
 /// An object to look at.
 pub enum Witness {
     Existing(String),
@@ -88,8 +91,9 @@ impl Survey {
     }
 
     /// Every key that the fleet depends on begins with one of `roots`.
-    pub fn review(&self, roots: &[&str]) -> Review {
-        let review = Review::of(&self.settings, &self.samples, &self.location.prefix, roots);
+    pub fn review(&self, roots: &[&str], spellings: Spellings) -> Review {
+        let review =
+            Review::of(&self.settings, &self.samples, &self.location.prefix, roots, spellings);
         Review { consistency: self.consistency.clone(), ..review }
     }
 }

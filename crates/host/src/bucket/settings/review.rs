@@ -3,8 +3,8 @@
 use http::HeaderMap;
 use serde::Serialize;
 
-use super::Known;
 use super::lifecycle::{Effect, Lifecycle};
+use super::{Known, Spellings};
 
 pub(super) struct Settings {
     pub lifecycle: Known<Lifecycle>,
@@ -50,10 +50,11 @@ impl Review {
         samples: &[Sample],
         prefix: &str,
         roots: &[&str],
+        spellings: Spellings,
     ) -> Self {
         Self {
             lifecycle: match &settings.lifecycle {
-                Ok(lifecycle) => known_rules(lifecycle, samples, prefix, roots),
+                Ok(lifecycle) => known_rules(lifecycle, samples, prefix, roots, spellings),
                 Err(why) => unknown_rules(why, samples, roots),
             },
             versioning: versioning(settings, samples, prefix),
@@ -84,10 +85,17 @@ impl Grade {
     }
 }
 
-fn known_rules(lifecycle: &Lifecycle, samples: &[Sample], prefix: &str, roots: &[&str]) -> Finding {
+fn known_rules(
+    lifecycle: &Lifecycle,
+    samples: &[Sample],
+    prefix: &str,
+    roots: &[&str],
+    spellings: Spellings,
+) -> Finding {
     let rules = &lifecycle.rules;
     let from_rules = rules.iter().filter_map(|rule| {
-        let reached = roots.iter().filter(|root| rule.reaches(&format!("{prefix}{root}")));
+        let reaches = |stored: &String| rule.reaches(&format!("{prefix}{stored}"));
+        let reached = roots.iter().filter(|root| spellings(root).iter().any(reaches));
         let objects = match reached.copied().collect::<Vec<_>>() {
             none if none.is_empty() => return None,
             all if all.len() == roots.len() => "the fleet's objects".into(),
@@ -216,7 +224,9 @@ mod tests {
         let settings = Settings { lifecycle, versioning: Ok(versioning), object_lock: Ok(false) };
         let header = header.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
         let samples = [Sample { key: "probes/1".into(), headers: header.into_iter().collect() }];
-        let review = Review::of(&settings, &samples, "roost/", &["log/"]);
+        let review = Review::of(&settings, &samples, "roost/", &["log/"], |root| {
+            vec![root.into(), format!("3f/{root}")]
+        });
         Vec::from_iter(review.findings().map(|(_, it)| it.grade)).try_into().unwrap()
     }
 
