@@ -1,10 +1,8 @@
 import { Database } from "./database.js";
-import { type ClientOptions, Fleet, HOLD_PATIENCE_MS } from "./fleet.js";
-
-interface Page {
-  databases: string[];
-  next: string | null;
-}
+import { hasCode } from "./errors.js";
+import { type ClientOptions, Fleet } from "./fleet.js";
+import { type Details, details, pages } from "./listing.js";
+import { checkedName } from "./names.js";
 
 /** A fleet. Make one client, and share it. It holds nothing that must be closed. */
 export class Client {
@@ -25,13 +23,28 @@ export class Client {
 
   /** The names that begin with `prefix`, in no useful order. It needs an admin's token. */
   async *listDatabases(prefix = ""): AsyncGenerator<string> {
-    const query = new URLSearchParams(prefix ? { prefix } : {});
-    for (;;) {
-      const call = { method: "GET", path: `/db?${query}`, patienceMs: HOLD_PATIENCE_MS } as const;
-      const page = await this.#fleet.json<Page>(call, "databases");
-      yield* page.databases;
-      if (page.next === null) return;
-      query.set("after", page.next);
+    for await (const page of pages(this.#fleet, { prefix })) yield* page.databases;
+  }
+
+  /** The same with sizes and times. With `idleMs`, only those that have slept for that long. */
+  async *listDetails(prefix = "", { idleMs }: { idleMs?: number } = {}): AsyncGenerator<Details> {
+    const query: Record<string, string> = { prefix, long: "true" };
+    if (idleMs !== undefined) query.idle = `${Math.ceil(idleMs)}ms`;
+    for await (const page of pages(this.#fleet, query)) yield* details(page);
+  }
+
+  /** Deletes one that was listed as idle. If it has been written since, returns false. */
+  async deleteIfIdle({ name, txid }: Details): Promise<boolean> {
+    if (!Number.isInteger(txid)) {
+      throw new TypeError("it must come from listDetails(prefix, { idleMs })");
     }
+    const path = `/db/${checkedName(name)}/txid/${txid}`;
+    try {
+      await this.#fleet.json<{ name: string }>({ method: "DELETE", path }, "name");
+    } catch (error) {
+      if (hasCode(error, "DATABASE_CHANGED")) return false;
+      if (!hasCode(error, "NO_SUCH_DATABASE")) throw error;
+    }
+    return true;
   }
 }

@@ -17,5 +17,6 @@ export {
 export type { ClientOptions } from "./fleet.js";
 export type { History, Moment, Point } from "./history.js";
 export type { Args, Argument, Result, Statement, Value } from "./hrana.js";
+export type { Details } from "./listing.js";
 export { databaseName } from "./names.js";
 export type { Transaction } from "./transaction.js";

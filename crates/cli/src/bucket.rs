@@ -226,6 +226,10 @@ impl Bucket for Watched {
         })
     }
 
+    fn counts_listings_as_reads(&self) -> bool {
+        self.inner.counts_listings_as_reads()
+    }
+
     fn bypass_caches(&self) {
         self.inner.bypass_caches();
     }

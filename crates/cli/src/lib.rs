@@ -5,6 +5,7 @@ mod backup;
 mod bucket;
 mod client;
 mod conversion;
+mod delete;
 mod doctor;
 mod error;
 mod files;
@@ -48,8 +49,8 @@ pub enum Command {
     /// Put an earlier state of a database back
     #[command(hide = true)]
     Restore(Args<files::history::Restore>),
-    /// Delete a database
-    Delete(Args<files::Delete>),
+    /// Delete a database, or the idle ones under a prefix
+    Delete(Args<delete::Args>),
     /// Print the names of the databases
     List(Args<list::Args>),
     /// Show a database's record, owner and layers
@@ -91,7 +92,7 @@ impl Command {
             Self::Fork(args) => args.run(files::fork),
             Self::History(args) => args.run(files::history::history),
             Self::Restore(args) => args.run(files::history::restore),
-            Self::Delete(args) => args.run(files::delete),
+            Self::Delete(args) => args.run(delete::run),
             Self::List(args) => args.run(list::run),
             Self::Inspect(args) => args.run(inspect::run),
             Self::Status(args) => args.run(status::run),

@@ -14,8 +14,9 @@ use crate::client::{Client, Connection};
 use crate::error::{Error, Result};
 use crate::output::Output;
 
-const EXAMPLES: &str = "Names come in no useful order. It takes an admin token, and one read of the bucket for each name
-that matches. A node makes those only as its budget allows, so for millions use --bucket.
+const EXAMPLES: &str = "It takes an admin token, and wakes nothing. In a fleet that was created before format 4, names come in
+no useful order, and each takes a read of the bucket. A node makes those only as its budget allows, so
+for millions use --bucket.
 
 Examples:
   roost list | sort
@@ -52,8 +53,14 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let prefix = args.prefix.map(|prefix| prefix.to_string()).unwrap_or_default();
     let limit = args.limit.map_or(usize::MAX, |limit| limit as usize);
-    let query =
-        ListingQuery { prefix, after: args.after, limit, deleted: args.deleted, long: args.long };
+    let query = ListingQuery {
+        prefix,
+        after: args.after,
+        limit,
+        deleted: args.deleted,
+        long: args.long,
+        idle: None,
+    };
     if let Some((place, pace)) = args.direct.chosen() {
         let list = async |inspector: &Inspector| {
             place.require_fleet(inspector).await?;
@@ -83,7 +90,7 @@ async fn print(
     names(query, page, output).try_for_each(show).await
 }
 
-fn long_line(Details { name, size_bytes, written_ms }: &Details) -> String {
+pub fn long_line(Details { name, size_bytes, written_ms, .. }: &Details) -> String {
     let Some(size) = size_bytes.map(|bytes| HumanBytes(bytes).to_string()) else {
         return format!("{:>11}  {:20}  {name}", "?", "unreadable");
     };
@@ -93,13 +100,12 @@ fn long_line(Details { name, size_bytes, written_ms }: &Details) -> String {
 }
 
 pub async fn page(client: &Client, query: &ListingQuery) -> Result<Listing> {
-    let ListingQuery { prefix, after, limit, deleted, long } = query;
+    let ListingQuery { prefix, after, limit, deleted, long, idle } = query;
     let after = after.as_ref().map_or("", DatabaseName::as_str);
-    // A node of an earlier release refuses a parameter that it does not know.
-    let long = if *long { "&long=true" } else { "" };
-    client
-        .get(&format!("db?prefix={prefix}&after={after}&limit={limit}&deleted={deleted}{long}"))
-        .await
+    let mut path = format!("db?prefix={prefix}&after={after}&limit={limit}&deleted={deleted}");
+    path.extend(long.then_some("&long=true"));
+    path.extend(idle.map(|time| format!("&idle={}ms", time.as_millis())));
+    client.get(&path).await
 }
 
 /// Up to the query's `limit`, which may be more than a page holds.
@@ -112,16 +118,19 @@ pub fn names(
     pages(query, page, output).map_ok(names_in).try_flatten()
 }
 
-fn pages(
+/// The first is small, so that it comes soon.
+pub fn pages(
     query: ListingQuery,
     page: impl AsyncFn(&ListingQuery) -> Result<Listing>,
     output: Output,
 ) -> impl Stream<Item = Result<Listing>> {
-    stream::try_unfold((query.limit, query, page), move |(left, mut query, page)| async move {
+    let (all, limit) = (query.limit, ListingQuery::USUAL_LIMIT);
+    let query = ListingQuery { limit, ..query };
+    stream::try_unfold((all, query, page), move |(left, mut query, page)| async move {
         if left == 0 {
             return Result::Ok(None);
         }
-        query.limit = left.min(ListingQuery::MAX_LIMIT);
+        query.limit = left.min(query.limit);
         let listing = page(&query).await?;
         let Listing { databases, in_doubt, next, .. } = &listing;
         for name in in_doubt {
@@ -130,7 +139,7 @@ fn pages(
             ));
         }
         let left = if next.is_some() { left.saturating_sub(databases.len()) } else { 0 };
-        query.after.clone_from(next);
+        (query.after, query.limit) = (next.clone(), ListingQuery::MAX_LIMIT);
         Ok(Some((listing, (left, query, page))))
     })
 }

@@ -15,6 +15,7 @@ from ._errors import (
 )
 from ._history import History, Moment, Point
 from ._hrana import Args, Result, Row, Statement, Value
+from ._listing import Details
 from ._names import database_name
 from ._operations import Description
 from ._sync import Client, Database, Transaction
@@ -29,6 +30,7 @@ __all__ = [
     "Conflict",
     "Database",
     "Description",
+    "Details",
     "Error",
     "History",
     "Moment",

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Iterable, Sequence
+from datetime import timedelta
 from typing import Self
 
 from ._fleet import DEFAULT_DEADLINE_S, Fleet
 from ._history import History, Point
 from ._hrana import Args, Result, Statement
 from ._http.evented import EventedHttp
-from ._listing import Listing
+from ._listing import Details, Listing, delete_if_idle
 from ._operations import Description, Operations
 from ._plan import FilePath, Plan, Sleep, T, Token
 from ._stream import Stream
@@ -55,8 +56,21 @@ class AsyncClient:
         """The names that begin with `prefix`, in no useful order. It needs an admin's token."""
         listing = Listing(self._fleet, prefix)
         while listing.has_more:
-            for name in await self._run(listing.next_page()):
+            for name in await self._run(listing.next_names()):
                 yield name
+
+    async def list_details(
+        self, prefix: str = "", *, idle: timedelta | None = None
+    ) -> AsyncIterator[Details]:
+        """The same with sizes and times. With `idle`, only those that have slept for that long."""
+        listing = Listing(self._fleet, prefix, idle)
+        while listing.has_more:
+            for details in await self._run(listing.next_details()):
+                yield details
+
+    async def delete_if_idle(self, listed: Details) -> bool:
+        """Deletes one that was listed as idle. If it has been written since, returns False."""
+        return await self._run(delete_if_idle(self._fleet, listed))
 
     async def aclose(self) -> None:
         await self._http.close()

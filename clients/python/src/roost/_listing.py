@@ -1,27 +1,71 @@
-"""The names of a fleet's databases, a page at a time."""
+"""A fleet's databases, a page at a time."""
 
+import math
 import urllib.parse
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from typing import Any
 
 from ._errors import NotExecuted
 from ._fleet import Call, Fleet
-from ._operations import HOLD_PATIENCE_S
+from ._hrana import Json
+from ._operations import HOLD_PATIENCE_S, Operations
 from ._plan import Plan
+
+_LARGEST_PAGE = 64_000
+
+
+@dataclass(frozen=True)
+class Details:
+    """A database as a listing shows it."""
+
+    name: str
+    size_bytes: int | None
+    """None if its record cannot be read."""
+    written_by: datetime | None
+    """No write is later than this second. None while the database is awake."""
+    txid: int | None
+    """Only in a listing of idle databases."""
 
 
 class Listing:
-    def __init__(self, fleet: Fleet, prefix: str) -> None:
+    """A page may be empty though more follow."""
+
+    def __init__(self, fleet: Fleet, prefix: str, idle: timedelta | None = None) -> None:
         self._fleet = fleet
         self._query = {"prefix": prefix} if prefix else {}
+        if idle is not None:
+            self._query["idle"] = f"{math.ceil(idle.total_seconds())}s"
         self.has_more = True
 
-    def next_page(self) -> Plan[list[str]]:
-        """A page may be empty though more follow."""
+    def next_names(self) -> Plan[list[str]]:
+        names: list[str] = yield from self._next("databases")
+        return names
+
+    def next_details(self) -> Plan[list[Details]]:
+        self._query["long"] = "true"
+        return [_details(entry) for entry in (yield from self._next("details"))]
+
+    def _next(self, field: str) -> Plan[list[Any]]:
         path = f"/db?{urllib.parse.urlencode(self._query)}"
         reply = yield from self._fleet.call(Call("GET", path, patience_s=HOLD_PATIENCE_S))
         try:
             page = reply.json()
-            names: list[str] = page["databases"]
+            entries = list(page[field])
             self._query["after"], self.has_more = page["next"], page["next"] is not None
         except (ValueError, KeyError, TypeError):
             raise NotExecuted("HTTP_200", f"the reply from {reply.url} is not Roost's") from None
-        return names
+        self._query["limit"] = str(_LARGEST_PAGE)
+        return entries
+
+
+def _details(entry: Json) -> Details:
+    written_ms = entry["written_ms"]
+    written_by = None if written_ms is None else datetime.fromtimestamp(written_ms / 1000, UTC)
+    return Details(entry["name"], entry["size_bytes"], written_by, entry.get("txid"))
+
+
+def delete_if_idle(fleet: Fleet, listed: Details) -> Plan[bool]:
+    if listed.txid is None:
+        raise ValueError("it must come from list_details(prefix, idle=...)")
+    return Operations(fleet, listed.name, strict=False).delete_at(listed.txid)

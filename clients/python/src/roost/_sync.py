@@ -3,13 +3,14 @@
 import contextlib
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from datetime import timedelta
 from typing import Self
 
 from ._fleet import DEFAULT_DEADLINE_S, Fleet
 from ._history import History, Point
 from ._hrana import Args, Result, Statement
 from ._http.blocking import BlockingHttp
-from ._listing import Listing
+from ._listing import Details, Listing, delete_if_idle
 from ._operations import Description, Operations
 from ._plan import FilePath, Plan, Sleep, T, Token
 from ._stream import Stream
@@ -53,7 +54,17 @@ class Client:
         """The names that begin with `prefix`, in no useful order. It needs an admin's token."""
         listing = Listing(self._fleet, prefix)
         while listing.has_more:
-            yield from self._run(listing.next_page())
+            yield from self._run(listing.next_names())
+
+    def list_details(self, prefix: str = "", *, idle: timedelta | None = None) -> Iterator[Details]:
+        """The same with sizes and times. With `idle`, only those that have slept for that long."""
+        listing = Listing(self._fleet, prefix, idle)
+        while listing.has_more:
+            yield from self._run(listing.next_details())
+
+    def delete_if_idle(self, listed: Details) -> bool:
+        """Deletes one that was listed as idle. If it has been written since, returns False."""
+        return self._run(delete_if_idle(self._fleet, listed))
 
     def close(self) -> None:
         self._http.close()

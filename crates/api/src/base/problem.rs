@@ -56,7 +56,7 @@ pub enum Problem {
     #[error("this is no WebSocket that can be served: {0}")]
     BadHandshake(&'static str),
     #[error(
-        "a listing takes prefix=START_OF_A_NAME, after=NAME, limit=1..{}, deleted=true and long=true",
+        "a listing takes prefix=START_OF_A_NAME, after=NAME, limit=1..{}, deleted=true, long=true and idle=30d",
         roost_node::ListingQuery::MAX_LIMIT
     )]
     BadListing,

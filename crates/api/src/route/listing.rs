@@ -18,6 +18,11 @@ pub fn query(text: &str) -> Result<ListingQuery, Problem> {
             }
             ("deleted", flag) => query.deleted = flag.parse().or(Err(Problem::BadListing))?,
             ("long", flag) => query.long = flag.parse().or(Err(Problem::BadListing))?,
+            ("idle", time) => {
+                let time = humantime::parse_duration(time).ok();
+                let time = time.filter(|&time| time >= ListingQuery::LEAST_IDLE);
+                query.idle = Some(time.ok_or(Problem::BadListing)?);
+            }
             _ => return Err(Problem::BadListing),
         }
     }

@@ -36,23 +36,6 @@ pub struct Fork {
     connection: Connection,
 }
 
-#[derive(clap::Args)]
-#[command(after_help = "It cannot be undone. The data leaves the bucket within 15 minutes.
-
-Example:
-  roost export agent-7 agent-7.sqlite && roost delete agent-7 --yes")]
-pub struct Delete {
-    /// The database
-    db: DatabaseName,
-    // Gains a deletion that asks nothing. Off because a deletion cannot be undone. Turn it on in a
-    // script that runs on a terminal. The gain was not measured, and no journal entry covers it.
-    /// Do not ask first. It asks only on a terminal
-    #[arg(long, short)]
-    yes: bool,
-    #[command(flatten)]
-    connection: Connection,
-}
-
 pub async fn fork(Fork { from, to, when, connection }: Fork, output: Output) -> Result<()> {
     let (client, progress) = (connection.open()?, output.progress("{spinner} copying, {elapsed}"));
     let body = when.added_to(json!({"to": to}));
@@ -67,16 +50,7 @@ pub async fn fork(Fork { from, to, when, connection }: Fork, output: Output) -> 
     output.show(&reply, || format!("Copied {from} to {to}."))
 }
 
-pub async fn delete(Delete { db, yes, connection }: Delete, output: Output) -> Result<()> {
-    let client = connection.open()?;
-    if !yes {
-        confirm_loss(&client, &db, "Delete", output).await?;
-    }
-    let reply: Value = client.call(Method::DELETE, &format!("db/{db}"), String::new()).await?;
-    output.show(&reply, || format!("Deleted {db}."))
-}
-
-async fn confirm_loss(
+pub async fn confirm_loss(
     client: &Client,
     db: &DatabaseName,
     verb: &str,

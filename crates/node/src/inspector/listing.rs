@@ -1,11 +1,10 @@
-//! The names of the databases. Keys begin with a hash, so they come in no useful order. Finding those with a
-//! prefix takes a listing of each shard if the hash is first in the layout, and otherwise means going through them all.
+//! The databases' names, sizes and ages, from a scan of their records. It wakes none.
 
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
-use roost_format::keys::Layout;
-use roost_format::{DatabaseName, PAGE_BYTES, RecordHead, Summary, TermId, keys};
+use roost_format::keys::{Layout, Shard};
+use roost_format::{DatabaseName, PAGE_BYTES, RecordHead, Summary, TermId, TxId, keys};
 use serde::{Deserialize, Serialize};
 
 use super::{Inspector, StoredState, WHY};
@@ -29,13 +28,19 @@ pub struct ListingQuery {
     pub deleted: bool,
     /// With the [`Details`] of each.
     pub long: bool,
+    /// Only those that have been asleep for this long, with their [`Details`]. It needs a node.
+    pub idle: Option<Duration>,
 }
 
 impl ListingQuery {
-    pub const MAX_LIMIT: usize = 1000;
+    pub const USUAL_LIMIT: usize = PAGE_KEYS;
+    /// What one round of a scan can give.
+    pub const MAX_LIMIT: usize = PAGE_KEYS * Shard::COUNT as usize;
+    /// Stores date their objects to the second.
+    pub const LEAST_IDLE: Duration = Duration::from_secs(1);
 
     fn begin(&self) -> Listing {
-        let details = self.long.then(Vec::new);
+        let details = (self.long || self.idle.is_some()).then(Vec::new);
         Listing { databases: Vec::new(), details, in_doubt: Vec::new(), next: self.after.clone() }
     }
 }
@@ -45,9 +50,10 @@ impl Default for ListingQuery {
         Self {
             prefix: String::new(),
             after: None,
-            limit: Self::MAX_LIMIT,
+            limit: Self::USUAL_LIMIT,
             deleted: false,
             long: false,
+            idle: None,
         }
     }
 }
@@ -75,6 +81,17 @@ pub struct Details {
     /// No write is later than this second, by the store's clock. It is when the record was last written.
     /// `None` while that names an owner, whose log may have later ones.
     pub written_ms: Option<u64>,
+    /// Only of an idle database: its last transaction at that time, on which to make a deletion depend.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub txid: Option<TxId>,
+}
+
+impl Details {
+    fn new(name: DatabaseName, summary: Option<Summary>, date: Option<Duration>) -> Self {
+        let size_bytes = summary.map(|it| u64::from(it.page_count) * PAGE_BYTES as u64);
+        let written = date.filter(|_| summary.is_some_and(|it| !it.is_owned));
+        Self { name, size_bytes, written_ms: written.map(|it| it.as_millis() as u64), txid: None }
+    }
 }
 
 /// Some of the names that have a record or a creation marker.
@@ -95,22 +112,17 @@ impl Inspector {
             Some(Entry { is_listed, is_in_doubt: !is_listed })
         };
         let (mut listing, until) = (query.begin(), self.tasks.now() + PAGE_TIME);
-        fill(&self.store, query, settle, &mut listing, || self.tasks.now() >= until).await;
+        fill(&self.store, query, None, settle, &mut listing, || self.tasks.now() >= until).await;
         listing
     }
 
     /// Creation markers are listed too, since one may be all that is left of a record.
     pub async fn names(&self, after: Option<&DatabaseName>) -> Names {
         let (records, marks) = futures::future::join(
-            page(&self.store, keys::DATABASES, "", after.map(keys::database)),
-            page(&self.store, keys::CREATION_MARKERS, "", after.map(keys::creation_marker)),
+            page(&self.store, keys::DATABASES, after.map(keys::database)),
+            page(&self.store, keys::CREATION_MARKERS, after.map(keys::creation_marker)),
         )
         .await;
-        let names_of = |(page, is_last): Page<DatabaseName>| Names {
-            names: page.into_iter().map(|(name, _)| name).collect(),
-            is_last,
-        };
-        let (records, marks) = (names_of(records), names_of(marks));
         let layout = self.store.layout().await;
         let order = |name: &DatabaseName| layout.stored(&keys::database(name)).into_owned();
         let end_of = |page: &Names| page.names.last().filter(|_| !page.is_last).map(order);
@@ -124,22 +136,35 @@ impl Inspector {
 
     /// Empty at the end.
     pub async fn terms(&self, after: Option<TermId>) -> Vec<TermId> {
-        let page = parsed_page(&self.store, keys::TERMS, "", after.map(keys::term), keys::term_of);
-        page.await.0.into_iter().map(|(term, _)| term).collect()
+        parsed_page(&self.store, keys::TERMS, after.map(keys::term), keys::term_of).await.0
     }
 }
 
 /// A node's listing, which must be answered in time. `ask_owner` says whether a name that is in doubt
 /// stands for a database. The page ends before the first name for which it has no answer.
+/// The record of the node's own `term` shows the store's time.
 pub(crate) async fn list<F: Future<Output = Option<bool>>>(
     store: &Store,
     tasks: &Tasks,
     query: &ListingQuery,
+    term: Option<TermId>,
     ask_owner: impl Fn(DatabaseName) -> F,
 ) -> Result<Listing, Failure> {
-    let mut listing = query.begin();
-    let settle = |name, _| ask_owner(name).map(|exists| exists.map(Entry::certain));
-    let filled = tasks.within(PAGE_TIME, fill(store, query, settle, &mut listing, || false)).await;
+    let (mut listing, until) = (query.begin(), tasks.now() + PAGE_TIME);
+    let settle = |name, _| {
+        let asked = tasks.within(PAGE_TIME, ask_owner(name));
+        asked.map(|exists| exists.flatten().map(Entry::certain))
+    };
+    let work = async {
+        let mut now = None;
+        if query.idle.is_some() {
+            now = Some(store.get(WHY, &keys::term(term?), Some(0..1)).await?.date?);
+        }
+        fill(store, query, now, settle, &mut listing, || tasks.now() >= until).await
+    };
+    // With the hash first, even one name takes a listing of every shard, and the node's budget may be small.
+    let limit = if store.layout().await == Layout::HashFirst { 3 * PAGE_TIME } else { PAGE_TIME };
+    let filled = tasks.within(limit, work).await;
     if filled.flatten().is_none() && listing.next == query.after {
         return Err(Failure::retry(
             "The bucket is too slow or too busy to be listed, or the owner of a database that is \
@@ -175,19 +200,43 @@ async fn look(
     name: &DatabaseName,
     listed: &Listed,
 ) -> (Option<Summary>, Option<Duration>, Result<bool, Doubt>) {
-    // Only a fleet in this layout has never had a record of an earlier format, whose length says nothing.
-    if store.layout().await == Layout::HashFirst
-        && let Some(summary) = Summary::of_length(listed.size)
-    {
+    if let Some(summary) = summary_by_length(store, listed).await {
         return (Some(summary), listed.date, Ok(true));
     }
-    let found = store.get(WHY, &listed.key, Some(0..RecordHead::BYTES)).await;
-    let Some((head, date)) = found.and_then(|it| Some((RecordHead::of(&it.bytes)?, it.date)))
-    else {
-        return (None, None, Ok(true));
-    };
+    let Some((head, date)) = read_head(store, listed).await else { return (None, None, Ok(true)) };
     let summary = Summary { is_owned: head.owner.is_some(), page_count: head.page_count };
-    (Some(summary), date, exists(store, name, &head).await)
+    (Some(summary), date, Box::pin(exists(store, name, &head)).await)
+}
+
+/// `None` unless the database is known to have slept since before the `horizon`, by the store's clock.
+///
+/// The date and the `txid` come from one reply, and a record is written after its transaction. So that
+/// transaction is older than the horizon, however stale the reply, and a deletion that the owner makes
+/// only at that `txid` takes nothing newer.
+async fn if_idle(
+    store: &Store,
+    name: DatabaseName,
+    listed: &Listed,
+    horizon: Duration,
+) -> Option<Details> {
+    let is_old = |date: &Duration| *date + ListingQuery::LEAST_IDLE <= horizon;
+    if !listed.date.as_ref().is_none_or(is_old) {
+        return None;
+    }
+    let (head, date) = read_head(store, listed).await?;
+    let (summary, date) = (head.summary().filter(|it| !it.is_owned)?, date.filter(is_old)?);
+    Some(Details { txid: Some(head.txid), ..Details::new(name, Some(summary), Some(date)) })
+}
+
+/// Only a fleet with the hash first has never had a record of an earlier format, whose length says nothing.
+async fn summary_by_length(store: &Store, listed: &Listed) -> Option<Summary> {
+    (store.layout().await == Layout::HashFirst).then(|| Summary::of_length(listed.size))?
+}
+
+/// Boxed, since most names of a long listing never get here.
+async fn read_head(store: &Store, listed: &Listed) -> Option<(RecordHead, Option<Duration>)> {
+    let found = Box::pin(store.get(WHY, &listed.key, Some(0..RecordHead::BYTES))).await?;
+    Some((RecordHead::of(&found.bytes)?, found.date))
 }
 
 async fn exists(store: &Store, name: &DatabaseName, head: &RecordHead) -> Result<bool, Doubt> {
@@ -204,87 +253,90 @@ async fn exists(store: &Store, name: &DatabaseName, head: &RecordHead) -> Result
     }
 }
 
-/// `None` if it stopped at a name that `settle` could not. `is_enough` is asked after each page of keys.
+/// `None` if it stopped at a name that `settle` could not. `is_enough` is asked before each further round of listings.
 async fn fill<F: Future<Output = Option<Entry>>>(
     store: &Store,
     query: &ListingQuery,
+    store_time: Option<Duration>,
     settle: impl Fn(DatabaseName, Doubt) -> F,
     listing: &mut Listing,
     is_enough: impl Fn() -> bool,
 ) -> Option<()> {
     let settle = &settle;
+    let horizon = query.idle.map(|idle| store_time.unwrap_or_default().saturating_sub(idle));
     let judge = |(name, listed): (DatabaseName, Listed)| async move {
+        if let Some(horizon) = horizon {
+            return Some((if_idle(store, name.clone(), &listed, horizon).await, false, name));
+        }
         let needs_a_look = query.long || !query.deleted;
         let (summary, date, exists) =
             if needs_a_look { look(store, &name, &listed).await } else { (None, None, Ok(true)) };
-        let entry = match exists {
+        let Entry { is_listed, is_in_doubt } = match exists {
             _ if query.deleted => Entry::certain(true),
             Ok(exists) => Entry::certain(exists),
-            Err(doubt) => settle(name.clone(), doubt).await?,
+            Err(doubt) => Box::pin(settle(name.clone(), doubt)).await?,
         };
-        let size_bytes = summary.map(|it| u64::from(it.page_count) * PAGE_BYTES as u64);
-        let written = date.filter(|_| summary.is_some_and(|it| !it.is_owned));
-        Some((
-            Details { name, size_bytes, written_ms: written.map(|it| it.as_millis() as u64) },
-            entry,
-        ))
+        Some((is_listed.then(|| Details::new(name.clone(), summary, date)), is_in_doubt, name))
     };
+    let (mut scan, mut seen) = (store.scan(WHY, &query.prefix, query.after.as_ref()).await, 0);
     loop {
-        let after = listing.next.as_ref().map(keys::database);
-        let (mut names, is_last) = page(store, keys::DATABASES, &query.prefix, after).await;
-        let end = names.last().filter(|_| !is_last).map(|(name, _)| name.clone());
+        let found = listing.databases.len();
+        // Most of another round would not fit.
+        if scan.must_list() && found >= ListingQuery::MAX_LIMIT / 2 {
+            return Some(());
+        }
+        let wanted = query.limit.saturating_sub(found).saturating_mul(seen) / found.max(1);
+        // Rounds grow by steps, so that a small budget still ends one in time. If each name takes a read,
+        // the time is up after a few thousand.
+        let reads_most = (query.long || !query.deleted) && found > seen / 2;
+        let Some(mut names) = scan.next(wanted.min(if reads_most { seen } else { 8 * seen })).await
+        else {
+            listing.next = None;
+            return Some(());
+        };
+        seen += names.len();
+        let Some((end, _)) = names.last().cloned() else { continue };
         names.retain(|(name, _)| name.as_str().starts_with(&query.prefix) && !name.is_internal());
         let at_once = HEADS_AT_ONCE.min(query.limit);
         let mut judged = stream::iter(names).map(judge).buffered(at_once);
         while let Some(judgement) = judged.next().await {
-            let (details, Entry { is_listed, is_in_doubt }) = judgement?;
-            let name = details.name.clone();
-            if let Some(all) = listing.details.as_mut().filter(|_| is_listed) {
-                all.push(details);
-            }
+            let (details, is_in_doubt, name) = judgement?;
             listing.in_doubt.extend(is_in_doubt.then(|| name.clone()));
-            listing.databases.extend(is_listed.then(|| name.clone()));
+            listing.databases.extend(details.is_some().then(|| name.clone()));
+            if let Some(all) = &mut listing.details {
+                all.extend(details);
+            }
             listing.next = Some(name);
-            if listing.databases.len() == query.limit {
+            if listing.databases.len() >= query.limit {
                 return Some(());
             }
         }
-        listing.next = end;
-        if is_last || is_enough() {
+        listing.next = Some(end);
+        if scan.must_list() && is_enough() {
             return Some(());
         }
     }
 }
 
-/// It may also have names with another `beginning`.
-async fn page(
-    store: &Store,
-    prefix: &str,
-    beginning: &str,
-    after: Option<String>,
-) -> Page<DatabaseName> {
-    parsed_page(store, prefix, beginning, after, keys::name_of).await
+async fn page(store: &Store, prefix: &str, after: Option<String>) -> Names {
+    let (names, is_last) = parsed_page(store, prefix, after, keys::name_of).await;
+    Names { names, is_last }
 }
 
-/// Some keys that are ours, and whether they are the last.
-type Page<T> = (Vec<(T, Listed)>, bool);
-
-/// Keys that are not ours are passed over.
+/// The next keys that are ours, and whether they are the last. Others are passed over.
 async fn parsed_page<T>(
     store: &Store,
     prefix: &str,
-    beginning: &str,
     mut after: Option<String>,
     parse: fn(&str) -> Option<T>,
-) -> Page<T> {
+) -> (Vec<T>, bool) {
     loop {
-        let mut listed = store.list_page_for(WHY, prefix, beginning, after.as_deref()).await;
-        let ours: Vec<_> =
-            listed.iter().filter_map(|it| Some((parse(&it.key)?, it.clone()))).collect();
+        let mut listed = store.list_page(WHY, prefix, after.as_deref()).await;
+        let ours: Vec<_> = listed.iter().filter_map(|key| parse(key)).collect();
         let is_last = listed.len() < PAGE_KEYS;
         if is_last || !ours.is_empty() {
             return (ours, is_last);
         }
-        after = listed.pop().map(|it| it.key);
+        after = listed.pop();
     }
 }

@@ -173,7 +173,8 @@ impl Node {
                 answer => answer.ok().map(|found| found.is_some()),
             }
         };
-        inspector::list(&self.0.store, &self.0.tasks, query, exists).await
+        let term = self.0.service.term().map(|term| term.id);
+        inspector::list(&self.0.store, &self.0.tasks, query, term, exists).await
     }
 
     /// It asks no owner and wakes nothing.

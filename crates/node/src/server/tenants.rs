@@ -83,8 +83,13 @@ impl Node {
         let is_first = after.is_none();
         let own = is_first.then(|| tenant.as_name().clone());
         let prefix = quota.prefix.to_string();
-        let query =
-            ListingQuery { prefix, after, limit: RECOUNTED_PER_PAGE, deleted: true, long: false };
+        let query = ListingQuery {
+            prefix,
+            after,
+            limit: RECOUNTED_PER_PAGE,
+            deleted: true,
+            ..Default::default()
+        };
         let Listing { mut databases, next, .. } = self.list_in_turn(&query).await?;
         databases.extend(own);
         self.0.frontend.recount_page(&quota, databases, is_first, by, payer).await?;

@@ -422,9 +422,45 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
     assert!(now.as_secs().abs_diff(details["written_ms"].as_u64().unwrap() / 1000) < 900);
     let line = list(&["--prefix=new", "--long"]).await.concat();
     assert!(line.contains("awake") && line.ends_with(" new-back"), "{line}");
-    for query in ["long=1", "after=../x", "limit=0", "limit=1001", "prefix=a/b", "what=1"] {
+    for query in [
+        "long=1",
+        "after=../x",
+        "limit=0",
+        "limit=64001",
+        "idle=",
+        "idle=30",
+        "idle=0s",
+        "prefix=a/b",
+        "what=1",
+    ] {
         assert_eq!(fleet.get(0, &format!("/db?{query}")).await.refusal().0, 400);
     }
+}
+
+#[tokio::test]
+async fn idle_databases_are_shown_and_deleted_only_when_told() {
+    let fleet = Fleet::start(1).await;
+    for name in ["trial-1", "trial-2", "other"] {
+        let record = DatabaseRecord::unused(name.parse().unwrap());
+        fleet.objects().set(&keys::database(&record.name), Some(record.encode().into())).await;
+    }
+    fleet.db(0, "trial-busy").create_notes().await;
+    let lines = async |args: &[&str]| fleet.roost(args).await.ok().lines().count();
+    let aged = async {
+        while lines(&["delete", "--prefix=", "--idle=1s"]).await < 3 {
+            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(50), aged).await.unwrap();
+    assert_eq!(lines(&["delete", "--prefix=trial-", "--idle=1h", "--yes"]).await, 0);
+    fleet.roost(&["delete", "--prefix=trial-", "--yes"]).await.fails(2, "--idle");
+    fleet.roost(&["delete", "--idle=1s", "--yes"]).await.fails(2, "--prefix");
+    fleet.roost(&["delete", "other", "--idle=1h", "--yes"]).await.fails(2, "cannot be used");
+    fleet.roost(&["delete", "--prefix=", "--idle=0s", "--yes"]).await.fails(2, "at least");
+    assert_eq!(lines(&["list"]).await, 4);
+    assert_eq!(lines(&["delete", "--prefix=trial-", "--idle=1s", "--yes"]).await, 2);
+    let left = fleet.roost(&["list"]).await.ok();
+    assert_eq!(BTreeSet::from_iter(left.lines()), BTreeSet::from(["other", "trial-busy"]));
 }
 
 #[tokio::test]

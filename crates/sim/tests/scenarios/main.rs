@@ -25,6 +25,7 @@ mod headroom;
 mod health;
 mod hidden_pauses;
 mod history;
+mod idleness;
 mod inspecting;
 mod key_tables;
 mod large;

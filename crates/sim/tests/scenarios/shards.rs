@@ -24,8 +24,13 @@ fn layout_of(stage: &Stage) -> Layout {
 
 /// The names on all pages, sorted, and how many listings that took.
 async fn list_all(stage: &Stage, prefix: &str, limit: usize) -> (Vec<DatabaseName>, usize) {
-    let mut query =
-        ListingQuery { prefix: prefix.into(), after: None, limit, deleted: true, long: false };
+    let mut query = ListingQuery {
+        prefix: prefix.into(),
+        after: None,
+        limit,
+        deleted: true,
+        ..Default::default()
+    };
     let list = async move |inspector: Inspector| {
         let mut names = Vec::new();
         loop {
@@ -77,6 +82,24 @@ fn a_listing_has_each_name_once_and_a_prefix_takes_one_request_for_each_shard() 
         }
         assert_eq!(list_all(&stage, "e20", 1000).await.1, usize::from(Shard::COUNT));
     });
+}
+
+#[test]
+fn a_listing_that_takes_many_rounds_has_each_name_once_in_either_layout() {
+    const NAMES: usize = 70_000;
+    for format in [Format::V3, Format::V4] {
+        play_seeds(1, 0, of_format_4(), move |stage| async move {
+            stage.create_in(format);
+            let mut expected = Vec::from_iter((0..NAMES).map(name));
+            expected.iter().for_each(|it| stage.bucket.restore(&keys::database(it), Vec::new()));
+            expected.sort();
+            let ((names, requests), took) =
+                stage.timed(list_all(&stage, "", ListingQuery::MAX_LIMIT)).await;
+            assert!(names == expected, "{format:?}: {} names", names.len());
+            // One listing after another would take 7 s.
+            assert!(requests <= 128 && took < seconds(2), "{format:?}: {requests}, {took:?}");
+        });
+    }
 }
 
 #[test]

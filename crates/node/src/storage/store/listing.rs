@@ -130,15 +130,13 @@ impl Store {
     }
 
     async fn list_directory(&self, query: Query<'_>, directory: &Directory) -> Vec<Listed> {
-        let Query { why, layout, prefix, limit, .. } = query;
+        let Query { why, layout, limit, .. } = query;
         let Directory { stored, place } = directory;
         let beginning = if layout == Layout::HashFirst { query.beginning } else { "" };
         let after = query.after.map(|after| layout.stored(after).into_owned());
         let after = after.max(just_before(beginning).map(|before| format!("{stored}{before}")));
         let after = after.as_deref().filter(|&after| after > stored.as_str());
-        let cost = Cost::new(Trip::For(why, Verb::List), *place, 1, 0);
-        let send = |_| self.bucket.raw.list_objects(why.runtime(), stored, after, limit);
-        let mut page = self.persist(why, prefix, cost, send).await;
+        let mut page = self.list_stored(why, *place, stored, after, limit).await;
         if layout == Layout::HashFirst {
             let wanted = format!("{stored}{beginning}");
             page.truncate(
@@ -147,6 +145,20 @@ impl Store {
             page.iter_mut().for_each(|it| it.key = Layout::key_of(&it.key).0.into_owned());
         }
         page
+    }
+
+    /// One listing, which takes and gives stored keys.
+    pub(super) async fn list_stored(
+        &self,
+        why: Purpose<'_>,
+        place: Place,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Vec<Listed> {
+        let cost = Cost::new(Trip::For(why, Verb::List), place, 1, 0);
+        let send = |_| self.bucket.raw.list_objects(why.runtime(), prefix, after, limit);
+        self.persist(why, prefix, cost, send).await
     }
 }
 
@@ -173,7 +185,7 @@ impl Query<'_> {
 }
 
 /// A name that sorts before all that have this `beginning`, and after all other names that do.
-fn just_before(beginning: &str) -> Option<String> {
+pub(super) fn just_before(beginning: &str) -> Option<String> {
     let mut name = beginning.to_owned();
     let earlier = match name.pop()? {
         // A slash would begin a directory.

@@ -8,6 +8,7 @@ mod listing;
 mod queues;
 mod race;
 mod retry;
+mod scan;
 mod trial;
 
 use std::ops::Range;

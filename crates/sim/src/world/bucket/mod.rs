@@ -258,7 +258,14 @@ impl Shared {
         if self.layout() == Layout::KindFirst {
             return self.list(prefix, after, limit);
         }
-        let mut all = self.list(&self.prefix_of(prefix), None, usize::MAX);
+        // A shard's keys begin with one of four bytes, so the others need not be gone through.
+        let under = self.prefix_of(prefix);
+        let shard = prefix.get(..2).and_then(|it| u8::from_str_radix(it, 16).ok());
+        let parts = match shard.filter(|_| self.layout().scatters(&under)) {
+            Some(shard) => Vec::from_iter((0..4).map(|n| format!("{under}{:02x}", shard * 4 + n))),
+            None => vec![under],
+        };
+        let mut all = Vec::from_iter(parts.iter().flat_map(|it| self.list(it, None, usize::MAX)));
         all.iter_mut().for_each(|it| it.key = Layout::HashFirst.stored(&it.key).into_owned());
         all.retain(|it| it.key.starts_with(prefix) && Some(it.key.as_str()) > after);
         all.sort_by(|a, b| a.key.cmp(&b.key));

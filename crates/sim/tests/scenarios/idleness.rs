@@ -1,0 +1,113 @@
+//! Deleting by idleness: a listing finds the old transactions, and each owner deletes only at that one.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use roost_format::Format;
+use roost_node::{Account, Caller, Config, Details, Failure, ListingQuery, Node};
+use roost_sim::world::Machine;
+use serde_json::{Value, json};
+
+use crate::stage::{ROUND_TRIP, Stage, name, pipeline, play, seconds, sleepy};
+
+const IDLE: Duration = Duration::from_secs(40);
+const VIA: Machine = Machine(0);
+const FIRST_ROW: [&str; 1] = ["CREATE TABLE t AS SELECT 1 AS x"];
+
+async fn list_idle(stage: &Stage) -> Vec<Details> {
+    let query = ListingQuery { idle: Some(IDLE), ..ListingQuery::default() };
+    let list = async move |node: Node| node.list(&query, Caller::ANY_WRITER, None).await;
+    stage.call(VIA, list).await.unwrap().details.unwrap()
+}
+
+/// Whether it was deleted.
+async fn delete(stage: &Stage, idle: &Details) -> bool {
+    loop {
+        let (account, txid) = (Account::own(&idle.name), idle.txid.unwrap());
+        let delete = async move |node: Node| match node
+            .delete_at(&account, Caller::ANY_WRITER, Some("idle"), txid)
+            .await
+        {
+            Err(Failure::BadRequest { code, .. }) => {
+                assert_eq!(code, Failure::DATABASE_CHANGED);
+                Ok(false)
+            }
+            other => other.map(|()| true),
+        };
+        if let Ok(is_deleted) = stage.call(VIA, delete).await {
+            return is_deleted;
+        }
+        stage.sim.sleep(ROUND_TRIP).await;
+    }
+}
+
+/// The last statement's first value. It is sent under one key until it is answered.
+async fn ask(stage: &Stage, database: usize, key: &str, statements: &[&str]) -> Value {
+    let execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
+    let body = json!({"requests": Vec::from_iter(statements.iter().map(execute))});
+    let mut request = pipeline(database, body.to_string());
+    request.idempotency_key = Some(key.into());
+    loop {
+        if let Ok(reply) = stage.request(VIA, request.clone()).await {
+            let reply: Value = serde_json::from_slice(&reply).unwrap();
+            let last = &reply["results"][statements.len() - 1];
+            assert_eq!(last["type"], "ok", "{reply}");
+            return last["response"]["result"]["rows"][0][0]["value"].clone();
+        }
+        stage.sim.sleep(ROUND_TRIP).await;
+    }
+}
+
+#[test]
+fn only_old_sleepers_are_idle_and_listing_them_wakes_none() {
+    for format in [Format::V3, Format::V4] {
+        play(1, Config { format, ..sleepy() }, async |stage| {
+            join_all((0..4).map(|database| stage.run(database, &FIRST_ROW))).await;
+            stage.delete(1).await.unwrap();
+            stage.sim.sleep(IDLE - seconds(1)).await;
+            assert_eq!(list_idle(&stage).await, []);
+            stage.run(2, &["INSERT INTO t VALUES (2)"]).await;
+            stage.sim.sleep(IDLE - seconds(1)).await;
+            stage.run(3, &["INSERT INTO t VALUES (2)"]).await;
+            let idle = list_idle(&stage).await;
+            assert_eq!(Vec::from_iter(idle.iter().map(|it| it.name.clone())), [name(0)]);
+            assert_eq!(list_idle(&stage).await, idle);
+        });
+    }
+}
+
+#[test]
+fn a_write_that_races_the_deletion_of_an_idle_database_is_never_lost() {
+    const DATABASES: usize = 24;
+    for (format, crashes) in [(Format::V3, false), (Format::V3, true), (Format::V4, true)] {
+        play(3, Config { format, ..sleepy() }, move |stage| async move {
+            join_all((0..DATABASES).map(|database| stage.run(database, &FIRST_ROW))).await;
+            stage.sim.sleep(2 * IDLE).await;
+            let idle = list_idle(&stage).await;
+            // The writes begin from well before their deletions to well after.
+            let race = async |database: usize| {
+                let write = async {
+                    stage.sim.sleep(ROUND_TRIP / 2 * database as u32).await;
+                    let sql = ["CREATE TABLE IF NOT EXISTS t (x)", "INSERT INTO t VALUES (2)"];
+                    ask(&stage, database, "write", &sql).await;
+                };
+                let deletion = async {
+                    stage.sim.sleep(4 * ROUND_TRIP).await;
+                    delete(&stage, idle.iter().find(|it| it.name == name(database)).unwrap()).await
+                };
+                let ((), is_deleted) = join(write, deletion).await;
+                let sum = ask(&stage, database, "read", &["SELECT sum(x) FROM t"]).await;
+                assert_eq!(sum, if is_deleted { "2" } else { "3" }, "{database}");
+                is_deleted
+            };
+            let crash = async {
+                stage.sim.sleep(7 * ROUND_TRIP).await;
+                if crashes {
+                    stage.crash(Machine(1));
+                }
+            };
+            let (deleted, ()) = join(join_all((0..DATABASES).map(&race)), crash).await;
+            assert!(deleted.contains(&true) && deleted.contains(&false), "{deleted:?}");
+        });
+    }
+}
