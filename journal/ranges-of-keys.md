@@ -14,3 +14,38 @@ A store also cuts its ranges by steady traffic. With the kind first in a key, `l
 
 **Option: a rate for each of the 64 shards,** which the design of format 4 first asked for. Among 80 nodes each has 44 writes a second, or under one for each shard, which is too few to find a limit by.
 And on a bucket with one limit, 64 sets of queues would no longer put claims before clean-up.
+
+## In the lab
+
+`tests/faults/hot-range.toml` floods the ranges of `entities/` and `births/` with creations, and watches another tenant's commits. `hot-key.toml` drains a node at one write a second to a key.
+*Old* is `c3d2a604`, with one rate. All builds had the `quick` profile. **Each row is one run, and the new build has not yet run on quiet cores.**
+
+On 4 quiet cores:
+
+| workload | build | the others' commits, p50 and p99 | log writes a second | creations, p99 | refused |
+|---|---|---|---|---|---|
+| `hot-range` with 210 creations a second and a third more budget, so that nothing is throttled | old | 106, 173 ms | 200 | 0.7 s | 0 |
+| `hot-range` | old | 130, 254 ms | 97 | 21.9 s | 8% |
+| `hot-key` | old | bystanders' p99 180 ms | 158, on three or four nodes | | 1.8% |
+
+So a hot range halved the old logs. A hot key did the old build's bystanders no visible harm at this load, which was a wrong guess: the scenario in `ranges.rs` shows the lost budget, but this fleet had budget to spare.
+
+`hot-range` at a third of its size (400 writes and 1,600 reads a second, 3 creations a second before the flood, 60 databases with 100 commits a second), the three side by side on 20 shared cores with a load average of 125 to 150:
+
+| build | the others' commits, p50 and p99 | log writes a second | creations, p50 and p99 | creations a second in the flood | refused |
+|---|---|---|---|---|---|
+| old | 215, 532 ms | 45 | 13.8, 25.6 s | 36 | 7.8% |
+| new, format 3 | 153, **18,850** ms | 123 | 11.4, 31.6 s | 43 | 11% |
+| new, format 4 | 203, 756 ms | not counted | 6.4, 15.5 s | 53 | 6.8% |
+
+None had a violation or an unanswered request, and all three missed the mark of 400 ms.
+
+- **Budgets by range alone** keep more of the logs' writes, and so a better median. But in the middle of the flood the logs still fell from 160 writes a second to 60. Why was not found.
+  Either some logs shared the hot range, or `elsewhere` made them yield to what that range took of the node's share.
+- **The hash first alone** halves the creations' waits, since they have all eight ranges. The logs then share those ranges, and the median is as it was.
+- **The 18.9 s are a rebalance.** In that run alone, a node that was short of CPU gave nine of its shards new homes, 22 s in, and the other tenant's long waits begin at that second.
+  A move writes a record twice, behind the creations. The old build's balancer would have done the same, since [it does not look at the bucket](bugs/rebalance_into_a_queue.md).
+
+Two rounds of five full-size fleets at once on those shared cores are void. Old and new alike got a fraction of the CPU that they need, and left most requests unanswered; `hot-key` then broke P5 in both.
+
+**What is left:** three runs of each on quiet cores. Until then, that a hot range or key slows only itself is shown in the simulator and not in the lab.
