@@ -15,7 +15,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
 /// Those who stand by go back to work once there has been no rest for this long.
@@ -23,11 +23,16 @@ const PATIENCE: Duration = Duration::from_millis(10);
 /// The load is light if all threads together worked for less than half of the last such time.
 const WINDOW: Duration = Duration::from_millis(100);
 
+/// So many tasks from other runtimes end a rest, as do the commits of a segment that has landed.
+const GATHERED_TASKS: usize = 4;
+
 /// A process has one request runtime.
 static LATEST: Mutex<Weak<Solo>> = Mutex::new(Weak::new());
 
 pub(crate) struct Solo {
     state: Mutex<State>,
+    rest_is_over: Condvar,
+    is_off: Condvar,
     bell: UnixStream,
     runtime: Handle,
 }
@@ -65,7 +70,8 @@ impl Solo {
             work_in_window: Duration::ZERO,
             is_light: false,
         });
-        let solo = Arc::new(Self { state, bell, runtime: runtime.clone() });
+        let (rest_is_over, is_off) = Default::default();
+        let solo = Arc::new(Self { state, rest_is_over, is_off, bell, runtime: runtime.clone() });
         *LATEST.lock() = Arc::downgrade(&solo);
         let kept = solo.clone();
         runtime.spawn(async move {
@@ -84,22 +90,31 @@ impl Solo {
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.handle_work(work, now);
         if state.working == 0 && state.resting > 0 && state.is_light {
-            state.standing_by += 1;
             state.last_rest = now;
-            while state.is_light && state.last_rest.elapsed() < PATIENCE {
-                MutexGuard::unlocked(&mut state, || std::thread::sleep(PATIENCE));
-            }
-            state.standing_by -= 1;
+            self.stand_by(&mut state);
         } else if let Some(rest) = rest {
             if state.working == 0 {
                 state.last_rest = now;
             }
             state.resting += 1;
-            MutexGuard::unlocked(&mut state, || std::thread::sleep(rest));
+            self.rest_is_over.wait_for(&mut state, rest);
             state.resting -= 1;
         }
         drop(state);
         self.nudge();
+    }
+
+    /// The first to stand by keeps watch for all.
+    fn stand_by(&self, state: &mut MutexGuard<'_, State>) {
+        state.standing_by += 1;
+        if state.standing_by > 1 {
+            return self.is_off.wait(state);
+        }
+        while state.is_light && state.last_rest.elapsed() < PATIENCE {
+            MutexGuard::unlocked(state, || std::thread::sleep(PATIENCE));
+        }
+        state.standing_by = 0;
+        self.is_off.notify_all();
     }
 
     /// Whether one thread has all the work.
@@ -108,9 +123,13 @@ impl Solo {
     }
 
     fn nudge(&self) {
-        if self.is_on() && self.runtime.metrics().global_queue_depth() > 0 {
+        let woken = self.runtime.metrics().global_queue_depth();
+        if woken > 0 && self.is_on() {
             // If it is full, it is ringing.
             (&self.bell).write_all(&[0]).ok();
+        }
+        if woken >= GATHERED_TASKS {
+            self.rest_is_over.notify_one();
         }
     }
 }
