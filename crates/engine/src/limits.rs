@@ -107,7 +107,7 @@ impl Default for Limits {
             transaction_idle: Duration::from_secs(30),
             blocking_transaction_idle: Duration::from_secs(5),
             temp_idle: Duration::from_secs(300),
-            connection_idle: Duration::from_secs(30),
+            connection_idle: Duration::from_secs(60),
 
             requests_per_node: 8192,
             threads_per_database: 2,
