@@ -55,7 +55,10 @@ impl Routes {
         let Response { body, txid } = answer?;
         let mut reply = reply(content_type, body::hold(&holder, body)?);
         if let Some(txid) = txid {
-            reply.headers_mut().insert(&ROOST_TXID, txid.0.into());
+            let mut value = http::HeaderValue::from(txid.0);
+            // This keeps it out of HTTP/2's table of headers, which each reply would search and then churn.
+            value.set_sensitive(true);
+            reply.headers_mut().insert(&ROOST_TXID, value);
         }
         if wants_route && let Some(nodes) = self.node.way_to(name) {
             reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
