@@ -95,10 +95,7 @@ impl<'a> Job<'a> {
         let (cpu, account) = (&term.service.scheduler.cpu, request.holder().account());
         term.service.cpu_meter.count_request(account);
         let work = in_use.execute(term, first, request, running, &run.slices, deadline);
-        let began = term.tasks.now();
         let executed = cpu.run(account, turn, &mut run.used, &mut run.waited, work).await;
-        let is_quick = (term.tasks.now() - began).as_millis() < 2;
-        in_use.is_quick.store(is_quick, std::sync::atomic::Ordering::Relaxed);
         let had = Feedback { used: run.used, waited: run.waited };
         match executed {
             Err(Failure::Overloaded(_)) => Box::pin(run.refuse(deadline)).await,

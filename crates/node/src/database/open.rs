@@ -40,8 +40,6 @@ pub(super) struct OpenDatabase {
     /// `None` until its idempotency record has been looked for.
     pub unused_offs: Mutex<Option<UnusedOffs>>,
     is_outdated: AtomicBool,
-    /// Its last request waited for nothing.
-    pub is_quick: AtomicBool,
     /// A quota is asked about the next transaction, so no commit without pages may take that number meanwhile.
     pub asking_quota: tokio::sync::Mutex<()>,
     /// Held around each commit, so that none comes between a decision to close and the closing.
@@ -114,7 +112,6 @@ impl OpenDatabase {
             quota,
             keys: Arc::default(),
             unused_offs: Mutex::default(),
-            is_quick: AtomicBool::new(false),
             is_outdated: AtomicBool::new(false),
             asking_quota: tokio::sync::Mutex::new(()),
             state: Mutex::new(State {

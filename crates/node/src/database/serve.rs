@@ -81,14 +81,6 @@ pub(super) async fn run(
         // A failover outlasts several attempts of each request, and only the last is worth running.
         let entered = term.enter(&account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
-        if in_use.is_quick.load(std::sync::atomic::Ordering::Relaxed)
-            && !(request.in_transaction() || request.may_open_transaction())
-            && !request.looks_like_a_read()
-            && let spare = term.wal.log.time_to_spare()
-            && !spare.is_zero()
-        {
-            unless(&mut hang_up, term.tasks.sleep(spare)).await.ok_or_else(hung_up)?;
-        }
         let recalled = recall(term, &in_use, call, sql, &request);
         let recalled = unless(&mut hang_up, recalled).await;
         let ungated = match recalled.ok_or_else(hung_up)? {

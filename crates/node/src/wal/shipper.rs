@@ -37,8 +37,6 @@ pub(crate) struct Shipper {
     state: Mutex<State>,
     cells: Cells,
     read_lease: Mutex<ReadLease>,
-    /// When the next segment leaves, and how many writes have been put off until just before that.
-    departure: Mutex<(crate::world::Instant, u32)>,
     work_arrived: Notify,
     landed: Notify,
     tail_changed: Notify,
@@ -81,7 +79,6 @@ impl Shipper {
             }),
             cells: Cells::new(record.member.term, record.ring),
             read_lease: Mutex::new(ReadLease::new(config.lease)),
-            departure: Mutex::default(),
             work_arrived: Notify::new(),
             landed: Notify::new(),
             tail_changed: Notify::new(),
@@ -135,14 +132,6 @@ impl Shipper {
     /// See [`Log::want_segment`].
     pub fn want_segment(&self) -> Slot {
         self.give_work(|state| state.log.want_segment())
-    }
-
-    /// How long a quick write can be put off, to run with others, and still be in the next segment.
-    pub fn time_to_spare(&self) -> Duration {
-        let (due, put_off) = &mut *self.departure.lock();
-        *put_off += 1;
-        let lead = Duration::from_millis(10) + Duration::from_millis(4) * (*put_off / 16);
-        (*due - self.tasks.now()).saturating_sub(lead).min(Duration::from_millis(50))
     }
 
     /// Whether the log has landed lately. A read may need a fresher read lease than this does.
@@ -302,9 +291,6 @@ pub(super) async fn ship(wal: Arc<Wal>) {
             state.idle = matches!(step, Step::Idle(_));
             step
         };
-        if let Step::Pace(due) = step {
-            *shipper.departure.lock() = (due, 0);
-        }
         match step {
             Step::Send(segment) => tasks.spawn(Runtime::Log, send(wal.clone(), segment)),
             Step::Pace(due) | Step::Idle(due) => {
