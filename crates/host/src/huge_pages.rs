@@ -27,8 +27,8 @@ const FULL_AT: usize = SMALL_PER_HUGE / 8 * 7;
 const PERIOD: Duration = Duration::from_secs(2);
 /// It may take this part of the time that the process does, which is about what it saves.
 const PART_OF_CPU: u32 = 10;
-/// A quieter process has nothing to gain.
-const LEAST_BUDGET: Duration = Duration::from_millis(50);
+/// A process that uses less than a core gains no more than this costs it.
+const LEAST_BUDGET: Duration = Duration::from_millis(200);
 /// A huge page may have been broken up and filled again between two looks.
 const PERIODS_REMEMBERED: u32 = 30;
 
