@@ -125,12 +125,6 @@ impl Database {
         }
     }
 
-    /// For the start of a request: see [`prefetch`](crate::prefetch).
-    pub fn prefetch(&self) {
-        vfs::prefetch(&*self.0);
-        vfs::prefetch(&*self.0.turn);
-    }
-
     /// Whether the writer's turn is with a request that is running, and not with an interactive transaction.
     pub fn has_running_writer(&self) -> bool {
         self.0.turn.is_held() && !self.0.state.lock().streams.may_have_the_turn()

@@ -29,7 +29,6 @@ pub struct Unused {
 
 impl Pool {
     pub fn take(&mut self, flags: Flags) -> Option<Connection> {
-        self.unused.last()?.connection.prefetch();
         let index = self.unused.iter().rposition(|one| one.connection.context().flags == flags)?;
         let Unused { connection, memory, .. } = self.unused.remove(index);
         connection.context().borrowed_memory = Some(memory);

@@ -21,7 +21,6 @@ use std::ptr::{self, NonNull};
 
 use super::Recycler;
 use super::heap::Cost;
-use super::prefetch::Blocks;
 
 /// SQLite needs no more alignment than this.
 pub const ALIGNMENT: usize = 8;
@@ -62,26 +61,6 @@ impl Arena {
     /// For the length of any call into SQLite that may allocate.
     pub fn enter(&self) -> Entered<'_> {
         Entered { outer: swap_current(self.0.as_ptr()), _arena: PhantomData }
-    }
-
-    /// Also returns the oldest of the blocks that `work` has left in the arena.
-    pub(super) fn watch<T>(&self, work: impl FnOnce() -> T) -> (T, Blocks) {
-        let (entered, mark) = (self.enter(), allocate(0));
-        drop(entered);
-        let output = work();
-        if mark.is_null() {
-            return (output, Blocks::default());
-        }
-        // SAFETY: the ring holds live blocks, newest first. Nothing else knows of the mark.
-        unsafe {
-            let newer =
-                |&block: &*mut Header| Some((*block).previous).filter(|&it| it != self.0.as_ptr());
-            let addresses = |block: *mut Header| block.addr()..block.add(1).addr() + (*block).bytes;
-            let blocks = std::iter::successors(newer(&header(mark)), newer).map(addresses);
-            let blocks = Blocks::first_of(blocks);
-            free(mark);
-            (output, blocks)
-        }
     }
 }
 

@@ -12,7 +12,6 @@ use super::arena::Arena;
 use super::crash::{self, Noted};
 use super::file::{File, VFS_NAME};
 use super::hooks;
-use super::prefetch::{Blocks, prefetch};
 use super::statement::StatementCache;
 use crate::Limits;
 use crate::sql::{ChangeCounts, Context};
@@ -37,8 +36,6 @@ pub struct Connection {
     pub(super) db: *mut ffi::sqlite3,
     pub(super) statements: RefCell<StatementCache>,
     pub(super) arena: Arena,
-    /// What SQLite allocates first: the connection itself, its B-tree and its pager.
-    core: Blocks,
     /// A call was [cut off](super::guard) in its midst.
     pub(super) is_abandoned: Cell<bool>,
     /// SQLite keeps pointers to it, which would not survive the move of a `Box`.
@@ -78,11 +75,10 @@ impl Connection {
         let (mut db, arena) = (ptr::null_mut(), Arena::new());
         let entered = arena.enter();
         // SAFETY: the names are strings. Whatever the result, `db` can be asked for its message.
-        let open = || unsafe { ffi::sqlite3_open_v2(file.as_ptr(), &mut db, flags, vfs.as_ptr()) };
-        let (opened, core) = arena.watch(open);
+        let opened = unsafe { ffi::sqlite3_open_v2(file.as_ptr(), &mut db, flags, vfs.as_ptr()) };
         drop(entered);
         let (statements, is_abandoned) = (RefCell::default(), Cell::new(false));
-        let connection = Self { db, statements, arena, core, is_abandoned, context, closing: None };
+        let connection = Self { db, statements, arena, is_abandoned, context, closing: None };
         connection.check(opened)?;
         let entered = connection.arena.enter();
 
@@ -109,13 +105,6 @@ impl Connection {
         #[cfg(feature = "deliberate-crashes")]
         super::deliberate::install(&connection);
         Ok(connection)
-    }
-
-    /// For the start of a request.
-    pub fn prefetch(&self) {
-        prefetch(&*self.context);
-        prefetch(&self.statements.borrow()[..]);
-        self.core.prefetch();
     }
 
     /// Callbacks borrow it too, so it must be given back before the next call into SQLite.

@@ -7,7 +7,6 @@ use std::slice;
 use roost_hrana::{Column, Value, ValueRef};
 use rusqlite::ffi;
 
-use super::prefetch::Blocks;
 use super::{Connection, SqliteError};
 use crate::blame::Reach;
 use crate::sql::{Kind, Pace};
@@ -25,7 +24,6 @@ pub(super) struct Compiled {
     /// The integer that is bound to each parameter, if one is. SQLite compiles a statement again
     /// whenever an argument that it planned by is bound, as in `LIMIT ?`, even to the same value.
     integers: Vec<Option<i64>>,
-    blocks: Blocks,
     is_large: bool,
     is_ascii: bool,
     kind: Kind,
@@ -45,7 +43,6 @@ impl Connection {
         let mut cache = self.statements.borrow_mut();
         let index = cache.iter().rposition(|(text, _)| **text == *sql)?;
         let (text, compiled) = cache.remove(index);
-        compiled.blocks.prefetch();
         Some(Statement { connection: self, compiled: Some(compiled), cache_as: Some(text) })
     }
 
@@ -70,11 +67,9 @@ impl Connection {
         let (start, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).unwrap_or(c_int::MAX));
         let (mut raw, mut tail) = (ptr::null_mut(), start);
         // SAFETY: the text has at least `len` bytes, and the guard and both answers have a place.
-        let prepare = |guard| unsafe {
+        self.check(self.guarded(|guard| unsafe {
             roost_sqlite::sqlite3_guarded_prepare(guard, self.db, start, len, &mut raw, &mut tail)
-        };
-        let (result, blocks) = self.arena.watch(|| self.guarded(prepare));
-        self.check(result)?;
+        }))?;
         let _entered = self.arena.enter();
         let rest = sql.get(tail.addr() - start.addr()..).unwrap_or("");
         let statement = NonNull::new(raw).map(|raw| {
@@ -86,7 +81,6 @@ impl Connection {
             let compiled = Compiled {
                 raw,
                 integers: Vec::new(),
-                blocks,
                 is_large,
                 is_ascii: sql.as_bytes()[..sql.len() - rest.len()].is_ascii(),
                 kind: Kind::Unknown,

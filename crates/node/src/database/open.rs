@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use roost_engine::{Database, Engine, ExecuteError, SourceError, prefetch};
+use roost_engine::{Database, Engine, ExecuteError, SourceError};
 use roost_format::{Age, DatabaseName, DatabaseRecord, Epoch, RequestKey, Tenant};
 use roost_protocol::maintenance::move_backoff;
 use roost_protocol::scheduler::Account;
@@ -126,14 +126,6 @@ impl OpenDatabase {
             running: Semaphores::new(RUNNING_PER_DATABASE),
             lines: Lines::default(),
         }
-    }
-
-    /// Asks the processor at once for the parts that a request would miss one by one.
-    pub fn prefetch(&self) {
-        prefetch(self);
-        prefetch(&*self.keys);
-        prefetch(&*self.timeline.gate);
-        self.engine.prefetch();
     }
 
     /// Bounds the requests that have begun, or are in line for their first turn. Each tenant's are

@@ -81,7 +81,6 @@ pub(super) async fn run(
         // A failover outlasts several attempts of each request, and only the last is worth running.
         let entered = term.enter(&account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
-        in_use.prefetch();
         let recalled = recall(term, &in_use, call, sql, &request);
         let recalled = unless(&mut hang_up, recalled).await;
         let ungated = match recalled.ok_or_else(hung_up)? {
