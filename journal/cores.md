@@ -14,3 +14,60 @@ One that only reads a field of a database takes 0.16%, which is about 1 µs: wha
 | peer connections, nearly all of it in TCP and TLS | 10 |
 | going to sleep and waking | 7 |
 | the log's thread; the background; the disk's threads | 5; 5; 2 |
+
+One node with 10,000 commits a second on six cores (`tests/ceilings/real-sizes.toml`) looks much the same: SQL and its reply 40%, of which reading pages 16; the rest of the call 22;
+HTTP/2's connections 8; the background 7; the log 4. Waiting for our locks is 1.5%. zstd and LZ4, the only plain computing, are about a tenth.
+
+## The changes
+
+| | where |
+|---|---|
+| A commit changes a page where it lies and keeps an undo, so only a read that passes it pays for the version before. | `engine/src/pages/undo.rs` |
+| A timer that is far off, and the wait for a term's end, join a list of their thread's own. | `node/src/runtime/waiters.rs` |
+| A busy node's heap is gathered into huge pages in the background. | `host/src/huge_pages.rs` |
+| A busy database's writers run back to back on one thread. | `node/src/database/line.rs` |
+| A light load is left to one request thread. | `host/src/solo.rs` |
+
+## What each gains under a light load
+
+Half of `steady`: two nodes of four threads, each with its usual load, on databases of 1 to 4 MB, for 65 + 30 s. Five or six such fleets ran side by side on eight cores of an
+AMD EPYC (family 26) whose other cores were compiling. One `quick` build had a switch for each change. Each figure is one run, and 3% is noise. Compare only within a column.
+
+| µs a request | first | second |
+|---|---|---|
+| the first five changes | 582 | 631, but see below |
+| without changing pages in place | 599 | |
+| without huge pages | 597 | |
+| without leaving the load to one thread | 620 | |
+| with the program's text copied to huge pages | 662, but see below | |
+| with none of them (`c3d2a604`) | 736, but see below | |
+| and with three small things | | 584 |
+| the same, with ordinary timers | | 576 |
+| the same, with routed clients | | 566 |
+| the same, with writes put off until just before their segment | | 571 |
+
+**A flaw in the method.** Fleets that ran the same file shared its text in the processor's caches. The three figures that are marked are of fleets that had theirs alone, and the copy shows that
+this can cost 14%. So these runs say nothing about text on huge pages or about the small things, and overstate the gain of the whole.
+
+- **The small things.** Only one of the threads that stand by wakes to keep watch, and a segment that lands ends a rest. An unused connection is kept for 60 s and not 30.
+  `Roost-Txid` stays out of HTTP/2's table of headers. By the profile each is worth about 1%.
+- **Huge pages** took 2 to 5% of a lightly loaded node's CPU while its heap grew, which is about what they saved. So they are now gathered only on a node that uses a whole core.
+- **Putting writes off: a wrong guess.** A commit waits up to 47 ms for its segment anyway, so quick writes could run together just before that, on warm code. I expected 10% and got 2%.
+  It would also have changed the order of writes that are sent a few milliseconds apart. The code is in the commit "Try running writes together, just before their segment leaves".
+
+## What each gains on one database
+
+`tests/ceilings/database.toml`, offered 12,000 commits a second for 3 + 7 s, on three cores of the same machine. One run each, one after the other.
+
+| | commits a second | p99, ms | µs a request |
+|---|---|---|---|
+| all the changes | 12,029 | 333 | 166 |
+| without changing pages in place | 11,118 | 716 | 189 |
+| without writers back to back | 7,502, with 67,263 failed attempts | 9,545 | 243 |
+
+## Prefetching: not kept
+
+A request asked the processor at once for its database's structs, for the first blocks of its connection and for those of each statement. I expected 8%.
+To get round the machine's noise, one node did so for half of its requests, by a bit of the body's hash, and timed each write from its database to its commit.
+In six stretches of 20,000 writes those took 3.6 to 5.8 µs less, of 121 to 151. That is 1.5% of a whole request, for a hundred lines that walked SQLite's memory in unsafe code.
+The code is in the commit "Ask the processor for a database's memory all at once". The method is worth keeping: it resolves 1 µs where whole runs differ by 20.
