@@ -19,3 +19,5 @@ And once a tenant's sockets take a sixteenth of the ledger, a new one is held to
 Beside twenty it was refused, since their sockets [took all the memory for requests](idle_sockets_fill_the_node.md). That is mended.
 When a tenant went on asking for thousands of sockets, and left the refused ones open, some of its connections ended with no farewell. By reading, each refused one is charged 52 KiB for 10 s, and the largest holder's are cut.
 Also by reading: a second hello moves the count with the charge, and a socket gives both back however it ends.
+
+**Since then,** idle sockets are [not charged to their tenant](idle_sockets_fill_the_node.md) at all, and this fix and its test are gone.

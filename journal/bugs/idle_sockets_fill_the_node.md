@@ -1,6 +1,6 @@
 # idle_sockets_fill_the_node: the idle WebSockets of twenty tenants got another refused
 
-**Status:** fixed; open for a tenant whose sockets take most of its share, on a node that sockets have filled. **Kind:** broken promise (P6). **Found by** an attack on the fix of [idle_sockets_are_a_backlog](idle_sockets_are_a_backlog.md).
+**Status:** fixed. **Kind:** broken promise (P6). **Found by** an attack on the fix of [idle_sockets_are_a_backlog](idle_sockets_are_a_backlog.md).
 
 **How it showed.** Twenty tenants opened 4,552 sockets to a node of 512 MiB, and sent nothing more. A calm tenant's write of ten bytes then waited 8 s, and got 429.
 
@@ -20,3 +20,6 @@ On the real node a sixth of the sockets were closed, and the calm tenant's write
 The shares of requests add up to more than requests can have, so when sockets alone fill the node, someone within its share must go without. `nor_when_the_sockets_of_others_have`, on the ledger, is expected to fail.
 
 **What failed.** Counting a socket as its 32 KiB alone. Its connection pays 4 KiB more, so too few were closed, and writes of 300 KB were still refused.
+
+**Since then,** an idle socket has no read buffer, and fits in what any connection may hold. So it is no longer charged to its tenant, and the count of sockets, the rules above and their four tests on the ledger are gone.
+Only a socket that holds over 4 KiB of stored SQL or messages gives way, and only as any slow client does. The tests are `idle_sockets_take_nothing_of_a_share_and_none_is_closed_on_a_full_node`, and the first above, whose sockets now store SQL.

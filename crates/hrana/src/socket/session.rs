@@ -151,6 +151,7 @@ impl Session {
     pub fn abandon(&mut self) {
         let message = "the socket is closing, so the request was not executed; send it on another";
         let refusal = Refusal::new("RETRY", message);
+        (self.stored, self.stored_bytes) = Default::default();
         for id in self.stream_ids() {
             self.change(id, |stream, answers| stream.abandon(&refusal, answers));
             self.stirred.insert(id);

@@ -12,7 +12,9 @@ use roost_host::{Handles, Port, ScratchFile, TcpNetwork};
 use roost_node::world::World;
 use roost_node::{Account, Config, Node};
 use roost_protocol::scheduler::memory::{Charge, Use};
-use roost_protocol::scheduler::tuning::memory::LEFT_BY_LARGE_REQUESTS;
+use roost_protocol::scheduler::tuning::memory::{
+    LEFT_BY_LARGE_REQUESTS, connections_bytes, max_connections,
+};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -107,6 +109,28 @@ async fn a_socket_waits_for_its_share_and_is_not_closed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_sockets_take_nothing_of_a_share_and_none_is_closed_on_a_full_node() {
+    let node = OwnNode::start().await;
+    let ledger = node.node.memory();
+    let holder = |name: &str| ledger.holder(&Account::own(&name.parse().unwrap()));
+    let _others = Vec::from_iter((0..400).map(|n| holder(&format!("other{n}"))));
+    let (mut sockets, before) = (Vec::new(), ledger.held_bytes(Use::Requests));
+    for _ in 0..90 {
+        sockets.push(Socket::open(node.address, "idle").await);
+    }
+    // As many as a node takes fit in what its connections may hold.
+    let each_bytes = (ledger.held_bytes(Use::Requests) - before) / sockets.len();
+    assert!(each_bytes * max_connections(1 << 30) < connections_bytes(ledger.capacity_bytes()));
+    let owed = holder("owed");
+    for _ in 0..2 {
+        node.full_for_a_while(owed.charge_or_wait(1_000_000, sleep)).await.map(drop).unwrap();
+    }
+    for socket in &mut sockets {
+        socket.ask(json!({"type": "open_stream", "stream_id": 2})).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn idle_sockets_give_back_what_another_tenant_is_owed_and_no_more() {
     let node = OwnNode::start().await;
     let ledger = node.node.memory();
@@ -116,7 +140,10 @@ async fn idle_sockets_give_back_what_another_tenant_is_owed_and_no_more() {
     let mut modest = Socket::open(node.address, "modest").await;
     let mut sockets = Vec::new();
     for _ in 0..90 {
-        sockets.push(Socket::open(node.address, "idle").await);
+        let mut socket = Socket::open(node.address, "idle").await;
+        let store = json!({"type": "store_sql", "sql_id": 1, "sql": " ".repeat(31 << 10)});
+        socket.ask(store).await.unwrap();
+        sockets.push(socket);
     }
     let (_, free_bytes) = ledger.holdings_for(Use::Requests);
     let left_bytes = ledger.capacity_bytes() / LEFT_BY_LARGE_REQUESTS;

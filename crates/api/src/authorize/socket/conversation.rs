@@ -1,18 +1,19 @@
 //! One socket's life: listening, answering, and when and how it ends.
 
 use std::convert::Infallible;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::{self, BoxStream, Stream, StreamExt};
 use roost_format::Tenant;
 use roost_hrana::socket::{
     ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, Request, hello_answer,
 };
 use roost_node::Caller;
-use roost_protocol::scheduler::memory::{Cause, Charge, OpenSocket, Use};
-use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, SOCKET_BYTES};
+use roost_protocol::scheduler::memory::{Cause, Charge, Use};
+use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, UNPAID_REQUEST_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -29,16 +30,17 @@ const MAX_UNANSWERED_PINGS: u32 = 2;
 const DRAIN_GRACE: Duration = Duration::from_secs(3);
 /// All that a client with no token can make us hold, of its message and our pongs together.
 const MAX_HELLO_BYTES: usize = 16 << 10;
+/// A socket that holds more is watched as a slow body is.
+const LITTLE_BYTES: usize = 32 << 10;
 /// A socket gives up its [turn](crate::accept::turns) once it has taken so many.
 const FRAMES_IN_A_TURN: usize = 128;
 
 pub struct Conversation<'a, S> {
     wire: Wire<S>,
     work: Work<'a>,
-    /// To the database, from the first hello that is admitted. Anyone can put its name in a URL.
+    /// For its messages, streams and stored SQL. Without those it is like any idle connection. The database
+    /// pays only from the first hello that is admitted, since anyone can put its name in a URL.
     charge: Option<Charge>,
-    /// In the same account.
-    counted: Option<OpenSocket>,
     /// The handshake, which lasts as long as the socket. It pays until there is a `charge`.
     handshake: OpenRequest,
     /// By the latest hello.
@@ -46,6 +48,17 @@ pub struct Conversation<'a, S> {
     unanswered_pings: u32,
     /// Since it last gave up its turn.
     frames: usize,
+}
+
+/// What seldom happens to a socket.
+#[derive(Clone)]
+enum News {
+    EchoWanted(Frame),
+    Deficit,
+    RulesChanged,
+    PingDue,
+    DrainBegan,
+    GraceOver,
 }
 
 enum Ending {
@@ -63,9 +76,8 @@ impl From<Farewell> for Ending {
 impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
     pub fn new(wire: Wire<S>, work: Work<'a>, connection: &Arc<Connection>) -> Self {
         let mut handshake = connection.begin_request();
-        handshake.hold(SOCKET_BYTES + MAX_HELLO_BYTES);
-        let (charge, counted, admitted) = (None, None, None);
-        Self { wire, work, charge, counted, handshake, admitted, unanswered_pings: 0, frames: 0 }
+        handshake.hold(MAX_HELLO_BYTES);
+        Self { wire, work, charge: None, handshake, admitted: None, unanswered_pings: 0, frames: 0 }
     }
 
     pub async fn run(mut self, draining: &CancellationToken) {
@@ -91,16 +103,11 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
     }
 
     async fn converse(&mut self, draining: &CancellationToken) -> Result<Infallible, Ending> {
-        let mut pings = interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
-        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut looks = interval_at(Instant::now() + LOOK_AT_CLIENTS_EVERY, LOOK_AT_CLIENTS_EVERY);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let going_away =
             || CloseCode::GoingAway.because("this node is stopping, or was paused; use another");
-        let (mut drain_began, mut grace) = (pin!(draining.cancelled()), pin!(sleep(DRAIN_GRACE)));
-        let (mut is_draining, mut rule_changes) = (false, self.work.rule_changes());
-        let mut deficits = self.work.deficits();
-        let echo = self.work.echo.clone();
+        let (mut news, mut is_draining) = (self.news(draining), false);
         loop {
             if self.frames >= FRAMES_IN_A_TURN {
                 self.frames = 0;
@@ -121,22 +128,44 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             if is_draining && self.work.session.is_quiet() && self.wire.is_between_messages() {
                 return Err(going_away().into());
             }
-            let holds_much = self.memory_bytes() > SOCKET_BYTES;
+            let holds_much = self.memory_bytes() > LITTLE_BYTES;
             tokio::select! {
                 moved = self.wire.transfer() => moved.or(Err(Ending::Broken))?,
                 () = self.work.end_call() => {}
-                ping = echo.next_ping() => self.wire.send(&ping),
                 _ = looks.tick(), if holds_much => self.check_hoarding()?,
-                Ok(()) = deficits.changed() => self.give_way()?,
-                _ = pings.tick() => self.tick()?,
-                Ok(()) = rule_changes.changed(), if self.work.token.is_some() => self.check_token()?,
-                () = &mut drain_began, if !is_draining => {
-                    is_draining = true;
-                    grace.as_mut().reset(Instant::now() + DRAIN_GRACE);
-                }
-                () = &mut grace, if is_draining => return Err(going_away().into()),
+                Some(news) = news.next() => match news {
+                    News::EchoWanted(ping) => self.wire.send(&ping),
+                    News::Deficit if self.memory_bytes() > UNPAID_REQUEST_BYTES => self.check_hoarding()?,
+                    News::RulesChanged if self.work.token.is_some() => self.check_token()?,
+                    News::Deficit | News::RulesChanged => {}
+                    News::PingDue => self.tick()?,
+                    News::DrainBegan => is_draining = true,
+                    News::GraceOver => return Err(going_away().into()),
+                },
             }
         }
+    }
+
+    /// Each source is polled only when it has woken, so a message takes none of their locks.
+    fn news<'b>(&self, draining: &'b CancellationToken) -> impl Stream<Item = News> + use<'b, S> {
+        fn changes<'b>(watched: watch::Receiver<()>, news: News) -> BoxStream<'b, News> {
+            let next = async |mut it: watch::Receiver<()>| Some((it.changed().await.ok()?, it));
+            stream::unfold(watched, next).map(move |()| news.clone()).boxed()
+        }
+        let after = async |time, news| {
+            sleep(time).await;
+            news
+        };
+        let drain = stream::once(draining.cancelled()).map(|()| News::DrainBegan);
+        let echoes =
+            stream::unfold(self.work.echo.clone(), async |it| Some((it.next_ping().await, it)));
+        stream::select_all([
+            echoes.map(News::EchoWanted).boxed(),
+            changes(self.work.deficits(), News::Deficit),
+            changes(self.work.rule_changes(), News::RulesChanged),
+            stream::repeat(News::PingDue).then(move |news| after(PING_PERIOD, news)).boxed(),
+            drain.chain(stream::once(after(DRAIN_GRACE, News::GraceOver))).boxed(),
+        ])
     }
 
     /// So a client that is sent a farewell knows that what has no answer was not executed.
@@ -189,10 +218,6 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
                 self.handshake.connection().belongs_to(&tenant);
                 let holder = self.work.memory_of(tenant.clone());
                 self.admitted = Some((caller, tenant));
-                if self.charge.as_ref().is_none_or(|charge| *charge.holder() != holder) {
-                    let counted = holder.try_open_socket();
-                    self.counted = Some(counted.map_err(|why| CloseCode::TryLater.because(why))?);
-                }
                 self.handshake.hold(0);
                 self.charge.get_or_insert_with(|| holder.charge(Use::Requests, 0)).move_to(&holder);
                 Ok(())
@@ -217,11 +242,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             self.wire.send_message(&answer);
         }
         // It is too late to refuse these, but they now hold back others.
-        self.update_charge();
-    }
-
-    fn update_charge(&mut self) {
-        let bytes = usize::from(self.counted.is_some()) * SOCKET_BYTES + self.memory_bytes();
+        let bytes = self.memory_bytes();
         self.charge.iter_mut().for_each(|charge| charge.resize(bytes));
     }
 
@@ -235,11 +256,11 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         match &mut self.charge {
             Some(charge) => {
                 // As with bodies, unfinished messages must not get each finished one refused.
-                if self.wire.unfinished_bytes() > SOCKET_BYTES {
+                if self.wire.unfinished_bytes() > LITTLE_BYTES {
                     let room = charge.holder().check_backlog(bytes, charge.bytes());
                     room.map_err(|refusal| CloseCode::TryLater.because(refusal))?;
                 }
-                let charged = charge.resize_or_wait(SOCKET_BYTES + bytes, sleep).await;
+                let charged = charge.resize_or_wait(bytes, sleep).await;
                 charged.map_err(|refusal| match refusal.cause {
                     Cause::TooLarge { .. } => {
                         CloseCode::TooLarge.because("it is more than this node can ever hold")
@@ -261,16 +282,6 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             return Err(CloseCode::TryLater.because("the node is short of memory"));
         }
         Ok(())
-    }
-
-    /// While it closes it is like any idle connection, which is charged to nobody. So its memory is free at
-    /// once, and no more sockets are closed than need be, however slowly their clients part.
-    fn give_way(&mut self) -> Result<(), Farewell> {
-        if self.counted.take_if(|socket| socket.must_give_way()).is_none() {
-            return Ok(());
-        }
-        self.update_charge();
-        Err(CloseCode::TryLater.because("the node is short of memory"))
     }
 
     fn tick(&mut self) -> Result<(), Farewell> {

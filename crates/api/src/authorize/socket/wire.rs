@@ -1,13 +1,18 @@
 //! A socket's bytes, on their way in and out.
 
+use std::future::poll_fn;
 use std::io;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use roost_hrana::socket::{Decoder, Farewell, Frame, write_message};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
 use tokio::time::timeout;
 
+/// They are read onto the stack, so that an idle socket has no buffer.
 const READ_BYTES: usize = 16 << 10;
 /// A client with this much still to read is not listened to, and none of its work is begun.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
@@ -16,7 +21,7 @@ const PARTING_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Wire<S> {
     reader: ReadHalf<S>,
-    input: BytesMut,
+    input: Bytes,
     decoder: Decoder,
     writer: WriteHalf<S>,
     output: BytesMut,
@@ -27,12 +32,12 @@ pub struct Wire<S> {
 impl<S: AsyncRead + AsyncWrite> Wire<S> {
     pub fn new(connection: S) -> Self {
         let (reader, writer) = tokio::io::split(connection);
-        let (input, output) = (BytesMut::new(), BytesMut::new());
+        let (input, output) = (Bytes::new(), BytesMut::new());
         Self { reader, input, decoder: Decoder::default(), writer, output, needs_flush: false }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.unfinished_bytes() + self.output.len()
+        usize::from(self.has_input()) * READ_BYTES + self.unfinished_bytes() + self.output.len()
     }
 
     /// Of the message that is coming in.
@@ -57,6 +62,9 @@ impl<S: AsyncRead + AsyncWrite> Wire<S> {
         let mut rest = &self.input[..];
         let frame = self.decoder.decode(&mut rest, max_message_bytes);
         self.input.advance(self.input.len() - rest.len());
+        if self.input.is_empty() {
+            self.input = Bytes::new();
+        }
         frame
     }
 
@@ -72,10 +80,13 @@ impl<S: AsyncRead + AsyncWrite> Wire<S> {
     pub async fn transfer(&mut self) -> io::Result<()> {
         let Self { reader, input, writer, output, needs_flush, .. } = self;
         let (reads, writes) = (input.is_empty(), *needs_flush || !output.is_empty());
-        let read = async {
-            input.reserve(READ_BYTES);
-            some(reader.read_buf(input).await?)
-        };
+        let read = poll_fn(|context| {
+            let mut space = [const { MaybeUninit::uninit() }; READ_BYTES];
+            let mut read = ReadBuf::uninit(&mut space);
+            ready!(Pin::new(&mut *reader).poll_read(context, &mut read))?;
+            *input = Bytes::copy_from_slice(read.filled());
+            Poll::Ready(some(input.len()))
+        });
         let write = async {
             if !output.is_empty() {
                 *needs_flush = true;

@@ -48,8 +48,6 @@ type Shard<K, P> = FxHashMap<K, Weak<Entry<K, P>>>;
 pub(super) struct Entry<K: Eq + Hash, P> {
     pub key: K,
     pub balance: Balance,
-    /// How many WebSockets it has open.
-    pub sockets: AtomicUsize,
     pub parent: P,
     directory: Arc<Directory<K, P>>,
 }
@@ -67,8 +65,8 @@ impl<K: Eq + Hash, P> Directory<K, P> {
     {
         let mut shard = self.shard(key).lock();
         shard.get(key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let ((balance, sockets), directory) = (Default::default(), self.clone());
-            let entry = Entry { key: key.clone(), balance, sockets, parent: parent(), directory };
+            let (balance, directory) = (Default::default(), self.clone());
+            let entry = Entry { key: key.clone(), balance, parent: parent(), directory };
             let entry = Arc::new(entry);
             shard.insert(key.clone(), Arc::downgrade(&entry));
             entry

@@ -15,7 +15,6 @@
 mod books;
 mod owed;
 mod reclaim;
-mod sockets;
 #[cfg(test)]
 mod tests;
 
@@ -28,7 +27,6 @@ use roost_format::Tenant;
 
 use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
-pub use self::sockets::OpenSocket;
 use super::Account;
 use super::tuning::memory::{
     ALONE_OF_FREE, DATABASE_WEIGHT, LEFT_BY_LARGE_REQUESTS, LEFT_BY_WAKES, LITTLE, REQUEST_BYTES,
@@ -104,7 +102,6 @@ pub struct Ledger {
     is_overgrown: AtomicBool,
     node: Balance,
     queue: owed::Queue,
-    sockets: AtomicUsize,
     tenants: Arc<Directory<Tenant, ()>>,
     databases: Arc<Directory<Account, Above>>,
 }
@@ -137,7 +134,6 @@ impl Ledger {
             is_overgrown,
             node,
             queue,
-            sockets: AtomicUsize::new(0),
             tenants,
             databases,
         })
@@ -245,10 +241,7 @@ impl Holder {
         let [node, tenant, database] = self.balances().map(Balance::read);
         let ledger = self.ledger();
         let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
-        // Idle sockets need no room to run. They count only as they do against the threshold.
-        let [idle_bytes, _] = self.socket_bytes();
-        let backlog = tenant.of(Use::Requests).saturating_sub(own_bytes + idle_bytes);
-        if backlog + idle_bytes / THRESHOLD_OF_FREE <= most {
+        if tenant.of(Use::Requests).saturating_sub(own_bytes) <= most {
             return Ok(());
         }
         let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());

@@ -41,7 +41,7 @@ pub fn withheld_of_ledger(resident_bytes: u64, process_bytes: u64) -> f64 {
     (resident_bytes as f64 / process_bytes as f64 * 8.0 - 7.0).clamp(0.0, 1.0) * 3.0 / 8.0
 }
 
-/// An idle connection is charged to nobody, and takes about 16 KiB of the margin.
+/// An idle connection or WebSocket is charged to nobody, and takes about 16 KiB of the margin.
 pub fn max_connections(process_bytes: u64) -> usize {
     (process_bytes >> 16) as usize
 }
@@ -133,12 +133,8 @@ pub const SQL_PIECE_BYTES: usize = 128 << 10;
 pub const CONNECTION_BYTES: usize = 2 << 10;
 /// What an open database holds besides its pages, indexes and connections.
 pub const DATABASE_BYTES: usize = 6 << 10;
-/// What a WebSocket holds when nothing is happening on it.
-pub const SOCKET_BYTES: usize = 32 << 10;
-/// How often idle ones are woken while a tenant waits for memory. There may be tens of thousands.
+/// How often idle WebSockets are woken while a tenant waits for memory. There may be tens of thousands.
 pub const LOOK_AT_SOCKETS_EVERY: Duration = Duration::from_secs(1);
-/// New ones are held to a threshold that is lower by one part in this many.
-pub const LEFT_BY_SOCKETS: usize = 4;
 
 /// A database's writes are refused while it has this much that is not checkpointed, or as much
 /// in idempotency records, however much memory the node has. Its successor must read them all
