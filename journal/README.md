@@ -81,6 +81,7 @@ When you add a file, add its line here.
 - [cpu-queue](cpu-queue.md): Every slice of SQL takes its turn in one fair queue, and a backlog waits where it entered the fleet.
 - [overload](overload.md): An overloaded node makes work wait before it refuses it.
 - [one-way-in](one-way-in.md): Every point at which a commit can wait, three lanes in place of two windows and a shedder, and a sieve for hopeless retries.
+- [own-http2](own-http2.md): HTTP/2 on the `h2` library alone, and a server of our own that was measured and not taken.
 - [placement-by-load](placement-by-load.md): Busy nodes assign homes in one record, and hand databases over warm.
 - [memory](memory.md): One ledger of memory by tenant, what it replaced, and the margin that it needs.
 - [bucket-queues](bucket-queues.md): One fair queue each for the bucket's writes, reads and bytes.

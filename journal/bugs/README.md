@@ -11,7 +11,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [content_taken_for_inner](content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | A search table's external content could not be written if it was called `NAME_content` (fixed for external content; open for other tables that have an inner table's name) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy |
-| [idle_sockets_fill_the_node](idle_sockets_fill_the_node.md) | broken promise (P6) | The idle WebSockets of twenty tenants got another refused (fixed; open for a tenant whose sockets take most of its share, on a node that sockets have filled) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
 | [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed in the command; open for a node on a narrow link) |
 | [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed for the lost data; open in that such a table refuses writes) |
@@ -30,7 +29,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault |
 | [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches (fixed; open for a database whose commits take over about 6 s to read) |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
-| [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed; open for floods of tiny frames, on a connection that tenants share) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
 
 ## Closed as limits
@@ -130,6 +128,7 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [hoarder_cannot_be_read](hoarder_cannot_be_read.md) | broken promise | A sleeping database with large kept replies was refused even a read |
 | [idle_at_the_gate](idle_at_the_gate.md) | broken promise (D16) | A stall of the bucket ended a transaction as idle while the node held its reply |
 | [idle_drop_applies](idle_drop_applies.md) | lost data | A DROP ... IF EXISTS that found nothing bound no key, and a late copy dropped what was made since |
+| [idle_sockets_fill_the_node](idle_sockets_fill_the_node.md) | broken promise (P6) | The idle WebSockets of twenty tenants got another refused |
 | [idle_sockets_are_a_backlog](idle_sockets_are_a_backlog.md) | availability, of that tenant alone | A node took more of a tenant's WebSockets than it would run requests for |
 | [import_applies_after_its_504](import_applies_after_its_504.md) | lost data | An import that was told 504 applied afterwards, and erased an acknowledged write |
 | [import_drops_objects](import_drops_objects.md) | lost data | An import left out a table, or renumbered its rows, and said nothing |
@@ -312,6 +311,7 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [virtual_keys_tell](virtual_keys_tell.md) | wrong answer | Another stream's read changed what pragmas said of a virtual table's key |
 | [virtual_parent_called_corrupt](virtual_parent_called_corrupt.md) | wrong answer | A foreign key to a virtual table had a sound database called corrupt |
 | [waited_behind_migration](waited_behind_migration.md) | wrong answer | A BEGIN IMMEDIATE that waited behind a migration went on with the schema from before it |
+| [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection |
 | [waiting_drop_cascades](waiting_drop_cascades.md) | lost data | A DROP that waited behind a migration passed the guard against cascades |
 | [waiting_imports_keep_memory](waiting_imports_keep_memory.md) | broken promise (P6) | Imports that waited for their turns got another tenant refused |
 | [waiting_repeats](waiting_repeats.md) | crash | 200 small repeats of one write took a node far past its memory |

@@ -13,3 +13,5 @@
 **Cost.** A node that is that near its limit may cut an HTTP/2 connection on which an import is waiting. It also [cut long-lived ones](suspected_connections.md). A client with a token can take a node that near.
 
 **Attacked.** By reading. Any HTTP/2 connection that has carried 2 MB is suspected in full, so the cost above falls on ordinary long-lived ones. Its Rust test fails with the fix undone.
+
+**Since then,** bodies are [copied out of the library as they come](../own-http2.md), so only a table of headers can pin buffers. An unread body is suspected of its own bytes.

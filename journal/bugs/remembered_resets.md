@@ -11,3 +11,5 @@
 **Test.** `streams_that_were_reset_are_charged_while_the_library_remembers_them`, in the API's `http2.rs`.
 
 **Cost.** A reading of the clock for each reset. Near its limit a node may cut a proxy's connection through which a flood has passed. The server's library has no setting that would make it remember fewer.
+
+**Since then,** the node [uses the library without hyper](../own-http2.md), which did have that setting. It remembers 16, and the meter counts none. The test is `streams_that_the_node_has_reset_are_soon_forgotten`.

@@ -22,3 +22,5 @@ A client that gives its first head after the settings a priority or padding stay
 By reading, the library lets no table grow again after the two frames that the meter looks for. The meter had [missed the streams that were reset](remembered_resets.md).
 
 The bound on TLS was attacked by reading only. Strangers are suspected as before, and a connection that is not waiting to read is suspected of its whole buffer. Nothing was found.
+
+**Since then,** `tls.rs` charges for TLS by itself, and its test is `very_many_idle_connections_of_a_tenant_are_not_cut_near_the_limit`.

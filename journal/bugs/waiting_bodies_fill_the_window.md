@@ -1,6 +1,6 @@
 # waiting_bodies_fill_the_window: eight bodies that waited held up all others on their connection
 
-**Status:** fixed; open for floods of tiny frames, on a connection that tenants share. **Kind:** broken promise (P6). **Found by** someone who worked on Roost; it is not recorded who.
+**Status:** fixed. **Kind:** broken promise (P6). **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** Twelve large bodies waited for memory on one HTTP/2 connection. Another tenant's small request on it could not send its body until they had been refused, 8 s later.
 
@@ -43,3 +43,7 @@ and the library does not say which stream a body is of. In the last the library 
 **Attacked again,** with a calm client on one HTTP/2 connection to a node of 512 MiB. It sent 60,000 requests in frames of 16 bytes, 50 at a time, and three imports of 100 MB, two of them in frames of 1 KiB and beside those requests.
 All got 200. The charge went from 189 to 263 KiB, and was all given back when the connection closed. Streams that are reset during a transfer were not tried.
 `a_revoked_token_has_nothing_asked_of_an_owner_with_a_body_that_is_too_large` in `door.rs` now tests the check of the token before the owner is asked, and fails without it.
+
+**Since then,** a request's task [takes its body from the library as it comes](../own-http2.md), and joins small frames. No frames are queued, so the meter counts none, and that mends what was left.
+The test is `tiny_frames_and_resets_cost_a_shared_connection_little_even_near_the_limit`, which replaces those of the meter. An empty frame is now hidden from the library by changing its kind in place.
+One that is padded, or whose nine bytes two reads share, still counts towards the library's hundred.

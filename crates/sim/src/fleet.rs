@@ -271,8 +271,9 @@ impl Fleet {
         let enter = async move |node: Node| {
             let account =
                 Account { tenant: request.tenant.clone(), database: request.name.clone() };
-            let attempt = node.begin_attempt();
-            if attempt.is_surplus(&account, &request.body) {
+            let mut attempt =
+                node.begin_attempt(request.idempotency_key.as_deref().map(str::as_bytes));
+            if !attempt.enter(&account, &request.body) {
                 return Ok(None);
             }
             let answer = node.request(request).await;

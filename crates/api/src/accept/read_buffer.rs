@@ -34,7 +34,7 @@ enum Reading {
     /// With its bytes so far.
     Head(usize),
     Body,
-    /// HTTP/2 or a WebSocket, which are charged elsewhere.
+    /// A WebSocket, which is charged elsewhere.
     Other,
 }
 
@@ -80,8 +80,8 @@ impl ReadBuffer {
     }
 }
 
-/// A connection that tells its [`ReadBuffer`] what is read.
-pub struct Counted<S>(pub S, pub ReadBuffer);
+/// A connection that tells its [`ReadBuffer`] what is read. It first gives the bytes that have been taken from it already.
+pub struct Counted<S>(pub S, pub ReadBuffer, pub Vec<u8>);
 
 impl<S: AsyncRead + Unpin> AsyncRead for Counted<S> {
     fn poll_read(
@@ -90,7 +90,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Counted<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.0).poll_read(context, buffer))?;
+        match self.2.len().min(buffer.remaining()) {
+            0 => ready!(Pin::new(&mut self.0).poll_read(context, buffer))?,
+            len => buffer.put_slice(self.2.drain(..len).as_slice()),
+        }
         self.1.grow(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }

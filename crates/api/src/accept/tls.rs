@@ -20,13 +20,16 @@ use crate::base::connections::{Connection, Held};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The library gathers a handshake's message up to this size, and a client may begin one at any time.
+/// It gathers as much for a client that is not reading.
 const MESSAGE_BYTES: usize = 64 << 10;
 /// An honest client sends no more than this, which is a record and a read, before some of it is data.
 const RECORD_BYTES: usize = 24 << 10;
 /// The library's buffer, once it has nothing in it.
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
 /// What it may have besides: a record that has not ended, and data that has not been taken.
-pub const BUFFERS_BYTES: usize = 38 << 10;
+const BUFFERS_BYTES: usize = 38 << 10;
+/// Its keys, and its empty buffer.
+const IDLE_BYTES: usize = 10 << 10;
 
 /// A client's connection, plain or TLS.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -65,10 +68,8 @@ impl Tls {
         stream: S,
         connection: &Arc<Connection>,
     ) -> io::Result<impl Stream + use<S>> {
-        let _handshake = connection.hold(MESSAGE_BYTES);
-        let (latest_bytes, gathered_bytes, held) = (0, 0, connection.hold(0));
-        let intake =
-            Arc::new(Mutex::new(Intake { latest_bytes, left_bytes: 0, gathered_bytes, held }));
+        let _handshake = connection.hold(MESSAGE_BYTES - IDLE_BYTES - BUFFERS_BYTES);
+        let intake = Arc::new(Mutex::new(Intake::new(connection)));
         let handshake = self.0.read().accept(Watched(stream, intake.clone()));
         let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         Ok(InspectReader::new(stream, move |_| intake.lock().handle_data()))
@@ -83,26 +84,54 @@ struct Intake {
     left_bytes: usize,
     /// Since the last data.
     gathered_bytes: usize,
+    /// What that comes to, beyond an idle buffer.
+    buffer_bytes: usize,
+    is_blocked: bool,
     held: Held,
+    suspected: Held,
 }
 
 impl Intake {
+    fn new(connection: &Arc<Connection>) -> Self {
+        let (latest_bytes, left_bytes, gathered_bytes, buffer_bytes, is_blocked) =
+            Default::default();
+        let (held, suspected) = (connection.hold(0), connection.suspect(0));
+        Self { latest_bytes, left_bytes, gathered_bytes, buffer_bytes, is_blocked, held, suspected }
+    }
+
     fn handle_read(&mut self, bytes: usize) {
         (self.latest_bytes, self.gathered_bytes) = (bytes, self.gathered_bytes + bytes);
-        self.held.resize(if self.gathered_bytes > RECORD_BYTES { MESSAGE_BYTES } else { 0 });
-        self.held.connection().note_tls_buffers(BUFFERS_BYTES);
+        self.buffer_bytes = BUFFERS_BYTES;
+        self.charge();
     }
 
     fn handle_data(&mut self) {
         (self.left_bytes, self.gathered_bytes) = (self.latest_bytes, 0);
-        self.held.resize(0);
+        self.charge();
     }
 
-    fn handle_wait(&self, free_bytes: usize) {
+    fn handle_wait(&mut self, free_bytes: usize) {
         // A vector that has grown may be half empty.
         let buffer_bytes = 2 * (self.left_bytes + self.gathered_bytes + free_bytes);
-        let beyond_idle = buffer_bytes.saturating_sub(2 * IDLE_BUFFER_BYTES);
-        self.held.connection().note_tls_buffers(beyond_idle.min(BUFFERS_BYTES));
+        self.buffer_bytes = buffer_bytes.saturating_sub(2 * IDLE_BUFFER_BYTES).min(BUFFERS_BYTES);
+        self.charge();
+    }
+
+    fn handle_write(&mut self, is_blocked: bool) {
+        self.is_blocked = is_blocked;
+        self.charge();
+    }
+
+    /// A stranger pays for the most that the library could be keeping. A tenant is only suspected.
+    fn charge(&mut self) {
+        let gathering =
+            usize::from(self.gathered_bytes > RECORD_BYTES) + usize::from(self.is_blocked);
+        let (held_bytes, suspected_bytes) = match self.held.connection().is_strangers() {
+            true => (IDLE_BYTES + BUFFERS_BYTES, 0),
+            false => (0, IDLE_BYTES + self.buffer_bytes),
+        };
+        self.held.resize(held_bytes + gathering * MESSAGE_BYTES);
+        self.suspected.resize(suspected_bytes);
     }
 }
 
@@ -126,11 +155,11 @@ impl<S: Stream> AsyncRead for Watched<S> {
 
 impl<S: Stream> AsyncWrite for Watched<S> {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -138,7 +167,9 @@ impl<S: Stream> AsyncWrite for Watched<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+        let written = Pin::new(&mut self.0).poll_write_vectored(context, slices);
+        self.1.lock().handle_write(written.is_pending());
+        written
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -177,11 +208,12 @@ mod tests {
     use tokio_rustls::TlsConnector;
 
     use super::*;
-    use crate::base::connections::tests::connections;
+    use crate::base::connections::tests::{connections, suspected_bytes};
 
     type Client = tokio_rustls::client::TlsStream<tokio::io::DuplexStream>;
 
     async fn connect(connection: &Arc<Connection>) -> (Client, impl Stream) {
+        connection.belongs_to(&"tenant".parse().unwrap());
         let made = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
         let (chain, key) = (made.cert.pem(), made.signing_key.serialize_pem());
         let tls = Tls::new(chain.as_bytes(), key.as_bytes()).unwrap();
@@ -206,9 +238,13 @@ mod tests {
             client.write_all(&data).await.unwrap();
             client.get_mut().0.write_all(tail).await.unwrap();
             server.read_exact(&mut data).await.unwrap();
-            assert_eq!(connection.tls_buffer_bytes(), BUFFERS_BYTES, "more data may be waiting");
+            assert_eq!(
+                suspected_bytes(&connection) - IDLE_BYTES,
+                BUFFERS_BYTES,
+                "more data may be waiting"
+            );
             assert!(timeout(HANDSHAKE_TIMEOUT, server.read_u8()).await.is_err());
-            connection.tls_buffer_bytes()
+            suspected_bytes(&connection) - IDLE_BYTES
         };
         suspected_after(100_000, b"").await;
         assert!(suspected_after(300, b"").await < 1000);
@@ -245,5 +281,37 @@ mod tests {
         }
         assert!(timeout(HANDSHAKE_TIMEOUT, server.read_u8()).await.is_err());
         assert!(ledger.held_bytes(Use::Requests) >= 64_000);
+    }
+
+    #[test]
+    fn an_encrypted_connection_is_charged_for_its_buffers_until_it_shows_a_token() {
+        let ledger = Ledger::new(1 << 30);
+        let connection = connections(&ledger, 10)();
+        let mut intake = Intake::new(&connection);
+        intake.handle_wait(IDLE_BUFFER_BYTES);
+        assert_eq!(ledger.held_bytes(Use::Requests), IDLE_BYTES + BUFFERS_BYTES);
+        connection.belongs_to(&"tenant".parse().unwrap());
+        intake.handle_write(false);
+        assert_eq!(ledger.held_bytes(Use::Requests), 0);
+        intake.handle_write(true);
+        assert_eq!(ledger.held_bytes(Use::Requests), MESSAGE_BYTES);
+    }
+
+    #[test]
+    fn very_many_idle_connections_of_a_tenant_are_not_cut_near_the_limit() {
+        let ledger = Ledger::new(256 << 20);
+        ledger.handle_resident(500 << 20, 512 << 20);
+        let connect = connections(&ledger, 10_000);
+        let idle = Vec::from_iter((0..1500).map(|_| {
+            let connection = connect();
+            connection.belongs_to(&"calm".parse().unwrap());
+            let mut intake = Intake::new(&connection);
+            intake.handle_read(300);
+            intake.handle_data();
+            intake.handle_wait(IDLE_BUFFER_BYTES);
+            let as_http2 = connection.hold(32 << 10);
+            (connection, intake, as_http2)
+        }));
+        assert!(idle.iter().all(|(connection, ..)| !connection.cut().is_cancelled()));
     }
 }

@@ -166,26 +166,25 @@ struct Reader<'a, W> {
     work: Option<Pin<Box<W>>>,
 }
 
-impl<W> Reader<'_, W> {
-    fn as_the_client<T>(&mut self, act: impl FnOnce(&mut Option<Pin<Box<W>>>) -> T) -> T {
-        IS_READING.set(self.connection.is_multiplexed());
-        let result = act(&mut self.work);
-        IS_READING.set(false);
-        result
-    }
-
-    fn poll<T>(&mut self, context: &mut Context<'_>) -> Poll<T>
-    where
-        W: Future<Output = T>,
-    {
-        self.as_the_client(|work| work.as_mut().expect("present until dropped").poll_unpin(context))
+impl<W: Future> Reader<'_, W> {
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<W::Output> {
+        let work = self.work.as_mut().expect("present until dropped");
+        as_the_client(self.connection.is_multiplexed(), || work.poll_unpin(context))
     }
 }
 
 impl<W> Drop for Reader<'_, W> {
     fn drop(&mut self) {
-        self.as_the_client(|work| *work = None);
+        as_the_client(self.connection.is_multiplexed(), || self.work = None);
     }
+}
+
+/// The requests that `act` wakes, if they have tasks of their own, then wait for turns.
+pub fn as_the_client<T>(is_multiplexed: bool, act: impl FnOnce() -> T) -> T {
+    IS_READING.set(is_multiplexed);
+    let result = act();
+    IS_READING.set(false);
+    result
 }
 
 /// Wakes a request's task, and notes who did.
@@ -210,8 +209,8 @@ impl Wake for Cause {
 #[derive(Clone)]
 pub struct Executor(pub Arc<Turns>, pub Arc<Connection>);
 
-impl<W: Future<Output = ()> + Send + 'static> hyper::rt::Executor<W> for Executor {
-    fn execute(&self, work: W) {
+impl Executor {
+    pub fn execute(&self, work: impl Future<Output = ()> + Send + 'static) {
         // The request has just been admitted, so the connection is its tenant's.
         let Self(turns, connection) = self;
         tokio::spawn(turns.clone().answer(connection.account(), Box::pin(work)));
@@ -223,7 +222,6 @@ mod tests {
     use std::future::pending;
     use std::sync::atomic::AtomicUsize;
 
-    use hyper::rt::Executor as _;
     use roost_protocol::scheduler::memory::Ledger;
     use tokio::task::yield_now;
 

@@ -2,8 +2,8 @@
 
 use http::StatusCode;
 use http_body_util::{Either, Full};
-use hyper::body::{Body as _, Incoming};
-use roost_node::{Account, Failure, Node};
+use hyper::body::Body as _;
+use roost_node::{Account, Attempt, Failure, Node};
 use roost_protocol::scheduler::memory::Holder;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use tokio::sync::Semaphore;
@@ -31,29 +31,18 @@ pub struct Received {
     job: Result<Job, Box<Reply>>,
     /// That refusal is for want of memory.
     is_over_share: bool,
-    body: RequestBody,
     /// Its client sends no body until it is told to.
     asked_first: bool,
     open: OpenRequest,
 }
 
 impl Received {
-    pub fn new(
-        job: Result<Job, Problem>,
-        body: Incoming,
-        asked_first: bool,
-        mut open: OpenRequest,
-    ) -> Box<Self> {
+    pub fn new(job: Result<Job, Problem>, asked_first: bool, mut open: OpenRequest) -> Box<Self> {
         open.hold(if let Ok(Job::Fleet(.., head)) = &job { head.query.len() } else { 0 });
-        let body = match &job {
-            // HTTP/2 would go on taking it in, for nobody.
-            Ok(job) if !job.takes_a_body() => Either::Right(Full::default()),
-            _ => Either::Left(body::Tallied(body, open.connection().clone())),
-        };
         let is_over_share = job.as_ref().is_err_and(Problem::is_over_share);
         // A problem may quote the whole head, and its reply does not.
         let job = job.map_err(|problem| Box::new(problem.into_reply()));
-        Box::new(Received { job, is_over_share, body, asked_first, open })
+        Box::new(Received { job, is_over_share, asked_first, open })
     }
 }
 
@@ -69,17 +58,37 @@ impl Admission {
         Ok(holder)
     }
 
-    /// An error is for HTTP/2 to refuse the request with.
-    pub async fn answer(&self, received: Box<Received>) -> Result<Reply, h2::Error> {
-        let Received { job, mut is_over_share, mut body, asked_first, open } = *received;
+    /// Whether HTTP/2 is to refuse a request whose whole `body` has come, before it is judged.
+    pub fn sheds(
+        &self,
+        attempt: &mut Attempt,
+        account: &Account,
+        body: &[u8],
+        is_late: bool,
+    ) -> bool {
+        let is_surplus = attempt.is_surplus(account, body, is_late);
+        if is_surplus {
+            self.refuse_stream();
+        }
+        is_surplus
+    }
+
+    /// `None` is for HTTP/2 to refuse the request's stream.
+    pub async fn answer(&self, received: Box<Received>, mut body: RequestBody) -> Option<Reply> {
+        let Received { job, mut is_over_share, asked_first, open } = *received;
+        if job.as_ref().is_ok_and(|job| !job.takes_a_body()) {
+            // HTTP/2 would go on taking it in, for nobody.
+            body = Either::Right(Full::default());
+        }
         let (arrived, is_http2) = (Instant::now(), open.connection().is_multiplexed());
-        let _place = (is_over_share && is_http2)
-            .then(|| self.refused_heads.try_acquire().map_err(|_| self.refuse_stream()))
-            .transpose()?;
+        let place = (is_over_share && is_http2).then(|| self.refused_heads.try_acquire());
+        if let Some(Err(_)) = place {
+            return self.refuse_stream();
+        }
         let (refusal, is_body_late) = match job {
             Ok(job) => match Box::pin(self.routes.run(job, &mut body, open.connection())).await {
-                Ok(reply) => return Ok(open.until_sent(reply)),
-                Err(Problem::Surplus) if is_http2 => return Err(self.refuse_stream()),
+                Ok(reply) => return Some(open.until_sent(reply)),
+                Err(Problem::Surplus) if is_http2 => return self.refuse_stream(),
                 Err(late @ Problem::BodyTooSlow) => (late.into_reply(), true),
                 Err(problem) => {
                     is_over_share = problem.is_over_share();
@@ -98,11 +107,11 @@ impl Admission {
             sleep_until(arrived + REFUSAL_DELAY * 4 / 5).await;
         }
         self.routes.errors.count(refusal.status());
-        Ok(open.until_sent(refusal))
+        Some(open.until_sent(refusal))
     }
 
-    fn refuse_stream(&self) -> h2::Error {
+    fn refuse_stream(&self) -> Option<Reply> {
         self.routes.errors.count(StatusCode::TOO_MANY_REQUESTS);
-        h2::Reason::REFUSED_STREAM.into()
+        None
     }
 }

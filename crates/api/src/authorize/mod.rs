@@ -14,7 +14,7 @@ pub mod guard;
 mod headers;
 pub mod origins;
 mod paths;
-mod request;
+pub mod request;
 pub mod socket;
 pub mod verifier;
 mod waiting;

@@ -8,20 +8,21 @@ use std::sync::Arc;
 
 use http::header::EXPECT;
 use http::request::Parts;
-use hyper::body::Incoming;
+use http::{HeaderMap, HeaderValue};
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
-use roost_node::Account;
+use roost_node::{Account, Attempt};
 use serde_json::json;
 
 use super::authorizer::Authorizer;
-use super::headers::{check_in_time, idempotency_key, is_rust_client, is_strict};
+use super::headers::{IDEMPOTENCY_KEY, check_in_time, idempotency_key, is_rust_client, is_strict};
 use super::origins::{self, Origin};
 use super::paths::Route;
 use super::socket;
 use super::waiting::wait_in;
 use crate::admit::admission::Received;
 use crate::base::access::{Access, Denied};
+use crate::base::body::RequestBody;
 use crate::base::connections::{Connection, OpenRequest};
 use crate::base::job::{FleetHead, Job, Operation, Pass, ROOST_ROUTE, SqlHead};
 use crate::base::point;
@@ -35,32 +36,66 @@ pub struct Judged {
     origin: Option<Arc<Origin>>,
 }
 
+/// A request that a flood may make surplus, and that has yet to be judged.
+pub struct Candidate {
+    account: Account,
+    attempt: Attempt,
+}
+
 impl Authorizer {
     pub fn receive(
         &self,
-        request: http::Request<Incoming>,
+        head: Parts,
+        candidate: Option<Candidate>,
         connection: &Arc<Connection>,
     ) -> Judged {
-        let (head, body) = request.into_parts();
         let asked_first = head.headers.contains_key(EXPECT);
         let mut open = connection.begin_request();
         let origin = self.origins.iter().find(|origin| origin.has_sent(&head)).cloned();
-        let job = self.judge(head, origin.is_some(), &mut open);
-        Judged { received: Received::new(job, body, asked_first, open), origin }
+        let job = self.judge(head, candidate, origin.is_some(), &mut open);
+        Judged { received: Received::new(job, asked_first, open), origin }
     }
 
-    /// An error is for HTTP/2 to refuse the request with.
-    pub async fn answer(&self, request: Judged) -> Result<Reply, h2::Error> {
-        let mut reply = self.admission.answer(request.received).await?;
+    /// In a flood, finds whose SQL a request is, by its path and token alone. That lets it do nothing.
+    pub fn screen(&self, head: &Parts, connection: &Connection) -> Option<Candidate> {
+        if !self.node.is_flooded() {
+            return None;
+        }
+        let Ok(Route::Hrana(name, _)) = Route::find(&head.method, head.uri.path()) else {
+            return None;
+        };
+        let access = self.guard.admit_bearer(&head.headers, connection.client()).ok()?;
+        let account = access.read(&name).ok()?;
+        if connection.is_strangers() {
+            access.stands(&self.node, Some(&name)).ok()?;
+            connection.belongs_to(&account.tenant);
+        }
+        connection.note_use();
+        Some(Candidate { account, attempt: self.begin_attempt(&head.headers) })
+    }
+
+    /// For one whose whole `body` has come. If it is not surplus, it must still be received.
+    pub fn is_surplus(&self, candidate: &mut Candidate, body: &[u8], is_late: bool) -> bool {
+        self.admission.sheds(&mut candidate.attempt, &candidate.account, body, is_late)
+    }
+
+    fn begin_attempt(&self, headers: &HeaderMap) -> Attempt {
+        self.node.begin_attempt(headers.get(&IDEMPOTENCY_KEY).map(HeaderValue::as_bytes))
+    }
+
+    /// `None` is for HTTP/2 to refuse the request's stream.
+    pub async fn answer(&self, request: Judged, body: RequestBody) -> Option<Reply> {
+        let mut reply = self.admission.answer(request.received, body).await?;
         if let Some(origin) = request.origin {
             origin.disclose(reply.headers_mut());
         }
-        Ok(reply)
+        Some(reply)
     }
 
     fn judge(
         &self,
         head: Parts,
+        candidate: Option<Candidate>,
         is_from_allowed_site: bool,
         open: &mut OpenRequest,
     ) -> Result<Job, Problem> {
@@ -96,7 +131,7 @@ impl Authorizer {
                     strict: is_strict(headers)?,
                     wants_route: headers.contains_key(&ROOST_ROUTE),
                     finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
-                    attempt: self.node.begin_attempt(),
+                    attempt: candidate.map_or_else(|| self.begin_attempt(headers), |it| it.attempt),
                 };
                 Job::Sql(pass, sql)
             }

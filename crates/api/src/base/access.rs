@@ -1,5 +1,6 @@
 //! Who may do what. `docs/security.md` is the reference.
 
+use std::fmt::Write;
 use std::net::IpAddr;
 
 use roost_format::{DatabaseName, Sender, Tenant, TokenId};
@@ -67,7 +68,9 @@ impl Access {
     /// A client's idempotency key in the form that [a node takes](roost_node::Request::idempotency_key).
     pub(crate) fn own_key(&self, key: &str) -> String {
         let former = Caller { subject: self.subject_in_format_1, ..self.caller };
-        format!("{}/{key}\n{former}/{key}", self.caller)
+        let mut both = String::with_capacity(2 * (key.len() + 41));
+        write!(both, "{}/{key}\n{former}/{key}", self.caller).expect("it is written to memory");
+        both
     }
 
     pub fn caller(&self) -> Caller {

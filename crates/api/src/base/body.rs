@@ -1,17 +1,15 @@
 //! Reading request bodies, and charging them and replies to the node's memory.
 
 use std::fmt::Display;
-use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream;
 use http::StatusCode;
 use http::header::CONTENT_LENGTH;
+use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::body::{Body, Frame};
 use roost_node::Failure;
 use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, REQUEST_BYTES};
@@ -20,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connections::Connection;
-use super::limits::{HEAD_BYTES, MAX_BODY_BYTES, STREAM_WINDOW_BYTES};
+use super::limits::{MAX_BODY_BYTES, STREAM_WINDOW_BYTES};
 use super::problem::Problem;
 use super::reply::Reply;
 
@@ -179,35 +177,11 @@ pub fn in_pieces(holder: Holder, reply: Reply) -> Reply {
 }
 
 /// A body that is still on its connection, or else one that has been read or dropped.
-pub type RequestBody = Either<Tallied, Full<Bytes>>;
+pub type RequestBody = Either<BoxBody<Bytes, Broken>, Full<Bytes>>;
 
-/// A request's body, which tells its connection of the frames that are taken from it.
-pub struct Tallied(pub Incoming, pub Arc<Connection>);
-
-impl Body for Tallied {
-    type Data = Bytes;
-    type Error = hyper::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Self(body, connection) = &mut *self;
-        let frame = ready!(Pin::new(&mut *body).poll_frame(context));
-        if matches!(&frame, Some(Ok(frame)) if frame.is_data()) && !body.is_end_stream() {
-            connection.note_taken_frame();
-        }
-        Poll::Ready(frame)
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.0.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.0.size_hint()
-    }
-}
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[error("the body broke off")]
+pub struct Broken;
 
 pub trait Chunks: Body<Data = Bytes> + Unpin {}
 
@@ -233,8 +207,12 @@ pub async fn collect(
         }
         if bytes.is_empty() && body.is_end_stream() {
             charge.resize_or_wait(chunk.len(), sleep).await.map_err(Failure::from)?;
-            // A copy, or it would keep all of the buffer that it was read into.
-            return Ok(Bytes::copy_from_slice(&chunk));
+            // HTTP/1's is copied, or it would keep all of the buffer that it was read into.
+            return Ok(if connection.is_multiplexed() {
+                chunk
+            } else {
+                Bytes::copy_from_slice(&chunk)
+            });
         }
         // Or unfinished bodies would be a backlog for which each finished one is refused.
         holder.check_backlog(chunk.len(), charge.bytes()).map_err(Failure::from)?;
@@ -256,13 +234,13 @@ pub async fn collect(
     Ok(bytes.into())
 }
 
-/// What HTTP/2 takes in of a body that is not being read: a stream's window, and trailers.
+/// What HTTP/2 takes in of a body that is not being read: at most a stream's window.
 pub fn unread_bytes(connection: &Connection, body: &impl Chunks) -> usize {
     if !connection.is_multiplexed() {
         return 0;
     }
-    let window = u64::from(STREAM_WINDOW_BYTES);
-    body.size_hint().upper().unwrap_or(window).min(window) as usize + HEAD_BYTES
+    let window = STREAM_WINDOW_BYTES as u64;
+    body.size_hint().upper().unwrap_or(window).min(window) as usize
 }
 
 /// Many clients read no reply until they have sent everything. Closing on them would show as a
@@ -384,11 +362,11 @@ mod tests {
         let mut body = streamed(stream::iter([Bytes::from("{"), Bytes::from("}")]));
         let give_back = async {
             sleep(Duration::from_secs(1)).await;
-            assert!(connection.has_unread_body());
+            assert_eq!(connection.unread_bodies(), 1);
             drop(hoard);
         };
         let (read, ()) = tokio::join!(super::read(&calm, &connection, &mut body), give_back);
-        assert!(read.is_ok() && !connection.has_unread_body());
+        assert!(read.is_ok() && connection.unread_bodies() == 0);
     }
 
     #[tokio::test(start_paused = true)]

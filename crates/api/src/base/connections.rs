@@ -2,10 +2,10 @@
 //!
 //! A request that is admitted to a database is charged to its tenant. All else that a client makes
 //! the node hold is charged to its connection: heads that have not ended, requests that were refused
-//! and their unread replies, and what the libraries keep. The connections together have a bound.
+//! and their unread replies, and its buffers. The connections together have a bound.
 //!
-//! Some memory can only be *suspected*: a hostile client could be making a library hold it, and an
-//! honest one hardly does. That counts against strangers, and against all once the process is near its limit.
+//! Some memory is only *suspected*, and counts once the process is near its limit. That is what a client
+//! could be making TLS hold, and the bodies that wait to be read, which their tenants have mostly paid for.
 //!
 //! Whoever filled it pays. A connection belongs to the tenant that was admitted on it, and those that
 //! have shown no token all belong to one stranger. One that several have used, as a proxy's, belongs to
@@ -20,7 +20,6 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use bytes::Bytes;
 use futures::StreamExt;
 use http_body_util::{Either, Full, StreamBody};
 use hyper::upgrade::OnUpgrade;
@@ -33,7 +32,7 @@ use roost_protocol::scheduler::tuning::memory::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::reply::Reply;
+use super::reply::{Reply, holding};
 
 /// What strangers hold counts this many times. It leaves them some, since every client begins as one.
 const STRANGER_WEIGHT: usize = 8;
@@ -120,8 +119,6 @@ impl Connections {
             was_used,
             transfers,
             unread_bodies,
-            taken_frames: AtomicUsize::new(0),
-            tls_buffer_bytes: AtomicUsize::new(0),
             upgrade,
             lookout: tokio::sync::Mutex::default(),
         })
@@ -210,8 +207,6 @@ pub struct Connection {
     transfers: Arc<()>,
     /// And with each body that is not being read.
     unread_bodies: Arc<()>,
-    taken_frames: AtomicUsize,
-    tls_buffer_bytes: AtomicUsize,
     /// What it is to become, once HTTP has finished with it.
     pub upgrade: Mutex<Option<Upgrade>>,
     /// Of the requests that wait for their bodies, the one that holds this watches the node's memory.
@@ -243,20 +238,16 @@ impl Connection {
 
     /// For memory that is in use already. It may get this or another connection cut.
     pub fn hold(self: &Arc<Self>, bytes: usize) -> Held {
-        let mut held = Held { connection: self.clone(), bytes: 0 };
+        let mut held = Held { connection: self.clone(), bytes: 0, is_suspected: false };
         held.resize(bytes);
         held
     }
 
     /// It may be holding this much besides what it is charged for.
-    pub fn suspect(&self, bytes: usize) {
-        let mut standing = self.place.standing.lock();
-        let before = std::mem::replace(&mut standing.suspected_bytes, bytes);
-        if standing.is_open && bytes != before {
-            self.all.suspected_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
-            drop(standing);
-            self.all.make_room();
-        }
+    pub fn suspect(self: &Arc<Self>, bytes: usize) -> Held {
+        let mut held = Held { connection: self.clone(), bytes: 0, is_suspected: true };
+        held.resize(bytes);
+        held
     }
 
     /// Whether it may keep memory while it is idle. That leaves half of all there is to those that are in use.
@@ -264,13 +255,9 @@ impl Connection {
         self.all.held_bytes.load(Relaxed) <= self.all.max_bytes / 2
     }
 
-    /// TLS may have this much more than it has when it is idle.
-    pub fn note_tls_buffers(&self, bytes: usize) {
-        self.tls_buffer_bytes.store(bytes, Relaxed);
-    }
-
-    pub fn tls_buffer_bytes(&self) -> usize {
-        self.tls_buffer_bytes.load(Relaxed)
+    /// Whether it may take on memory that it could do without, and still be far from being cut.
+    pub fn may_take_more(&self) -> bool {
+        self.all.held_bytes.load(Relaxed) <= self.all.max_bytes / 4 * 3
     }
 
     pub fn is_strangers(&self) -> bool {
@@ -324,10 +311,6 @@ impl Connection {
         self.transfers.clone()
     }
 
-    pub fn has_transfer(&self) -> bool {
-        Arc::strong_count(&self.transfers) > 1
-    }
-
     /// For a body that has to wait before it is read.
     pub fn leave_body_unread(&self) -> impl Send + Sync + use<> {
         self.unread_bodies.clone()
@@ -337,23 +320,9 @@ impl Connection {
         Arc::strong_count(&self.unread_bodies) - 1
     }
 
-    pub fn has_unread_body(&self) -> bool {
-        self.unread_bodies() > 0
-    }
-
-    /// A frame from the middle of a body has left the library's queue.
-    pub fn note_taken_frame(&self) {
-        self.taken_frames.fetch_add(1, Relaxed);
-    }
-
-    /// How many have since the last call.
-    pub fn collect_taken_frames(&self) -> usize {
-        self.taken_frames.swap(0, Relaxed)
-    }
-
     /// Whether there has been any since the last call.
     pub fn take_use(&self) -> bool {
-        self.was_used.swap(false, Relaxed) || self.has_transfer()
+        self.was_used.swap(false, Relaxed) || Arc::strong_count(&self.transfers) > 1
     }
 }
 
@@ -367,6 +336,7 @@ impl Drop for Connection {
 pub struct Held {
     connection: Arc<Connection>,
     bytes: usize,
+    is_suspected: bool,
 }
 
 impl Held {
@@ -381,10 +351,16 @@ impl Held {
         }
         let Connection { all, place, .. } = &*self.connection;
         let mut standing = place.standing.lock();
-        let total = standing.memory.bytes() + bytes - before;
-        standing.memory.resize(total);
+        let of_all = if self.is_suspected {
+            standing.suspected_bytes = standing.suspected_bytes + bytes - before;
+            &all.suspected_bytes
+        } else {
+            let total = standing.memory.bytes() + bytes - before;
+            standing.memory.resize(total);
+            &all.held_bytes
+        };
         if standing.is_open {
-            all.held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+            of_all.fetch_add(bytes.wrapping_sub(before), Relaxed);
         }
         drop(standing);
         if bytes > before {
@@ -429,19 +405,12 @@ impl OpenRequest {
     }
 
     pub fn until_sent(mut self, reply: Reply) -> Reply {
-        struct Unsent(Bytes, #[expect(dead_code, reason = "it is held")] OpenRequest);
-        impl AsRef<[u8]> for Unsent {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
-
         self.paid.iter_mut().for_each(|paid| paid.resize(REQUEST_BYTES));
         reply.map(|body| match body {
             Either::Left(whole) => {
                 let whole = whole.into_inner().unwrap_or_default();
                 self.hold(whole.len());
-                Either::Left(Full::new(Bytes::from_owner(Unsent(whole, self))))
+                Either::Left(Full::new(holding(whole, self)))
             }
             Either::Right(pieces) => {
                 let pieces = pieces.inspect(move |_| _ = &self);
@@ -479,12 +448,16 @@ pub mod tests {
         connections.iter().filter(|connection| connection.cut().is_cancelled()).count()
     }
 
+    pub fn suspected_bytes(connection: &Connection) -> usize {
+        connection.place.standing.lock().suspected_bytes
+    }
+
     #[test]
     fn a_stranger_who_leaves_replies_unread_is_cut_and_a_busier_proxy_is_not() {
         let ledger = Ledger::new(256 << 20);
         let connect = connections(&ledger, 1000);
         let refuse = |connection: &Arc<Connection>| {
-            connection.begin_request().until_sent(reply("text/plain", Bytes::from_static(b"no")))
+            connection.begin_request().until_sent(reply("text/plain", "no".into()))
         };
         let (proxy, strangers) = (connect(), Vec::from_iter((0..500).map(|_| connect())));
         let mut write = proxy.begin_request();
@@ -502,10 +475,10 @@ pub mod tests {
         let ledger = Ledger::new(256 << 20);
         let connect = connections(&ledger, 1000);
         let [calm, greedy] = [(), ()].map(|()| connect());
-        greedy.suspect(1 << 30);
+        let _greedy = greedy.suspect(1 << 30);
         assert!(!greedy.cut().is_cancelled());
         ledger.handle_resident(500 << 20, 512 << 20);
-        calm.suspect(2 << 20);
+        let _calm = calm.suspect(2 << 20);
         assert!(greedy.cut().is_cancelled() && !calm.cut().is_cancelled());
     }
 

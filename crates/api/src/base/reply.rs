@@ -28,3 +28,14 @@ pub fn reply(content_type: &'static str, body: Bytes) -> Reply {
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     reply
 }
+
+/// The same bytes, which keep `held` until the last copy of them is dropped.
+pub fn holding(bytes: Bytes, held: impl Send + 'static) -> Bytes {
+    struct Holding<T>(Bytes, T);
+    impl<T> AsRef<[u8]> for Holding<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    Bytes::from_owner(Holding(bytes, held))
+}

@@ -23,7 +23,7 @@ impl Routes {
         connection: &Connection,
     ) -> Result<Reply, Problem> {
         let Pass { access, holder } = pass;
-        let SqlHead { endpoint, idempotency_key, strict, wants_route, finite_floats, attempt } =
+        let SqlHead { endpoint, idempotency_key, strict, wants_route, finite_floats, mut attempt } =
             head;
         let account @ Account { tenant, database: name } = holder.account();
         let read = self.count_while(account, body::read(&holder, connection, body)).await;
@@ -41,7 +41,7 @@ impl Routes {
                 .into());
         }
         let (body, _charge) = read?;
-        if attempt.is_surplus(account, &body) {
+        if !attempt.enter(account, &body) {
             return Err(Problem::Surplus);
         }
         let body = if finite_floats { with_finite_floats(body) } else { body };

@@ -16,7 +16,7 @@ use roost_protocol::pauses::Pauses;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
-use self::door::{Attempt, Door};
+use self::door::Door;
 use self::files::{Space, Turns};
 use crate::cluster::Cluster;
 use crate::cluster::admin::Keys;
@@ -40,7 +40,7 @@ pub(crate) struct Frontend {
     space: Arc<Space>,
     transfers: Turns,
     audits: ledger::Audits,
-    door: Arc<Door>,
+    pub door: Arc<Door>,
     /// The requests that are inside.
     clients: Admission,
     pauses: Mutex<Pauses>,
@@ -66,10 +66,6 @@ impl Frontend {
         });
         service.quotas.set_ledgers(Arc::downgrade(&frontend) as _);
         frontend
-    }
-
-    pub fn begin_attempt(&self) -> Attempt {
-        self.door.begin_attempt()
     }
 
     /// Runs a request wherever its database is.

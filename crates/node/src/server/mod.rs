@@ -126,8 +126,13 @@ impl Node {
     }
 
     /// For a client's SQL. The attempt is held through [`Self::request`].
-    pub fn begin_attempt(&self) -> Attempt {
-        self.0.frontend.begin_attempt()
+    pub fn begin_attempt(&self, idempotency_key: Option<&[u8]>) -> Attempt {
+        self.0.frontend.door.begin_attempt(idempotency_key)
+    }
+
+    /// If not, no [`Attempt`] is surplus.
+    pub fn is_flooded(&self) -> bool {
+        self.0.frontend.door.is_flooded()
     }
 
     /// Runs a request wherever its database is.

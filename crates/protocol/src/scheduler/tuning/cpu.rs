@@ -73,6 +73,8 @@ pub const FLOOD_MEMORY: Duration = Duration::from_secs(10);
 /// The room that a node has in a flood, which it divides among the owners. So many requests keep a
 /// thread busy with the smallest commits, and waste little of it if their clients all give up.
 pub const HELD_PER_THREAD: usize = 1024;
+/// A retry finds room only while fewer are held. So many fill each place as it comes free.
+pub const RETRIES_HELD_PER_THREAD: usize = 32;
 /// How long HTTP/2's refusal of a surplus request is held back. Most clients give up before this is over,
 /// and so come back as seldom as they can be made to.
 pub const SURPLUS_HELD: Duration = Duration::from_secs(4);

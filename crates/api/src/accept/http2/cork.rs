@@ -3,28 +3,26 @@
 //! HTTP/2's library flushes after each reply, and holds the lock of all the connection's streams
 //! while it does. So its writes are only gathered, and are sent once it has nothing more to say.
 
-use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::mem;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// Beyond this, a copy costs more than the system call that it saves.
 const MAX_GATHERED_BYTES: usize = 64 << 10;
 
-/// A stream that is written to as usual, except inside [`Self::drive`]. Clones are the same stream.
+/// A stream that is written to as usual, except inside [`Self::poll_corked`]. Clones are the same stream.
 pub struct Corked<S>(Arc<Mutex<State<S>>>);
 
 struct State<S> {
     stream: S,
     gathered: BytesMut,
-    is_multiplexed: bool,
     is_corked: bool,
+    has_queued: bool,
 }
 
 impl<S> Clone for Corked<S> {
@@ -35,45 +33,38 @@ impl<S> Clone for Corked<S> {
 
 impl<S: AsyncWrite + Unpin> Corked<S> {
     pub fn new(stream: S) -> Self {
-        let gathered = BytesMut::new();
-        let state = State { stream, gathered, is_multiplexed: false, is_corked: false };
+        let state =
+            State { stream, gathered: BytesMut::new(), is_corked: false, has_queued: false };
         Self(Arc::new(Mutex::new(state)))
     }
 
-    /// Until this is called nothing is gathered, since there is only one reply at a time.
-    pub fn note_multiplexing(&self) {
-        self.0.lock().is_multiplexed = true;
+    pub fn stream(&self) -> MappedMutexGuard<'_, S> {
+        MutexGuard::map(self.0.lock(), |state| &mut state.stream)
     }
 
-    /// Runs the stream's user, which must shut the stream down if its last words matter.
-    pub async fn drive<T>(&self, user: impl Future<Output = T>) -> T {
-        let (mut user, mut has_queued) = (pin!(user), false);
-        poll_fn(|context| {
-            self.0.lock().cork();
-            let polled = user.as_mut().poll(context);
-            let mut state = self.0.lock();
-            if !mem::take(&mut state.is_corked) {
-                return polled;
-            }
-            has_queued = !has_queued && polled.is_pending() && !state.gathered.is_empty();
-            if has_queued {
-                // This task runs straight after the one that woke it, and now goes behind the others.
-                context.waker().wake_by_ref();
-            } else {
-                // The user hears of a broken stream from its next read.
-                let _ = state.poll_flush(context);
-            }
-            polled
-        })
-        .await
+    /// Polls the stream's user, which must shut the stream down if its last words matter.
+    pub fn poll_corked<T>(
+        &self,
+        context: &mut Context<'_>,
+        user: impl FnOnce(&mut Context<'_>) -> Poll<T>,
+    ) -> Poll<T> {
+        self.0.lock().is_corked = true;
+        let polled = user(context);
+        let mut state = self.0.lock();
+        state.is_corked = false;
+        state.has_queued = !state.has_queued && polled.is_pending() && !state.gathered.is_empty();
+        if state.has_queued {
+            // This task runs straight after the one that woke it, and now goes behind the others.
+            context.waker().wake_by_ref();
+        } else {
+            // The user hears of a broken stream from its next read.
+            let _ = state.poll_flush(context);
+        }
+        polled
     }
 }
 
 impl<S: AsyncWrite + Unpin> State<S> {
-    fn cork(&mut self) {
-        self.is_corked = self.is_multiplexed;
-    }
-
     fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while !self.gathered.is_empty() {
             match ready!(Pin::new(&mut self.stream).poll_write(context, &self.gathered))? {
@@ -145,7 +136,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Corked<S> {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
+    use std::future::{pending, poll_fn};
 
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 
@@ -154,7 +145,6 @@ mod tests {
     /// Writes and flushes each piece, and then stays open.
     fn write_corked(stream: DuplexStream, pieces: Vec<Vec<u8>>, then: fn(&State<DuplexStream>)) {
         let corked = Corked::new(stream);
-        corked.note_multiplexing();
         let mut writer = corked.clone();
         let user = async move {
             for piece in pieces {
@@ -164,7 +154,8 @@ mod tests {
             then(&writer.0.lock());
             pending::<()>().await;
         };
-        tokio::spawn(async move { corked.drive(user).await });
+        let mut user = Box::pin(user);
+        tokio::spawn(poll_fn(move |it| corked.poll_corked(it, |it| user.as_mut().poll(it))));
     }
 
     #[tokio::test]
