@@ -334,10 +334,10 @@ pub fn distance(term: TermId, subject: TermId) -> u64 {
     term.0.wrapping_sub(subject.0)
 }
 
-/// How long the node at `rank` leaves a seal to those before it. The turns are ever further apart,
-/// because on a slow bucket each sealer slows the others.
-pub fn wait_at(rank: usize) -> Duration {
-    RANK_STEP * (rank * (rank + 1) / 2) as u32
+/// How many of a line have come to their turn, this long after the first did. The turns are ever further
+/// apart, because on a slow bucket each sealer slows the others.
+pub fn turns_begun(waited: Duration) -> usize {
+    (0u32..).take_while(|rank| RANK_STEP * (rank * (rank + 1) / 2) <= waited).count()
 }
 
 /// Which of `able` sweeps `dead`. On the ring, one node would often get a third of all dead terms.

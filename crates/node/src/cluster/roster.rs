@@ -259,7 +259,7 @@ impl Roster {
         known.reported.get(&term).copied().or(known.records.get(&term).map(|record| record.state))
     }
 
-    /// The terms whose seals have begun, and may not be finished. A peer's word will do unless a claim waits.
+    /// In order, the terms whose seals have begun and may not be finished. A peer's word will do unless a claim waits.
     pub fn sealing_terms(&self) -> Vec<TermId> {
         let known = self.known.lock();
         known.unsealed().filter(|&term| known.seal_step(term).is_some()).collect()

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use roost_format::TermId;
 use roost_protocol::suspicion::{Probe, is_beyond_doubt};
 
+use super::rescue::SEAL_TIME;
 use crate::cluster::Cluster;
 use crate::cluster::probe::{HEAD_START, padded_probe, sound_out};
 use crate::cluster::roster::{NEIGHBOURS, Peer};
@@ -38,13 +39,24 @@ struct State {
     latest: Option<(Instant, usize, WeakShared<Counting>)>,
     /// How many peers the last count found on the other side.
     last_missed: usize,
+    /// When it ended, and how many that makes in the whole fleet.
+    missing: (Instant, usize),
 }
 
 impl Counts {
     pub async fn count(&self, cluster: &Arc<Cluster>, us: TermId, padding: usize) -> Arc<Sides> {
         let sides = self.join_or_begin(cluster, us, padding).await;
-        self.0.lock().last_missed = sides.theirs.len();
+        let (missed, fleet) = (sides.theirs.len(), cluster.roster.view().ring.len());
+        let mut state = self.0.lock();
+        state.last_missed = missed;
+        state.missing = (cluster.tasks.now(), fleet * missed / (missed + sides.ours.len()));
         sides
+    }
+
+    /// About how many of the fleet are out of reach, if that was counted in the last seconds.
+    pub fn lately_missing(&self, now: Instant) -> usize {
+        let (counted, missing) = self.0.lock().missing;
+        if now - counted < SEAL_TIME { missing } else { 0 }
     }
 
     fn join_or_begin(

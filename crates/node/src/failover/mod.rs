@@ -5,6 +5,7 @@ mod count;
 mod erase;
 pub(crate) mod health;
 mod rehearsal;
+mod rescue;
 mod scrub;
 mod seal;
 mod searches;

@@ -17,8 +17,8 @@ use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::suspicion::Reason;
 
 use super::Failover;
+use super::rescue::SEAL_TIME;
 use super::slots::fence;
-use super::watch::SEAL_TIME;
 use crate::cluster::news::{announce, say_still_sealing};
 use crate::database::{Term, succession};
 use crate::runtime::purpose::Purpose;

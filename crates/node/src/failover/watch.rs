@@ -19,6 +19,7 @@ use roost_protocol::suspicion::{
 use super::Failover;
 use super::count::{Counts, Sides};
 use super::rehearsal::rehearse;
+use super::rescue::see_seals_through;
 use super::seal::{Leads, seal};
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
@@ -43,14 +44,9 @@ const LONGEST_PAUSE_TIMED: Duration = Duration::from_secs(3);
 const TELL_EVERY: Duration = Duration::from_secs(2);
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// A term in doubt has its record read this often, in case an announcement was missed.
-const READ_EVERY: Duration = Duration::from_secs(1);
+pub(super) const READ_EVERY: Duration = Duration::from_secs(1);
 /// With more terms in doubt each is read less often, or a fleet that restarts would do little else.
 const READS_PER_ROUND: usize = 4;
-/// How long a sealer that says nothing is left alone, before the first in rank does its work again.
-pub(super) const SEAL_TIME: Duration = Duration::from_secs(3);
-/// On a slow bucket it is left alone for this many of the rescuer's own round trips. That is the rest of a
-/// seal, and the read that learns of its end.
-const SEAL_ROUND_TRIPS: u32 = 5;
 
 /// This node, for as long as its term lasts.
 struct Watcher {
@@ -59,6 +55,8 @@ struct Watcher {
     wal: Arc<Wal>,
     failover: Arc<Failover>,
     counts: Counts,
+    /// The terms that it is looking into, or is sealing as a result.
+    busy: Mutex<BTreeSet<TermId>>,
     longest_pause: Arc<Mutex<LongestPause>>,
 }
 
@@ -78,7 +76,6 @@ impl Watcher {
     }
 }
 
-/// Keeps one inquiry going for each term that is watched, suspected, or half sealed.
 pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
     let watcher = Watcher {
         id: wal.id,
@@ -86,11 +83,19 @@ pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
         wal,
         failover,
         counts: Counts::default(),
+        busy: Mutex::default(),
         longest_pause: Arc::default(),
     };
+    let rescues =
+        see_seals_through(&watcher.failover, watcher.id, &watcher.busy, || read_gap(&watcher));
+    join(keep_inquiring(&watcher), rescues).await;
+}
+
+/// Keeps one inquiry going for each term that is watched or suspected.
+async fn keep_inquiring(watcher: &Watcher) {
     let (failover, roster) = (&watcher.failover, &watcher.failover.cluster.roster);
     let mut inquiries = FuturesUnordered::new();
-    let mut busy = BTreeSet::new();
+    let busy = &watcher.busy;
     let mut next_round = watcher.tasks.now();
     loop {
         let is_round = watcher.tasks.now() >= next_round;
@@ -98,13 +103,16 @@ pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
         if is_round {
             next_round = watcher.tasks.now() + ROUND;
         }
-        failover.store.share_among(view.ring.len(), roster.sealing_terms().len());
-        let watched = if is_round { watched(&watcher, &view) } else { Vec::new() };
+        let being_sealed = roster.sealing_terms().len();
+        failover.store.share_among(view.ring.len(), being_sealed);
+        expect_seals(watcher, being_sealed);
+        let watched = if is_round { watched(watcher, &view) } else { Vec::new() };
         let suspects = view.following(watcher.id).filter(|peer| {
             peer.suspected.load(Ordering::Relaxed) || is_round && peer.route().relay.is_some()
         });
         let mut room = if view.is_large() {
-            INQUIRIES_AT_ONCE.saturating_sub(busy.iter().filter_map(|&it| roster.peer(it)).count())
+            INQUIRIES_AT_ONCE
+                .saturating_sub(busy.lock().iter().filter_map(|&it| roster.peer(it)).count())
         } else {
             usize::MAX
         };
@@ -112,25 +120,28 @@ pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
         for (index, peer) in watched.into_iter().chain(suspects).enumerate() {
             // A relay is checked with one ping, and must not keep the same few ahead of all other suspects.
             let is_routine = index < always || peer.route().relay.is_some() && peer.is_reachable();
-            if (is_routine || room > 0) && busy.insert(peer.member.term) {
+            if (is_routine || room > 0) && busy.lock().insert(peer.member.term) {
                 room -= usize::from(!is_routine);
                 let subject = peer.member.term;
-                inquiries.push(look_into(&watcher, peer.clone()).map(move |()| subject).boxed());
+                inquiries.push(look_into(watcher, peer.clone()).map(move |()| subject).boxed());
             }
-        }
-        for subject in roster.sealing_terms().into_iter().filter(|&subject| busy.insert(subject)) {
-            inquiries.push(see_seal_through(&watcher, subject).map(move |()| subject).boxed());
         }
 
         let finish_inquiries = async {
             while let Some(subject) = inquiries.next().await {
-                busy.remove(&subject);
+                busy.lock().remove(&subject);
             }
             std::future::pending::<()>().await;
         };
         let until_round = watcher.tasks.within(next_round - watcher.tasks.now(), finish_inquiries);
         unless(roster.suspicion_raised.notified(), until_round).await;
     }
+}
+
+/// Seals that begin together have sent most of their requests before they hear of each other, so a count serves too.
+fn expect_seals(watcher: &Watcher, being_sealed: usize) {
+    let seals = being_sealed.max(watcher.counts.lately_missing(watcher.tasks.now()));
+    watcher.failover.store.expect_seals(seals);
 }
 
 /// Reads the records of suspected peers for a node whose term has ended, and its [`watch`] with it.
@@ -180,23 +191,8 @@ fn is_among_first(watcher: &Watcher, count: usize, subject: &Peer) -> bool {
 }
 
 fn is_our_turn(watcher: &Watcher, subject: &Peer, since: Instant) -> bool {
-    let rank = rank(watcher, line(&watcher.failover.cluster.roster.view(), subject));
-    watcher.tasks.now() >= since + suspicion::wait_at(rank)
-}
-
-/// Those who would finish a seal stand in the ring's order, but the node that began it stands last.
-/// That is usually the first of them, and the others would wait for it to rescue itself.
-fn is_our_turn_to_rescue(watcher: &Watcher, subject: TermId, heard: Instant) -> bool {
-    let Failover { cluster, store, .. } = &*watcher.failover;
-    let (Some(record), view) = (cluster.roster.record(subject), cluster.roster.view()) else {
-        return false;
-    };
-    let began_it = |name: &str| record.seal_note.as_ref().is_some_and(|note| note.by == name);
-    let can_rescue = |peer: &&Arc<Peer>| peer.is_reachable() && !began_it(&peer.member.name);
-    let rank = rank(watcher, view.following(subject).filter(can_rescue));
-    let slowness =
-        (store.link().round_trip * SEAL_ROUND_TRIPS).div_duration_f64(SEAL_TIME).max(1.0);
-    watcher.tasks.now() >= heard + (SEAL_TIME + suspicion::wait_at(rank)).mul_f64(slowness)
+    let now = watcher.tasks.now();
+    now >= since && is_among_first(watcher, suspicion::turns_begun(now - since), subject)
 }
 
 /// Returns when the peer turns out to be well, or its term is over.
@@ -472,40 +468,12 @@ async fn is_outnumbered(watcher: &Watcher, subject: &Peer, tiebreak: &Mutex<Tieb
         }
     };
     let (sides, ()) = join(watcher.counts.count(cluster, watcher.id, padding), ask_subject).await;
+    expect_seals(watcher, 0);
     let Sides { ours, theirs } = &*sides;
     if ours.len() == 1 && *theirs == [term] {
         return tiebreak.lock().is_our_turn(*cluster.demand.lock(), watcher.tasks.now());
     }
     !ours.contains(&term) && !subject.is_reachable() && suspicion::is_majority(ours, theirs)
-}
-
-/// Waits for someone else's seal to be finished, and finishes it if that takes too long.
-///
-/// Each of its steps is announced, so the record is read only when there has been no news for a while.
-async fn see_seal_through(watcher: &Watcher, subject: TermId) {
-    let (failover, began) = (&watcher.failover, watcher.tasks.now());
-    let roster = &failover.cluster.roster;
-    let step = || roster.seal_step(subject);
-    let (mut last_step, mut last_news) = (step(), began);
-    while last_step.is_some() {
-        let heard = roster.sealer_last_at_work(subject).map_or(began, |at| at.max(began));
-        if watcher.tasks.now() >= heard + SEAL_TIME
-            && is_our_turn_to_rescue(watcher, subject, heard)
-        {
-            seal(failover, subject, Reason::Unfinished, Leads::default()).await;
-            watcher.tasks.sleep_about(READ_EVERY).await;
-        }
-        watcher.tasks.sleep_about(READ_EVERY / 5).await;
-        let quiet = watcher.tasks.now() - last_news;
-        if step() != last_step {
-            (last_step, last_news) = (step(), watcher.tasks.now());
-        } else if quiet >= READ_EVERY && roster.is_awaited(subject)
-            || quiet >= SEAL_TIME && quiet >= read_gap(watcher)
-        {
-            last_news = watcher.tasks.now();
-            failover.cluster.read_term(subject).await;
-        }
-    }
 }
 
 fn read_gap(watcher: &Watcher) -> Duration {

@@ -56,6 +56,10 @@ impl Survey<'_> {
         };
         let read = async {
             tasks.sleep(LISTING_TIME.max(self.store.link().round_trip * 2)).await;
+            // If one read is slow too, the bucket is overloaded, and hundreds more would keep it so.
+            let asked = tasks.now();
+            self.head(self.record.watermark).await;
+            tasks.sleep((tasks.now() - asked) * 2).await;
             let heads = self.each(slots, |slot| self.head(slot)).await;
             heads.into_iter().filter_map(|(slot, head)| head.and(Some(slot))).collect()
         };

@@ -137,6 +137,11 @@ impl Store {
         }
     }
 
+    /// About so many seals are under way in the fleet, or about to be.
+    pub fn expect_seals(&self, seals: usize) {
+        self.in_flight.link.lock().expect_seals(seals);
+    }
+
     /// The least time between segments that the budget allows.
     pub fn segment_gap(&self) -> Duration {
         self.writes.rate.lock().segment_gap(self.tasks.now())

@@ -24,6 +24,8 @@ pub struct Link<T> {
     /// A moving geometric mean, of one transfer among however many share the link. `None` until there
     /// has been a large one.
     bytes_per_s: Option<f64>,
+    /// In the whole fleet.
+    seals: usize,
     queues: [[Queue<T>; SIZES.len()]; Priority::ALL.len()],
 }
 
@@ -59,6 +61,7 @@ impl<T> Default for Link<T> {
             window_bytes: USUAL_WINDOW_BYTES,
             round_trip_s: FIRST_ROUND_TRIP_S,
             bytes_per_s: None,
+            seals: 0,
             queues: Priority::ALL.map(|_| SIZES.map(queue)),
         }
     }
@@ -88,6 +91,10 @@ impl<T: Waiter> Link<T> {
 }
 
 impl<T> Link<T> {
+    pub fn expect_seals(&mut self, seals: usize) {
+        self.seals = seals;
+    }
+
     pub fn leave(&mut self, priority: Priority, bytes: u64) {
         let taken = &mut self.queue(priority, bytes).bytes_in_flight;
         *taken = taken.checked_sub(in_flight(bytes)).expect("only what has entered leaves");
@@ -191,6 +198,10 @@ impl<T> Link<T> {
         match priority {
             Priority::Vital => f64::INFINITY,
             Priority::Hedge => self.window_bytes * HEDGES_OF_WINDOW,
+            Priority::Seal if self.seals > 0 => {
+                let requests = (ALL_SEALS_IN_FLIGHT / self.seals as u64).max(LEAST_SEAL_IN_FLIGHT);
+                self.window_bytes.min((requests * LEAST_IN_FLIGHT) as f64)
+            }
             _ => self.window_bytes,
         }
     }

@@ -96,6 +96,11 @@ pub const CONGESTED_WINDOW_BYTES: f64 = 2.0 * LEAST_WINDOW_BYTES;
 pub const USUAL_WINDOW_BYTES: f64 = (8 << 20) as f64;
 /// A thousand connections.
 pub const MOST_WINDOW_BYTES: f64 = (32 << 20) as f64;
+/// The small requests of all of a fleet's seals. Each takes a new connection, and a hundred seals that opened
+/// theirs at once would stop the logs of the survivors too.
+pub const ALL_SEALS_IN_FLIGHT: u64 = 5000;
+/// A whole look, or the seals of a whole window, and a few beside them.
+pub const LEAST_SEAL_IN_FLIGHT: u64 = 36;
 /// By this part of a timely request's size.
 pub const WINDOW_OPENS: f64 = 0.25;
 /// By this part of a late one's, times how late it was. The window then settles where about a
