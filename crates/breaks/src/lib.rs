@@ -201,6 +201,8 @@ breaks! {
     AReplayOvershoots,
     /// An import or a restore keeps none of the states before it.
     AReplacementDropsTheHistory,
+    /// A copy of an earlier state takes a page from a layer that it shares, although a newer layer hid it.
+    ASharedLayerShowsThrough,
     /// A deletion leaves the objects that only the history named.
     ADeletionLeavesTheHistory,
     /// No note is left for a sleeper's history.

@@ -217,6 +217,12 @@ impl LayerRef {
         })
     }
 
+    /// For a record that has taken over the layer's live idempotency records.
+    #[must_use]
+    pub fn pages_only(&self) -> Self {
+        Self { newest_idempotency_record: None, ..*self }
+    }
+
     /// For a layer on loan whose object has been copied, as it is, to one of the fork's own.
     #[must_use]
     pub fn as_own(&self) -> Self {

@@ -122,8 +122,33 @@ pub(crate) enum Origin {
     Written,
     /// No late copy of a write can bring one of them back after it has been deleted.
     WrittenOnce,
-    /// This database has pinned them.
-    LentBy(DatabaseName),
+    /// The last `count` were in the bucket already. The `lender` has pinned them, and with no
+    /// lender they must still be among the layers of the database that is replaced.
+    Shared { count: usize, lender: Option<DatabaseName>, rest_written_once: bool },
+}
+
+impl Contents {
+    pub fn lender(&self) -> Option<&DatabaseName> {
+        if let Origin::Shared { lender, .. } = &self.origin { lender.as_ref() } else { None }
+    }
+
+    /// Those of its layers that it takes over from the database that it replaces.
+    pub fn kept_layers(&self) -> impl Iterator<Item = &LayerRef> {
+        let count =
+            if let Origin::Shared { count, lender: None, .. } = self.origin { count } else { 0 };
+        self.layers.iter().rev().take(count)
+    }
+
+    /// Whether layers were written for it, and no late copy of a write can bring one back.
+    pub fn accounts_for_an_upload(&self) -> bool {
+        match self.origin {
+            Origin::Written => false,
+            Origin::WrittenOnce => !self.layers.is_empty(),
+            Origin::Shared { count, rest_written_once, .. } => {
+                rest_written_once && self.layers.len() > count
+            }
+        }
+    }
 }
 
 /// While it lasts, the owner neither releases the database by choice nor deletes the layers of this

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use roost_format::Tenant;
+use roost_format::{LayerRef, Tenant};
 use roost_protocol::scheduler::memory::Charge;
 use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
 
@@ -52,6 +52,11 @@ pub(super) async fn replace(
     contents: &Contents,
     deadline: Instant,
 ) -> Result<Answer, Failure> {
+    // A merge may have dropped one since the restore began. It never comes back, so no copy can apply.
+    let is_there = |layer: &LayerRef| database.timeline.image().record.has_layer(layer.id);
+    if !contents.kept_layers().all(is_there) {
+        return Ok(Answer::EpochOver);
+    }
     let _memory = memory_to_carry_replies(&database, replacement)?;
     let has_objects = database.timeline.has_objects();
     let gc_intent =

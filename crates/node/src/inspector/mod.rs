@@ -17,8 +17,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use quick_cache::UnitWeighter;
 use roost_format::{
-    AtHome, Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PackedPage, PartId, TermId,
-    TxId, keys,
+    AtHome, Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PartId, TermId, TxId, keys,
 };
 use roost_protocol::scheduler::Account;
 
@@ -34,7 +33,7 @@ use crate::runtime::metrics::Metrics;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::cache;
-use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, unpack_all};
+use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, Stretch, unpack_all};
 use crate::storage::record::{read_record, replay};
 use crate::storage::store::Store;
 use crate::wal::PASSED_OVER_FOR;
@@ -173,7 +172,7 @@ impl Inspector {
         state: &StoredState,
     ) -> Result<BoxStream<'static, Result<Bytes, Damaged>>, Damaged> {
         let key = keys::database(&state.record.name);
-        let unpack = move |pages: Vec<PackedPage>| unpack_all(&pages).map_err(Damaged::at(&key));
+        let unpack = move |pages: Stretch| unpack_all(&pages).map_err(Damaged::at(&key));
         let account = Account::own(&state.record.name);
         let pages = Arc::new(StoredPages::open(&state.record, self.store.clone(), &account).await?);
         Ok(pages

@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 use super::lost_keys;
 use super::remains::{Remains, unbound};
 use super::write_off::changing;
-use crate::cluster::admin::{AdminOp, Answer, Origin, Pin};
+use crate::cluster::admin::{AdminOp, Answer, Pin};
 use crate::cluster::messages::Call;
 use crate::cluster::policy::Policy;
 use crate::request::Failure;
@@ -143,8 +143,7 @@ impl Salvager<'_> {
             gc_intent.search_at(writer.tasks.now());
             if let Some(mut tenure) = seat.take()
                 && answer.is_some()
-                && !contents.layers.is_empty()
-                && contents.origin == Origin::WrittenOnce
+                && contents.accounts_for_an_upload()
             {
                 tenure.pins.account_for_layers();
             }

@@ -4,10 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::stream::FuturesOrdered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use roost_breaks::broken;
 use roost_format::{
-    Damage, DatabaseRecord, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo, empty_database,
-    keys,
+    Damage, DatabaseRecord, LayerId, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo,
+    empty_database, keys,
 };
 use roost_protocol::scheduler::Account;
 use rustc_hash::FxHashMap;
@@ -16,15 +19,20 @@ use super::store::Store;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 
+/// More are read at once only on a [wide](Store::is_wide) route.
 const STRETCHES_AT_ONCE: usize = 4;
-/// With this much, [`StoredPages::stretches`] reads up to 2 MB of a layer at a time.
-pub(crate) const READ_AHEAD_BYTES: usize = 10 << 20;
+const MAX_STRETCH_BYTES: usize = 2 << 20;
+/// Enough for about 100 MB/s, when the slowest read in a window takes 300 ms.
+pub(crate) const READ_AHEAD_BYTES: usize = 40 << 20;
 const INDEXES_AT_ONCE: usize = 16;
 
+/// Some pages, in order.
+pub type Stretch = Vec<(PageNo, PackedPage)>;
+
 /// These pages as they lie in a SQLite file.
-pub fn unpack_all(pages: &[PackedPage]) -> Result<Bytes, Damage> {
+pub fn unpack_all(pages: &[(PageNo, PackedPage)]) -> Result<Bytes, Damage> {
     let mut bytes = Vec::with_capacity(pages.len() * PAGE_BYTES);
-    for page in pages {
+    for (_, page) in pages {
         bytes.extend_from_slice(&*page.unpack()?);
     }
     Ok(bytes.into())
@@ -85,48 +93,102 @@ impl StoredPages {
         self: Arc<Self>,
         first: u32,
         buffer_bytes: usize,
-    ) -> impl Stream<Item = Result<Vec<PackedPage>, Damaged>> + Send + use<> {
-        let length = (buffer_bytes / PAGE_BYTES / (STRETCHES_AT_ONCE + 1)).max(1);
-        let firsts = (first..=self.page_count).step_by(length);
-        stream::iter(firsts)
-            .map(move |first| self.clone().stretch(first, length))
-            .buffered(STRETCHES_AT_ONCE)
+    ) -> impl Stream<Item = Result<Stretch, Damaged>> + Send + use<> {
+        let numbers = (first..=self.page_count).map(PageNo);
+        self.read_ahead(numbers, Arc::default(), buffer_bytes)
     }
 
+    /// The same for the pages that a copy must have itself, if it has the `shared` layers beneath them.
+    /// Also returns how many those are at most.
+    pub(crate) fn stretches_over(
+        self: Arc<Self>,
+        shared: Arc<[LayerId]>,
+        buffer_bytes: usize,
+    ) -> (usize, impl Stream<Item = Result<Stretch, Damaged>> + Send + use<>) {
+        let mut is_unshared = vec![shared.is_empty(); self.page_count as usize + 1];
+        let unshared = self.layers.iter().filter(|(layer, _)| !shared.contains(&layer.id));
+        let in_layers =
+            unshared.flat_map(|(_, index)| (0..index.page_count()).map(|at| index.page_at(at)));
+        for PageNo(number) in in_layers.chain(self.inline.keys().copied()) {
+            is_unshared.get_mut(number as usize).into_iter().for_each(|it| *it = true);
+        }
+        let count = is_unshared.iter().filter(|&&it| it).count();
+        let numbers = (1..=self.page_count).filter(move |&it| is_unshared[it as usize]).map(PageNo);
+        (count, self.read_ahead(numbers, shared, buffer_bytes))
+    }
+
+    fn read_ahead<N: Iterator<Item = PageNo> + Send>(
+        self: Arc<Self>,
+        numbers: N,
+        shared: Arc<[LayerId]>,
+        buffer_bytes: usize,
+    ) -> impl Stream<Item = Result<Stretch, Damaged>> + Send + use<N> {
+        let stretch_bytes =
+            (buffer_bytes / (STRETCHES_AT_ONCE + 1)).clamp(PAGE_BYTES, MAX_STRETCH_BYTES);
+        let (mut numbers, mut reads) = (numbers.peekable(), FuturesOrdered::new());
+        stream::poll_fn(move |context| {
+            while numbers.peek().is_some()
+                && (reads.len() < STRETCHES_AT_ONCE
+                    || (reads.len() + 2) * stretch_bytes <= buffer_bytes && self.store.is_wide())
+            {
+                let stretch = numbers.by_ref().take(stretch_bytes / PAGE_BYTES).collect();
+                reads.push_back(self.clone().stretch(stretch, shared.clone()));
+            }
+            reads.poll_next_unpin(context)
+        })
+    }
+
+    /// The pages with these `numbers`, which are in order, less those that a `shared` layer provides.
     pub(crate) async fn stretch(
         self: Arc<Self>,
-        first: u32,
-        length: usize,
-    ) -> Result<Vec<PackedPage>, Damaged> {
-        let (name, why) = (&self.account.database, Purpose::Background(&self.account));
-        let numbers = (first..=self.page_count).take(length).map(PageNo);
-        let mut pages: Vec<_> = numbers.map(|n| (n, self.inline.get(&n).cloned())).collect();
-        for (layer, index) in &self.layers {
-            let missing = pages.iter_mut().filter(|(_, page)| page.is_none());
-            let wanted: Vec<_> = missing
-                .filter_map(|(number, page)| Some((index.position(*number)?, page)))
-                .collect();
-            let (Some((lowest, _)), Some((highest, _))) = (wanted.first(), wanted.last()) else {
+        numbers: Vec<PageNo>,
+        shared: Arc<[LayerId]>,
+    ) -> Result<Stretch, Damaged> {
+        let (mut pages, mut wanted) = (Vec::new(), vec![Vec::new(); self.layers.len()]);
+        let malformed = || Damaged::at(&keys::database(&self.account.database))(Damage::Malformed);
+        for number in numbers {
+            if let Some(page) = self.inline.get(&number) {
+                pages.push((number, page.clone()));
                 continue;
-            };
-            let span = index.place(*lowest..highest + 1);
-            let at = |offset, damage| Damaged { key: keys::layer_at(name, layer, offset), damage };
-            let positions: Vec<_> = wanted.iter().map(|&(position, _)| position).collect();
-            let check = |bytes: &Bytes| -> Result<Vec<_>, _> {
-                if bytes.len() as u64 != span.end - span.start {
-                    return Err(at(span.start, Damage::Malformed));
-                }
-                let verify = |&position: &usize| {
-                    let Range { start, end } = index.place(position..position + 1);
-                    let within = (start - span.start) as usize..(end - span.start) as usize;
-                    index.verify(position, bytes.slice(within)).map_err(|damage| at(start, damage))
-                };
-                positions.iter().map(verify).collect()
-            };
-            let intact = self.store.read_layer(why, name, layer, span.clone(), check).await?;
-            wanted.into_iter().zip(intact).for_each(|((_, page), intact)| *page = Some(intact));
+            }
+            let mut versions =
+                (self.layers.iter().zip(&mut wanted)).filter_map(|((layer, index), wanted)| {
+                    Some((layer.id, index.position(number)?, wanted))
+                });
+            let (layer, position, wanted) = versions.next().ok_or_else(malformed)?;
+            let is_provided = shared.contains(&layer)
+                || broken!(ASharedLayerShowsThrough) && versions.any(|it| shared.contains(&it.0));
+            wanted.extend((!is_provided).then_some(position));
         }
-        let whole: Option<_> = pages.into_iter().map(|(_, page)| page).collect();
-        whole.ok_or_else(|| Damaged::at(&keys::database(name))(Damage::Malformed))
+        let reads = self.layers.iter().zip(&wanted).map(|(layer, wanted)| self.read(layer, wanted));
+        pages.extend(try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten());
+        pages.sort_by_key(|&(number, _)| number);
+        Ok(pages)
+    }
+
+    async fn read(
+        &self,
+        (layer, index): &(LayerRef, LayerIndex),
+        positions: &[usize],
+    ) -> Result<Stretch, Damaged> {
+        let (Some(&lowest), Some(&highest)) = (positions.first(), positions.last()) else {
+            return Ok(Vec::new());
+        };
+        let (name, why) = (&self.account.database, Purpose::Background(&self.account));
+        let span = index.place(lowest..highest + 1);
+        let at = |offset, damage| Damaged { key: keys::layer_at(name, layer, offset), damage };
+        let check = |bytes: &Bytes| {
+            if bytes.len() as u64 != span.end - span.start {
+                return Err(at(span.start, Damage::Malformed));
+            }
+            let verify = |&position: &usize| {
+                let Range { start, end } = index.place(position..position + 1);
+                let within = (start - span.start) as usize..(end - span.start) as usize;
+                let page = index.verify(position, bytes.slice(within));
+                Ok((index.page_at(position), page.map_err(|damage| at(start, damage))?))
+            };
+            positions.iter().map(verify).collect()
+        };
+        self.store.read_layer(why, name, layer, span.clone(), check).await
     }
 }

@@ -62,8 +62,8 @@ impl Timeline {
         let large =
             layers.iter_mut().skip_while(|layer| layer.most_bytes() < LEFT_ALONE_FROM_BYTES);
         large.for_each(LayerRef::mark_as_slice);
-        let origin =
-            if layers.is_empty() { Origin::Written } else { Origin::LentBy(fork.parent.clone()) };
+        let lender = (!layers.is_empty()).then(|| fork.parent.clone());
+        let origin = Origin::Shared { count: layers.len(), lender, rest_written_once: true };
         let epoch = Some(fork.epoch);
         Some(Contents { epoch, page_count: *page_count, layers, pages: pages.clone(), origin })
     }

@@ -14,7 +14,7 @@ use super::marker;
 use super::spill::Spill;
 use super::state::{AtCut, Timeline};
 use super::writer::{Contradicted, Writer};
-use crate::cluster::admin::{AdminKind, Contents, Origin, Replacement};
+use crate::cluster::admin::{AdminKind, Contents, Replacement};
 use crate::replies::replacements;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
@@ -93,7 +93,7 @@ impl Timeline {
                     gc_intent.search_at(writer.tasks.now());
                 }
             }
-            if !new.contents.layers.is_empty() && new.contents.origin == Origin::WrittenOnce {
+            if new.contents.accounts_for_an_upload() {
                 self.pins().account_for_layers();
             }
         } else if let Some(gc_intent) = gc_intent {
@@ -128,7 +128,7 @@ impl<'a> NewContents<'a> {
         last.idempotency_records.iter_mut().for_each(|block| block.replies_at = None);
         last.idempotency_records.push(IdempotencyBlock::pack(std::slice::from_ref(own), last.age));
         marker::make_sure(&writer.backend, &mut last).await;
-        if let (Some(life), Origin::LentBy(parent)) = (&mut last.life, &contents.origin) {
+        if let (Some(life), Some(parent)) = (&mut last.life, contents.lender()) {
             life.forks.add_loan(parent.clone(), last.epoch);
         }
         DatabaseRecord {

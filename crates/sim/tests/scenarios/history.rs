@@ -1,12 +1,13 @@
 //! Earlier states: that they are kept, that they expire, and what becomes of their objects.
 
 use futures::TryStreamExt;
-use roost_format::{Format, Point, TxId, keys};
+use futures::future::join;
+use roost_format::{DeferredSearch, Format, Point, SearchId, Stored, Subject, TxId, keys};
 use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Failure, Inspector, Node, Retention};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
-use roost_sim::world::Machine;
+use roost_sim::world::{BucketFault, Machine};
 use rusqlite::{Connection, MAIN_DB};
 
 use crate::stage::{Stage, name, play, play_seeds, seconds, sleepy};
@@ -75,6 +76,33 @@ impl Stage {
         }
     }
 
+    async fn restore(&self, via: Machine, txid: TxId) -> TxId {
+        let restore = async move |it: Node| {
+            it.restore(&account(), Point::TxId(txid), Caller::ANY_WRITER, None).await
+        };
+        self.call(via, restore).await.unwrap()
+    }
+
+    /// Leaves the first layer as it is, and gives the database a new one in the place of its second.
+    async fn write_on_top(&self, version: u64) -> TxId {
+        let update = format!("UPDATE t SET version = {version}");
+        let fill = "CREATE TABLE u AS SELECT randomblob(300000)";
+        self.run(0, &[&update, "DROP TABLE IF EXISTS u", fill]).await;
+        self.until_asleep(0).await;
+        self.oldest_and_newest().await.1
+    }
+
+    async fn write_base(&self) {
+        self.write_version(0, 1).await;
+        self.run(0, &["CREATE TABLE base AS SELECT randomblob(3000000)"]).await;
+        // So that the next commit begins a span, whose base this is.
+        self.sim.sleep(seconds(80)).await;
+    }
+
+    fn bytes_in_objects(&self) -> usize {
+        self.bucket.keys(layout::LAYERS).iter().map(|key| self.bucket.bytes(key).len()).sum()
+    }
+
     async fn verify(&self) -> Vec<String> {
         let check = async |inspector: Inspector| inspector.check_database(&name(0)).await.damaged;
         self.inspect(OPERATOR, 1000.0, check).await.into_iter().map(|it| it.key).collect()
@@ -136,8 +164,7 @@ fn the_bytes_of_a_database_that_never_sleeps_level_off() {
         for version in 0..300 {
             stage.write_version(version, 100_000).await;
             stage.sim.sleep(seconds(10)).await;
-            let objects = stage.bucket.keys(layout::LAYERS);
-            stored.push(objects.iter().map(|key| stage.bucket.bytes(key).len()).sum::<usize>());
+            stored.push(stage.bytes_in_objects());
         }
         // A checkpoint takes 8 MB of the 30.
         assert!(stored.iter().all(|&bytes| bytes < 10 << 20), "{stored:?}");
@@ -183,16 +210,17 @@ fn many_spans_leave_the_record_small_outlast_a_search_for_orphans_and_expire_in_
         stage.sim.allow_more(seconds(4000));
         let mut txids = stage.write_versions(2, 200_000, 0).await;
         for count in 0..80 {
-            let point = Point::TxId(txids[count]);
-            let restore =
-                async move |it: Node| it.restore(&account(), point, Caller::ANY_WRITER, None).await;
-            txids.push(stage.call(stage.running()[0], restore).await.unwrap());
+            txids.push(stage.restore(stage.running()[0], txids[count]).await);
             stage.sim.sleep(seconds(25)).await;
         }
         let record = stage.audit.record(&name(0)).unwrap();
         assert!(record.history().closed.len() < 25);
         let stray = keys::layer(&name(0), roost_format::LayerId::drawn(record.epoch, 7));
         stage.bucket.land_late(&stray, vec![0]);
+        let search = DeferredSearch { subject: Subject::Layers(vec![name(0)]), age: seconds(0) };
+        stage
+            .bucket
+            .land_late(&keys::search(SearchId { due_s: 0, number: 7 }), search.encode().to_vec());
         stage.until(|| !stage.bucket.keys(layout::LAYERS).contains(&stray)).await;
         assert_eq!(stage.verify().await, [""; 0]);
 
@@ -205,6 +233,60 @@ fn many_spans_leave_the_record_small_outlast_a_search_for_orphans_and_expire_in_
             assert_eq!(stage.version_at(txid).await, expected);
         }
         assert!(stage.sim.eventually(seconds(3000), || stage.has_only_the_present()).await);
+    });
+}
+
+#[test]
+fn a_restore_and_a_fork_copy_only_the_layers_that_have_gone_and_outlast_the_history() {
+    play(2, keeping(300), async |stage| {
+        stage.write_base().await;
+        let txid = stage.write_on_top(1).await;
+        stage.write_on_top(2).await;
+        let (before, via) = (stage.bytes_in_objects(), stage.running()[0]);
+        let fork = async move |it: Node| {
+            let (to, point) = (Account::own(&name(1)), Some(Point::TxId(txid)));
+            it.fork_at((&account(), point), &to, Caller::ANY_WRITER, None).await
+        };
+        stage.call(via, fork).await.unwrap();
+        let restored = stage.restore(via, txid).await;
+        let copied = stage.bytes_in_objects() - before;
+        assert!((400_000..800_000).contains(&copied), "{copied}");
+        assert!(stage.sim.eventually(seconds(900), || stage.audit.history_is_gone().is_ok()).await);
+        stage.sim.sleep(seconds(30)).await;
+        assert_eq!(stage.version_at(restored).await, Ok(1));
+
+        stage.delete(0).await.unwrap();
+        stage.sim.sleep(seconds(300)).await;
+        stage.fork(1, 0).await;
+        assert_eq!(stage.version_at(stage.oldest_and_newest().await.1).await, Ok(1));
+        for database in [0, 1] {
+            stage.delete(database).await.unwrap();
+        }
+        assert!(stage.sim.eventually(seconds(900), || stage.bytes_in_objects() == 0).await);
+    });
+}
+
+#[test]
+fn a_restore_does_not_bring_back_a_layer_that_was_dropped_meanwhile() {
+    play(2, keeping(300), async |stage| {
+        stage.write_base().await;
+        let base = stage.audit.record(&name(0)).unwrap().layers[0].id;
+        let txid = stage.write_on_top(1).await;
+        stage.run(0, &["UPDATE t SET version = 2"]).await;
+        let (owner, other) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
+        let stall = stage.bucket.inject(Some(other), BucketFault::StallUnder(layout::LAYERS));
+        let has_it = || stage.audit.record(&name(0)).unwrap().has_layer(base);
+        let drop_it = async {
+            stage.sim.sleep(seconds(2)).await;
+            stage.run(0, &["DROP TABLE base", "VACUUM"]).await;
+            let export = async |it: Node| it.export(&account()).await.map(drop);
+            stage.call(owner, export).await.unwrap();
+            assert!(!has_it());
+            drop(stall);
+        };
+        let (restored, ()) = join(stage.restore(other, txid), drop_it).await;
+        assert!(!has_it());
+        assert_eq!(stage.version_at(restored).await, Ok(1));
     });
 }
 

@@ -12,10 +12,12 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_engine::Eraser;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, Page, Point, TxId, keys,
+    Damage, DatabaseName, DatabaseRecord, LayerId, LayerRef, PAGE_BYTES, Page, PageNo, Point, TxId,
+    keys,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder};
+use roost_protocol::scheduler::tuning::transfers::READ_AHEAD_HALVINGS;
 use tokio::sync::mpsc;
 
 use super::download::{Download, PAGES_PER_CHUNK};
@@ -28,7 +30,7 @@ use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
 use crate::storage::history::HistoryReader;
-use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages};
+use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, Stretch};
 use crate::tenants::memory::image_bytes;
 use crate::world::Runtime;
 
@@ -37,7 +39,7 @@ pub(super) const STALLED: Duration = Duration::from_secs(60);
 /// Besides the chunk that is being sent.
 const CHUNKS_QUEUED: usize = 2;
 
-type Stretches<E> = BoxStream<'static, Result<Vec<PackedPage>, E>>;
+type Stretches<E> = BoxStream<'static, Result<Stretch, E>>;
 
 pub struct Export {
     /// The last transaction that the file holds.
@@ -52,6 +54,8 @@ pub(super) struct Snapshot {
     pub frontend: Arc<Frontend>,
     account: Account,
     pub record: DatabaseRecord,
+    /// Those of its layers that the database's latest state has too.
+    pub lasting: Vec<LayerRef>,
     source: Source,
     pub pages: Arc<StoredPages>,
     read_ahead_bytes: usize,
@@ -141,7 +145,7 @@ impl Snapshot {
             Answer::Snapshot(record, history) => (*record, history),
             other => return Err(refused(name, &other)),
         };
-        let latest = record.txid;
+        let (latest, present) = (record.txid, Vec::from_iter(record.layers.iter().map(|it| it.id)));
         if let Some(point) = point {
             let (node, account, holder) = (frontend.clone(), account.clone(), holder.clone());
             let read =
@@ -153,13 +157,20 @@ impl Snapshot {
         let file_bytes = record.page_count as usize * PAGE_BYTES;
         let held = |read_ahead: usize| image_bytes(&record) + read_ahead.min(file_bytes);
         let (read_ahead_bytes, memory) =
-            size_buffer(&frontend.tasks, holder, READ_AHEAD_BYTES, held).await?;
+            size_buffer(&frontend.tasks, holder, (READ_AHEAD_BYTES, READ_AHEAD_HALVINGS), held)
+                .await?;
         let open = StoredPages::open(&record, frontend.store.clone(), account);
         let opened = frontend.tasks.within(frontend.config.patience, open);
         match opened.await.ok_or_else(stalled)? {
             Ok(pages) => Ok(Self {
                 frontend: frontend.clone(),
                 account: account.clone(),
+                lasting: record
+                    .layers
+                    .iter()
+                    .filter(|it| present.contains(&it.id))
+                    .copied()
+                    .collect(),
                 record,
                 source,
                 pages: Arc::new(pages),
@@ -183,10 +194,17 @@ impl Snapshot {
         self.watch(self.pages.clone().stretches(first, self.read_ahead_bytes).boxed())
     }
 
+    /// See [`StoredPages::stretches_over`].
+    pub fn stretches_over(&self, shared: Arc<[LayerId]>) -> (usize, Stretches<Failure>) {
+        let (count, stretches) = self.pages.clone().stretches_over(shared, self.read_ahead_bytes);
+        (count, self.watch(stretches.boxed()))
+    }
+
     pub async fn page(&self, number: u32) -> Result<Page, Failure> {
-        let read = stream::once(self.pages.clone().stretch(number, 1)).boxed();
+        let read =
+            stream::once(self.pages.clone().stretch(vec![PageNo(number)], Arc::default())).boxed();
         let stretch = self.watch(read).try_concat().await?;
-        Ok(stretch[0].unpack().map_err(Damaged::at(&keys::database(&self.record.name)))?)
+        Ok(stretch[0].1.unpack().map_err(Damaged::at(&keys::database(&self.record.name)))?)
     }
 
     /// Gives up on a read that stalls, and explains one that fails.

@@ -2,21 +2,24 @@
 //!
 //! A fork that shares takes four round trips: the child's record, its claim, the parent's pin, and the
 //! child's swap. The parent is woken, and the note for its pin is left, beside the first two.
+//!
+//! A fork of an earlier state pins the parent's latest layers just the same. It shares those that the
+//! earlier state had too, and copies the rest of its pages.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join;
+use futures::{FutureExt, TryFutureExt};
 use roost_engine::Caller;
-use roost_format::{ForkId, Format, Point};
+use roost_format::{AtHome, ForkId, Format, LayerRef, Point};
 use roost_protocol::scheduler::Account;
 use tokio::sync::OnceCell;
 
 use super::export::Snapshot;
 use super::stage::{Source, Stretches, replace};
 use super::{ask, confirm, in_background, refused};
-use crate::cluster::admin::{AdminKind, AdminOp, Answer, Replacement};
+use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
 use crate::runtime::tasks::unless;
@@ -40,7 +43,7 @@ impl Frontend {
             source = format!("{source} at {point}");
         }
         let (frontend, from, target, to) = (self.clone(), from.clone(), to, to.clone());
-        let may_share = point.is_none() && self.service.cluster.format() >= Format::V4;
+        let may_share = self.service.cluster.format() >= Format::V4;
         let turn = match may_share {
             true => (None, Some(self.transfers.take_to_share(&self.tasks, &from).await?)),
             false => (Some(self.transfers.take(&self.tasks, &from).await?), None),
@@ -55,9 +58,13 @@ impl Frontend {
         let work = async move {
             let _turn = turn;
             if may_share {
-                return Box::pin(share(&frontend, &from, &to, replacement)).await.map(|()| None);
+                return Box::pin(share(&frontend, (&from, point), &to, replacement))
+                    .await
+                    .map(|()| None);
             }
-            replace(&frontend, &to, replacement, |_| copy(&frontend, &from, point, &to)).await
+            let copy =
+                |_| original(&frontend, &from, None, &to).map_ok(|it| Stretches::of(it, |_| None));
+            replace(&frontend, &to, replacement, copy).await
         };
         confirm(self, target, replacement, in_background(self, work).await).await.map(drop)
     }
@@ -66,7 +73,7 @@ impl Frontend {
 /// It copies after all if the parent cannot lend its layers.
 async fn share(
     frontend: &Arc<Frontend>,
-    from: &Account,
+    (from, point): (&Account, Option<Point>),
     to: &Account,
     replacement: Replacement,
 ) -> Result<(), Failure> {
@@ -74,19 +81,29 @@ async fn share(
     let check_parent = || frontend.policy.holds().check_database(&from.database);
     let prepare = || frontend.service.backend.prepare_to_lend(from, &to.database).boxed().shared();
     let (began, prepared) = (tasks.now(), prepare());
-    let source = async |epoch| {
+    let borrow = async |epoch| {
         check_parent()?;
         let is_fresh = tasks.now() - began < NOTE_IS_FRESH;
-        if is_fresh && prepared.clone().await || prepare().await {
-            let fork = ForkId { parent: from.database.clone(), child: to.database.clone(), epoch };
-            match ask(frontend, from, AdminOp::Lend(fork)).await? {
-                Answer::Lent(Some(contents)) => return Ok(Source::Lent(*contents)),
-                Answer::Lent(None) => {}
-                other => return Err(refused(&from.database, &other)),
-            }
+        if !(is_fresh && prepared.clone().await || prepare().await) {
+            return Ok(None);
+        }
+        let fork = ForkId { parent: from.database.clone(), child: to.database.clone(), epoch };
+        match ask(frontend, from, AdminOp::Lend(fork)).await? {
+            Answer::Lent(contents) => Ok(contents.map(|it| *it)),
+            other => Err(refused(&from.database, &other)),
+        }
+    };
+    let source = async |epoch| {
+        if point.is_none()
+            && let Some(contents) = borrow(epoch).await?
+        {
+            return Ok(Source::Lent(contents));
         }
         turn_to_copy.get_or_try_init(|| frontend.transfers.take(tasks, from)).await?;
-        copy(frontend, from, None, to).await.map(Source::Pages)
+        let snapshot = original(frontend, from, point, to).await?;
+        let may_borrow = point.is_some() && !snapshot.lasting.is_empty();
+        let lent = if may_borrow { borrow(epoch).await? } else { None };
+        Ok(Source::Pages(over_loan(snapshot, lent)))
     };
     let meanwhile = async {
         if check_parent().is_ok() {
@@ -98,18 +115,24 @@ async fn share(
     replaced.await.expect("what goes on meanwhile never ends").map(drop)
 }
 
-/// The pages are copied as they are packed, and no layer is shared, so each database's are its own to delete.
-pub(super) async fn copy(
+/// Has an earlier state share those of its layers that are among the `lent` ones of the latest.
+fn over_loan(snapshot: Snapshot, lent: Option<Contents>) -> Stretches {
+    let (parent, lent) = (snapshot.record.name.clone(), lent.unwrap_or_default().layers);
+    let on_loan = |layer: &LayerRef| {
+        lent.iter().find(|it| it.at_home(&parent) == layer.at_home(&parent)).copied()
+    };
+    let stretches = Stretches::of(snapshot, on_loan);
+    Stretches { lender: Some(parent), ..stretches }
+}
+
+/// A state of `from`, to be copied at the expense of `to`.
+pub(super) async fn original(
     frontend: &Arc<Frontend>,
     from: &Account,
     point: Option<Point>,
     to: &Account,
-) -> Result<Stretches, Failure> {
+) -> Result<Snapshot, Failure> {
     // The copy would crash a node too.
     frontend.policy.holds().check_database(&from.database)?;
-    let snapshot =
-        Snapshot::take(frontend, from, point, &frontend.service.memory.holder(to)).await?;
-    let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches_from(1));
-    let staying = async move { snapshot.while_staying(std::future::pending()).await };
-    Ok(Stretches { page_count, pages, meanwhile: Box::pin(staying) })
+    Snapshot::take(frontend, from, point, &frontend.service.memory.holder(to)).await
 }

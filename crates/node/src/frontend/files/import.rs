@@ -9,7 +9,7 @@ use futures::future::{Either, ready, select};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_engine::{Caller, ImportError, Imported, Spool as _};
-use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage};
+use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage, PageNo};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
@@ -167,12 +167,22 @@ fn pack(frontend: &Arc<Frontend>, spool: &Arc<Mutex<Spool>>, page_count: u32) ->
             let mut bytes = vec![0; (page_count - first).min(PAGES_PER_TURN) as usize * PAGE_BYTES];
             let offset = u64::from(first) * PAGE_BYTES as u64;
             spool.lock().await.read(offset, &mut bytes).await.map_err(|_| disk_failed())?;
-            Ok(bytes.as_chunks().0.iter().map(PackedPage::pack).collect())
+            Ok((first + 1..)
+                .map(PageNo)
+                .zip(bytes.as_chunks().0.iter().map(PackedPage::pack))
+                .collect())
         }
     };
     let firsts = (0..page_count).step_by(PAGES_PER_TURN as usize);
     let pages: BoxStream<'static, _> = stream::iter(firsts).then(stretch).boxed();
-    Stretches { page_count, pages, meanwhile: Box::pin(std::future::pending()) }
+    Stretches {
+        page_count,
+        beneath: Vec::new(),
+        lender: None,
+        most_pages: page_count as usize,
+        pages,
+        meanwhile: Box::pin(std::future::pending()),
+    }
 }
 
 fn failure(frontend: &Frontend, error: ImportError) -> Failure {

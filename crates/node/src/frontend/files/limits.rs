@@ -4,8 +4,7 @@ use roost_format::Tenant;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare};
 use roost_protocol::scheduler::tuning::transfers::{
-    BUFFER_HALVINGS, SHARED_FORKS_PER_TENANT, TRANSFERS_PER_DATABASE, TRANSFERS_PER_TENANT,
-    TURN_WAIT,
+    SHARED_FORKS_PER_TENANT, TRANSFERS_PER_DATABASE, TRANSFERS_PER_TENANT, TURN_WAIT,
 };
 
 use crate::request::Failure;
@@ -54,16 +53,17 @@ impl Turns {
     }
 }
 
-/// Chooses the size of a buffer, up to `best_bytes`, and charges for it. `held` says how much the
+/// Chooses the size of a buffer, by halving the best up to so many times, and charges for it.
+/// `held` says how much the
 /// transfer will really hold with a buffer of some size, which for a small file is far less.
 pub(super) async fn size_buffer(
     tasks: &Tasks,
     holder: &Holder,
-    best_bytes: usize,
+    (best_bytes, halvings): (usize, u32),
     held: impl Fn(usize) -> usize,
 ) -> Result<(usize, Charge), OverShare> {
-    let mut sizes = (0..BUFFER_HALVINGS).map(|halvings| best_bytes >> halvings);
+    let mut sizes = (0..halvings).map(|halvings| best_bytes >> halvings);
     let size = sizes.find(|&size| holder.can_spare(held(size)));
-    let size = size.unwrap_or(best_bytes >> BUFFER_HALVINGS);
+    let size = size.unwrap_or(best_bytes >> halvings);
     Ok((size, holder.charge_or_wait(held(size), |time| tasks.sleep(time)).await?))
 }

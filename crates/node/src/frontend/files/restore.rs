@@ -1,17 +1,21 @@
 //! Putting an earlier state of a database back.
 //!
-//! A restore is a fork of a database onto itself. It copies the state before it asks the owner to swap, and
-//! names no object of the history, so nothing rests on that state's span being kept meanwhile. Like any
+//! A restore is a fork of a database onto itself. It keeps those of the state's layers that the database
+//! still has, which its owner checks at the swap, and copies the rest of the pages first. So it names no
+//! object that only the history has, and nothing rests on that state's span being kept meanwhile. Like any
 //! replacement it applies only in the epoch in which it began, so it never undoes a deletion.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use futures::TryFutureExt;
 use roost_engine::Caller;
-use roost_format::{Point, TxId};
+use roost_format::{LayerRef, Point, TxId};
 use roost_protocol::scheduler::Account;
 
-use super::fork::copy;
-use super::stage::replace;
+use super::fork::original;
+use super::stage::{MAX_TRIES, Stretches, replace};
 use super::{confirm, in_background};
 use crate::cluster::admin::{AdminKind, Replacement};
 use crate::frontend::Frontend;
@@ -34,8 +38,15 @@ impl Frontend {
         let (frontend, own) = (self.clone(), account.clone());
         let work = async move {
             let _turn = turn;
-            replace(&frontend, &own, replacement, |_| copy(&frontend, &own, Some(point), &own))
-                .await
+            let tries = AtomicUsize::new(1);
+            let read = |_| {
+                // The last try keeps none, so no merge can defeat it.
+                let keeps_layers = tries.fetch_add(1, Relaxed) < MAX_TRIES;
+                let kept = move |layer: &LayerRef| keeps_layers.then(|| layer.pages_only());
+                original(&frontend, &own, Some(point), &own)
+                    .map_ok(move |it| Stretches::of(it, kept))
+            };
+            replace(&frontend, &own, replacement, read).await
         };
         let txid = confirm(self, account, replacement, in_background(self, work).await).await?;
         txid.ok_or_else(|| Failure::unknown("The database's owner gave a senseless answer"))

@@ -7,15 +7,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use futures::future::{Either, select};
-use futures::stream::BoxStream;
+use futures::future::{Either, Shared, select};
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use roost_format::{
-    DatabaseRecord, Epoch, Format, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo,
+    DatabaseName, DatabaseRecord, Epoch, Format, LayerId, LayerRef, NewLayer, PAGE_BYTES, PageNo,
     TxId, keys,
 };
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::Charge;
+use roost_protocol::scheduler::tuning::transfers::SLICE_HALVINGS;
 
+use super::export::Snapshot;
 use super::limits::size_buffer;
 use super::{MAX_UNWATCHED, ask, conclude, stay, watch_key};
 use crate::cluster::admin::{AdminOp, Answer, Contents, Origin, Pin, Replacement};
@@ -23,22 +26,41 @@ use crate::frontend::Frontend;
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
+use crate::storage::pages::Stretch;
 use crate::storage::store::LayerWritten;
 use crate::world::{BoxFuture, Runtime};
 
 /// Each costs a failover or a move of the target at just the wrong time.
-const MAX_TRIES: usize = 3;
+pub(super) const MAX_TRIES: usize = 3;
 /// A wake reads the index of each.
 const MAX_SLICES: usize = 128;
+/// On a wide route. Their parts then fill the link's usual window.
+const LAYERS_AT_ONCE: usize = 4;
 /// Beyond a request's patience, a layer is given this long for each MiB.
 const TIME_PER_MIB: Duration = Duration::from_secs(2);
 
-/// A database's pages, in order.
+/// A database's pages in order, but for those that the layers `beneath` them provide.
 pub(super) struct Stretches {
     pub page_count: u32,
-    pub pages: BoxStream<'static, Result<Vec<PackedPage>, Failure>>,
+    /// Newest first. Without a `lender` they are the database's own.
+    pub beneath: Vec<LayerRef>,
+    pub lender: Option<DatabaseName>,
+    pub most_pages: usize,
+    pub pages: BoxStream<'static, Result<Stretch, Failure>>,
     /// Runs while they are read, and never ends.
     pub meanwhile: BoxFuture<'static, ()>,
+}
+
+impl Stretches {
+    /// `share` gives the reference by which the copy may name a layer that has lasted.
+    pub fn of(snapshot: Snapshot, share: impl Fn(&LayerRef) -> Option<LayerRef>) -> Self {
+        let (shared, beneath): (Vec<_>, _) =
+            snapshot.lasting.iter().filter_map(|layer| Some((layer.id, share(layer)?))).unzip();
+        let (page_count, (most_pages, pages)) =
+            (snapshot.pages.page_count(), snapshot.stretches_over(shared.into()));
+        let staying = async move { snapshot.while_staying(std::future::pending()).await };
+        Self { page_count, beneath, lender: None, most_pages, pages, meanwhile: Box::pin(staying) }
+    }
 }
 
 /// Where a database's next contents come from.
@@ -119,44 +141,73 @@ struct Stage<'a> {
     pin: Pin,
     was_written_once: bool,
     next: LayerId,
-    /// The keys of layers that no record can ever name. They are deleted when this is dropped, since
+    /// Asks the owner when the first layer is ready. False if the epoch is over.
+    is_announced: Shared<BoxFuture<'a, Result<bool, Failure>>>,
+    writes: FuturesUnordered<BoxFuture<'a, Result<(LayerId, LayerWritten), Halt>>>,
+    /// Layers that no record can ever name. They are deleted when this is dropped, since
     /// the owner's own search may have come and gone by then.
-    unoffered: Vec<String>,
+    unoffered: Vec<LayerRef>,
 }
 
 impl<'a> Stage<'a> {
     fn new(frontend: &'a Arc<Frontend>, account: &'a Account, pin: Pin) -> Self {
         let next = LayerId::drawn(pin.epoch, frontend.tasks.random());
-        Self { frontend, account, pin, was_written_once: true, next, unoffered: Vec::new() }
+        let announce = async move {
+            Ok(matches!(ask(frontend, account, AdminOp::Announce(pin)).await?, Answer::Ready(_)))
+        };
+        let (is_announced, writes) = (announce.boxed().shared(), FuturesUnordered::new());
+        Self {
+            frontend,
+            account,
+            pin,
+            was_written_once: true,
+            next,
+            is_announced,
+            writes,
+            unoffered: Vec::new(),
+        }
     }
 
     async fn write(&mut self, source: Stretches) -> Result<Contents, Halt> {
-        let Stretches { page_count, pages, meanwhile } = source;
-        let written = unless(meanwhile, self.write_pages(page_count, pages)).await;
-        written.expect("what runs meanwhile never ends")
+        let Stretches { page_count, beneath, lender, most_pages, pages, meanwhile } = source;
+        let (count, name) = (beneath.len(), self.account.database.clone());
+        let mut record = DatabaseRecord { layers: beneath, ..DatabaseRecord::unused(name) };
+        let written = unless(meanwhile, self.write_pages(&mut record, most_pages, pages)).await;
+        written.expect("what runs meanwhile never ends")?;
+        let origin = match (count, self.was_written_once) {
+            (0, false) => Origin::Written,
+            (0, true) => Origin::WrittenOnce,
+            (_, rest_written_once) => Origin::Shared { count, lender, rest_written_once },
+        };
+        let DatabaseRecord { layers, pages, .. } = record;
+        Ok(Contents { epoch: Some(self.pin.epoch), page_count, layers, pages, origin })
     }
 
+    /// Puts them on top of the layers that `record` has.
     async fn write_pages(
         &mut self,
-        page_count: u32,
-        mut stretches: BoxStream<'static, Result<Vec<PackedPage>, Failure>>,
-    ) -> Result<Contents, Halt> {
-        let file_bytes = page_count as usize * PAGE_BYTES;
+        record: &mut DatabaseRecord,
+        most_pages: usize,
+        mut stretches: BoxStream<'static, Result<Stretch, Failure>>,
+    ) -> Result<(), Halt> {
+        let Frontend { tasks, config, service, .. } = &**self.frontend;
+        let file_bytes = most_pages * PAGE_BYTES;
         let slice_of = |buffer_bytes: usize| buffer_bytes.max(file_bytes / MAX_SLICES);
         // A slice is held as pages, and as the layer that is made of them.
         let held = |buffer_bytes| 2 * slice_of(buffer_bytes).min(file_bytes);
-        let holder = self.frontend.service.memory.holder(self.account);
-        let buffer =
-            size_buffer(&self.frontend.tasks, &holder, self.frontend.config.slice_bytes, held);
-        let (buffer_bytes, _memory) = buffer.await.map_err(Failure::from)?;
+        let holder = service.memory.holder(self.account);
+        let buffer = size_buffer(tasks, &holder, (config.slice_bytes, SLICE_HALVINGS), held);
+        let (buffer_bytes, mut memory) = buffer.await.map_err(Failure::from)?;
         let slice_bytes = slice_of(buffer_bytes);
-        let mut record = DatabaseRecord::unused(self.account.database.clone());
-        let (mut numbers, mut slice, mut bytes) = ((1..).map(PageNo), Vec::new(), 0);
-        while let Some(stretch) = stretches.try_next().await? {
-            for (page, number) in stretch.into_iter().zip(&mut numbers) {
+        let (mut slice, mut bytes) = (Vec::new(), 0);
+        while let Some(stretch) = self.while_writing(stretches.try_next()).await?? {
+            for (number, page) in stretch {
                 if bytes >= slice_bytes {
-                    let mut layer = self.write_layer(std::mem::take(&mut slice)).await?;
-                    layer.mark_as_slice();
+                    self.make_room(&mut memory, slice_bytes).await?;
+                    let mut layer = self.begin_layer(std::mem::take(&mut slice));
+                    if record.layers.iter().all(LayerRef::is_slice) {
+                        layer.mark_as_slice();
+                    }
                     record.layers.insert(0, layer);
                     bytes = 0;
                 }
@@ -168,51 +219,79 @@ impl<'a> Stage<'a> {
         // The likeliest to be needed are the first page and the last ones, where rows are appended.
         record.pages.extend(slice.into_iter().rev());
         if let Some(cold) = record.spill() {
-            record.layers.insert(0, self.write_layer(cold).await?);
+            self.make_room(&mut memory, slice_bytes).await?;
+            record.layers.insert(0, self.begin_layer(cold));
         }
-        let DatabaseRecord { layers, pages, .. } = record;
-        let origin = if self.was_written_once { Origin::WrittenOnce } else { Origin::Written };
-        Ok(Contents { epoch: Some(self.pin.epoch), page_count, layers, pages, origin })
+        while let Some(ended) = self.writes.next().await {
+            self.handle_written(ended?)?;
+        }
+        Ok(())
     }
 
-    async fn write_layer(&mut self, pages: Vec<(PageNo, PackedPage)>) -> Result<LayerRef, Halt> {
-        if self.unoffered.is_empty()
-            && !matches!(
-                ask(self.frontend, self.account, AdminOp::Announce(self.pin)).await?,
-                Answer::Ready(_)
-            )
-        {
-            return Err(Halt::EpochOver);
+    /// Waits until one more layer may be made. Others stay in flight only if route and memory allow.
+    async fn make_room(&mut self, memory: &mut Charge, slice_bytes: usize) -> Result<(), Halt> {
+        while !self.writes.is_empty() {
+            let more_bytes = ((2 + self.writes.len()) * slice_bytes).saturating_sub(memory.bytes());
+            if self.writes.len() < LAYERS_AT_ONCE
+                && self.frontend.store.is_wide()
+                && memory.holder().can_spare(more_bytes)
+            {
+                memory.resize(memory.bytes() + more_bytes);
+                break;
+            }
+            let ended = self.writes.next().await.expect("one is in flight");
+            self.handle_written(ended?)?;
         }
-        let Frontend { store, tasks, config, .. } = &**self.frontend;
+        Ok(())
+    }
+
+    async fn while_writing<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Halt> {
+        let mut work = pin!(work);
+        loop {
+            match select(self.writes.next(), &mut work).await {
+                Either::Left((Some(ended), _)) => self.handle_written(ended?)?,
+                Either::Left((None, _)) => return Ok(work.await),
+                Either::Right((done, _)) => return Ok(done),
+            }
+        }
+    }
+
+    fn begin_layer(&mut self, pages: Stretch) -> LayerRef {
+        let Self { frontend, account, .. } = *self;
+        let (Frontend { store, tasks, config, service, .. }, name) =
+            (&**frontend, &account.database);
         self.next.number += 1;
-        let secret = (self.frontend.service.cluster.format() >= Format::V4).then(|| tasks.secret());
+        let secret = (service.cluster.format() >= Format::V4).then(|| tasks.secret());
         let layer =
             NewLayer::new(self.next, secret, pages, Vec::new()).in_parts_of(config.part_bytes);
-        let limit = config.patience + TIME_PER_MIB * (layer.bytes.len() >> 20) as u32;
-        let earlier = self.unoffered.len();
-        self.unoffered
-            .extend(layer.reference.parts().map(|part| keys::part(&self.account.database, part)));
-        // Giving this write up is harmless, since nothing will name the layer then.
-        let write =
-            store.write_layer(Purpose::Background(self.account), &self.account.database, &layer);
-        match tasks.within(limit, write).await {
-            Some(LayerWritten { is_taken: false, was_repeated }) => {
-                self.was_written_once &= !was_repeated;
-                Ok(layer.reference)
-            }
-            Some(LayerWritten { is_taken: true, .. }) => {
-                self.unoffered.truncate(earlier);
-                Err(Failure::retry("A layer's key was taken").into())
-            }
-            None => Err(Failure::retry("The bucket is too slow").into()),
+        let (reference, is_announced) = (layer.reference, self.is_announced.clone());
+        self.unoffered.push(reference);
+        self.writes.push(Box::pin(async move {
+            is_announced.await?.then_some(()).ok_or(Halt::EpochOver)?;
+            let limit = config.patience + TIME_PER_MIB * (layer.bytes.len() >> 20) as u32;
+            // Giving this write up is harmless, since nothing will name the layer then.
+            let write = store.write_layer(Purpose::Background(account), name, &layer);
+            let written = tasks.within(limit, write).await;
+            Ok((reference.id, written.ok_or_else(|| Failure::retry("The bucket is too slow"))?))
+        }));
+        reference
+    }
+
+    fn handle_written(&mut self, (id, written): (LayerId, LayerWritten)) -> Result<(), Halt> {
+        self.was_written_once &= !written.was_repeated;
+        if written.is_taken {
+            self.unoffered.retain(|layer| layer.id != id);
+            return Err(Failure::retry("A layer's key was taken").into());
         }
+        Ok(())
     }
 }
 
 impl Drop for Stage<'_> {
     fn drop(&mut self) {
-        let (frontend, keys) = (self.frontend.clone(), std::mem::take(&mut self.unoffered));
+        let parts = self.unoffered.iter().flat_map(LayerRef::parts);
+        let keys = Vec::from_iter(parts.map(|part| keys::part(&self.account.database, part)));
+        let frontend = self.frontend.clone();
         let delete = async move { frontend.store.delete(Purpose::Cleanup, &keys).await };
         self.frontend.tasks.spawn(Runtime::Background, delete);
     }

@@ -20,6 +20,8 @@ use crate::world::Condition;
 
 /// Several uploads fill a fast link better than one. Many would crowd the log out of a narrow one.
 const PARTS_AT_ONCE: usize = 4;
+/// Of one transfer, among however many share the link.
+const WIDE_BYTES_PER_S: u64 = 16_000_000;
 
 /// How the writes of a layer's parts ended.
 pub(crate) struct LayerWritten {
@@ -99,6 +101,12 @@ impl Store {
     pub fn time_to_move(&self, bytes: u64) -> Duration {
         let link = self.in_flight.link.lock();
         if link.is_congested() { link.transfer_time(bytes) } else { link.measured_time(bytes) }
+    }
+
+    /// Whether large transfers have lately been so quick that many more at once would not crowd the log.
+    pub fn is_wide(&self) -> bool {
+        let time = self.time_to_move(WIDE_BYTES_PER_S);
+        !time.is_zero() && time <= Duration::from_secs(1)
     }
 
     async fn pieces(

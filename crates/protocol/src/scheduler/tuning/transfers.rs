@@ -14,6 +14,7 @@ pub const TRANSFERS_PER_DATABASE: usize = TRANSFERS_PER_TENANT / 4;
 pub const SHARED_FORKS_PER_TENANT: usize = 128;
 /// One more waits this long for a turn, which leaves it time to be answered within a usual timeout.
 pub const TURN_WAIT: Duration = Duration::from_secs(10);
-/// When memory is short a buffer is halved, this many times at most. An import's slices stay as
-/// small as they were written, and each costs every wake a read.
-pub const BUFFER_HALVINGS: u32 = 3;
+/// When memory is short, what a transfer reads ahead is halved, this many times at most.
+pub const READ_AHEAD_HALVINGS: u32 = 5;
+/// The same for an import's slices. They stay as small as they were written, and each costs every wake a read.
+pub const SLICE_HALVINGS: u32 = 3;
