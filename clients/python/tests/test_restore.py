@@ -15,6 +15,10 @@ def test_a_result_names_the_transaction_that_it_made_or_saw(db: roost.Database) 
     assert description
     assert made == description.txid == db.execute("SELECT * FROM t").txid
     assert [result.txid for result in db.batch(["DELETE FROM t"])] == [description.txid + 1]
+    with db.transaction() as transaction:
+        transaction.execute("INSERT INTO t VALUES (2)")
+        while_open = transaction.txid
+    assert (while_open, transaction.txid) == (None, description.txid + 2)
 
 
 async def test_an_earlier_state_is_exported_forked_and_restored(tmp_path: Path) -> None:

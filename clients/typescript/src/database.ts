@@ -80,7 +80,12 @@ export class Database {
     let result: T;
     try {
       await stream.begin(readOnly);
-      result = await work({ execute: (sql, args = []) => stream.execute([sql, args]) });
+      result = await work({
+        execute: (sql, args = []) => stream.execute([sql, args]),
+        get txid(): number | null {
+          return stream.txid;
+        },
+      });
     } catch (error) {
       await stream.rollBack();
       throw error;

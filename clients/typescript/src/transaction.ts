@@ -8,6 +8,8 @@ import * as hrana from "./hrana.js";
 /** Its statements run in the order of the calls. They are durable only once it has committed. */
 export interface Transaction {
   execute(sql: string, args?: Args): Promise<Result>;
+  /** The transaction that its commit made or saw. Null until then. */
+  readonly txid: number | null;
 }
 
 export type Pipeline = (
@@ -19,6 +21,7 @@ export type Pipeline = (
 const ROLLBACK_DEADLINE_MS = 2000;
 
 export class Stream {
+  txid: number | null = null;
   readonly #pipeline: Pipeline;
   /**
    * Null while a request is out, so that whatever cuts the request short also forbids a COMMIT.
@@ -54,7 +57,8 @@ export class Stream {
     return this.#inTurn(async () => {
       const baton = this.#takeBaton();
       this.#wasEnded = true;
-      hrana.executeResult(await this.#pipeline([hrana.execute("COMMIT"), hrana.CLOSE], baton));
+      const reply = await this.#pipeline([hrana.execute("COMMIT"), hrana.CLOSE], baton);
+      this.txid = hrana.executeResult(reply).txid;
     });
   }
 

@@ -15,7 +15,11 @@ test("an earlier state is exported, forked and restored", async () => {
   const good = (await db.history()).newest;
   expect(good.txid).toBe(txid);
   await expect.poll(() => Date.now()).toBeGreaterThan(good.at.getTime());
-  await db.execute("DELETE FROM t");
+  const bad = await db.transaction(async (transaction) => {
+    await transaction.execute("DELETE FROM t");
+    return transaction;
+  });
+  expect(bad.txid).toBe(good.txid + 1);
 
   await client.database("b").importFile(await db.exportFile({ asOf: good.at }));
   await db.fork("c", { asOf: good.txid });

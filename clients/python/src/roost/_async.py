@@ -167,5 +167,10 @@ class AsyncTransaction:
         self._client = client
         self._stream = stream
 
+    @property
+    def txid(self) -> int | None:
+        """The transaction that its commit made or saw. None until its block has ended."""
+        return self._stream.txid
+
     async def execute(self, sql: str, args: Args = ()) -> Result:
         return await self._client._run(self._stream.execute((sql, args)))

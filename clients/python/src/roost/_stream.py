@@ -23,6 +23,7 @@ class Stream:
         # The caller has been told so, perhaps while another of its statements was out.
         self._was_called_lost = False
         self._pid = os.getpid()
+        self.txid: int | None = None
 
     def begin(self, read_only: bool) -> Plan[None]:
         begin = "BEGIN TRANSACTION READONLY" if read_only else "BEGIN IMMEDIATE"
@@ -37,7 +38,7 @@ class Stream:
     def commit(self) -> Plan[None]:
         body = hrana.pipeline([hrana.execute("COMMIT"), hrana.CLOSE], self._take_baton())
         self._was_ended = True
-        hrana.execute_result((yield from self._operations.pipeline(body)))
+        self.txid = hrana.execute_result((yield from self._operations.pipeline(body))).txid
 
     def roll_back(self) -> Plan[None]:
         # It only frees the writer's turn sooner: what is not committed is rolled back anyway.

@@ -161,5 +161,10 @@ class Transaction:
         self._client = client
         self._stream = stream
 
+    @property
+    def txid(self) -> int | None:
+        """The transaction that its commit made or saw. None until its block has ended."""
+        return self._stream.txid
+
     def execute(self, sql: str, args: Args = ()) -> Result:
         return self._client._run(self._stream.execute((sql, args)))
