@@ -218,12 +218,12 @@ Rows that SQL deleted are in the history for less than twice the retention. Hist
 
 1. The owner checkpoints and begins a pin, as for any export, and gives its record's history too.
 2. The node that took the request reads the span's runs, replays them in memory, and reads the base's layers. An export streams the pages, and ends here.
-3. For a restore or a fork it writes all the pages as new layers, under the target's epoch, as an import does.
+3. A restore or a fork shares those of the base's layers that the latest record still has. It writes the other pages under the target's epoch, as an import does.
 4. The owner makes a replacement: one swap that names the new layers, closes the open span, adds a transaction and the idempotency record, and ends the epoch.
 
 The state before a restore is the end of the span that it closed, so a restore can be undone.
 
-**Safety rests on no pin.** A restore names no old object, so its span may expire once it has been read. It applies only in the epoch in which it began, so it cannot undo a deletion.
+**Safety rests on no pin.** A restore names no object that only the history has, which its owner checks at the swap. So its span may expire once it has been read. It applies only in the epoch in which it began, so it cannot undo a deletion.
 A reader that misses an object reads the record again: if the span has gone it says 410, or cuts the export short, and only otherwise is it damage.
 It can never read wrong bytes, since no key is used for a second object, and each piece proves itself.
 
@@ -233,7 +233,7 @@ It can never read wrong bytes, since no key is used for a second object, and eac
 2. The parent's owner swaps its record to add a **pin**: the child's name, *e*, and the layers of a state that the record still names. This is the checkpoint that a fork needs anyway. Forks that wait share one swap, and one list of layers.
 3. Only once that swap has won, and **only in epoch *e***, the child's owner swaps in a record with a new life, the parent's inline pages, a **loan** (parent, *e*), and references to those layers. It has no history from before, and no key but its own idempotency record.
 
-A fork at an earlier transaction pins that span's base, and writes the replayed pages as the child's first layer. It alone takes time that grows with the data, by at most one span.
+A fork at an earlier transaction pins the parent's latest layers too, names those that the earlier state had, and writes the rest as its own. Its time grows with what has been merged since.
 
 A record *uses* a loan while its layers, its history or **its own pins** name anything under it. So a fork of a fork pins only its parent, whatever the depth, and reads each layer straight from its home.
 A deleted parent's record keeps its pins and the loans that they use, and no key. A child never merges a borrowed layer merely for its size, and takes it in only once most of it is hidden.

@@ -11,7 +11,7 @@ This entry records what building it changed, and what it costs.
 
 | the design said | what is built | why, and what it costs |
 |---|---|---|
-| A restore names its span's base again, under one new layer | A restore copies the state, as a fork of the database onto itself | Expiry then compares a span only with the next, the owner checks no span before its swap, and two of the model's flaws cannot arise. But a restore takes time in proportion to the database, and stores it once more |
+| A restore names its span's base again, under one new layer | A restore is a fork of the database onto itself. It keeps the base's layers that the present has too, and copies the rest | Expiry then compares a span only with the next, the owner checks no span before its swap, and two of the model's flaws cannot arise. But a layer that has been merged since is stored once more |
 | A transfer puts a hold on its span, by a message of its own | The owner's expiry stands still while any transfer has a pin, for up to an hour | No new message. Safety never rested on holds: a reader that misses an object reads the record again, and says 410 |
 | A run has an index of blocks | A run is one encrypted piece, of the very bytes that the log compressed | A commit is compressed once. A reader replays a span from its start in any case |
 | A span's base is the checkpoint that closes the last one | It is the record as it was *before* the span's first commits | A sleeper with no history has no span, and a replay adds commits with no I/O. So it works for a claim that replays, spills or borrows |
@@ -33,7 +33,45 @@ The simulator's first 400 seeds found three mistakes, all in the replacement. A 
 dropped the history of a database that had commits since its checkpoint. And a replacement that gave a database its first life began a span that lacked those commits, so an older state was given for their `txid`s.
 A reader now also refuses a span that ends before the transaction that it was asked for.
 
-MEASURED
+## Under faults on real nodes
+
+`tests/repro/restored_states.py` holds each restore, fork and export against what a client read in the transaction that made that state. In its first run of 70 s, with a retention of 25 s,
+three kills, three freezes and two drains, clients saw 2,851 states. 27 restores, 26 forks, 42 exports and 29 exports from the bucket alone were right, and none of the 7 refusals came early.
+
+Trying it as a user found that an interactive transaction's own `txid` could not be had from either client, and that the manual's way to be rid of deleted rows, a fork, no longer works now that forks share layers.
+
+## What it costs the main job
+
+[The manual](history-manual.md#what-it-costs) has the table, of one pair of runs at `aa097b6a`. The p99 (2.5% more) and the CPU (0.8%) are within their marks. Two figures are not.
+
+**Upkeep writes are 24% higher, where the mark is 15.** Of 6.5 more a second, 4.4 are records, and those were still rising at the end. A sleeper costs two swaps, and its visit a third.
+In `steady` no sleeper wakes twice, so a long run would have 8.75 visits a second at this scale, and about 40%. These options are arithmetic, and none is built:
+
+| option | upkeep | why not |
+|---|---|---|
+| Put visits off for hours | about 8% in a short run | It only moves the writes past the end of the run |
+| Never visit a history that is small beside its database, and refuse its states by their age | 8%, and the visits to large histories | Deleted rows would stay readable in a sleeper's record for ever, to save $5 a million sleeps |
+| One object for the runs of all that a node puts to sleep in ten seconds, deleted whole when its time is up | about 10%, and records half as large | A release would wait for that object, or the log keep its commits until then. It is the right next step, and a change of format |
+
+**The largest node has 18% more memory.** Each commit waits for its checkpoint as the LZ4 bytes that the log took. Compressing them together with zstd might halve that, and the stored bytes too,
+for perhaps 10 µs a commit, on nodes that are shorter of CPU than of memory. Reading them back from the log's packs would take none, and several reads for each sleep. Neither is built.
+
+In `soak --scale 0.06`, for 600 s with a retention of 120 s, the history's bytes level off. These are the megabytes of the two buckets' files:
+
+| seconds | 60 | 150 | 240 | 330 | 420 | 510 | 570 |
+|---|---|---|---|---|---|---|---|
+| `--retain 0` | 209 | 285 | 356 | 354 | 386 | 391 | 416 |
+| `--retain 120s` | 204 | 332 | 477 | 555 | 558 | 590 | 609 |
+
+At the end they had 0.80 and 1.13 bytes for each live byte. So that workload's mark of 1.0 is met only with `--retain 0`.
+
+## A restore that shares
+
+The first restore copied every page, and took 3.0 s for 50 MB. Naming the span's base again, as the design had it, would break the rule that the spans which name an object are consecutive.
+But a layer that the *present* still has can be named again with no such harm, and most of a database lies in layers that outlast a day. So the frontend copies only the pages whose newest version is in no such layer.
+The owner checks that the kept layers are still in its record, and the third try keeps none. A fork of an earlier state does the same over an ordinary loan of the parent's latest layers. Nothing stored changed.
+Our first test of this failed, by a wrong guess: a database that was filled within the state's own span has an empty base, so all of it is replayed and copied. That is at most one span.
+[large-transfers](large-transfers.md) has the times.
 
 ## Limits
 
@@ -41,4 +79,5 @@ MEASURED
 - A stamp is wrong by as long as the last reading of the store's clock took, if the node's own clock is wrong by less than that. It is also early by any pause that was hidden from both of the node's clocks, until the next reading.
   Expiry allows a minute for this.
 - Replies are still in layers, and in runs too, as parts of their commits. A large reply is therefore kept for the retention.
+- A record holds up to 256 KB of history, which a second wake within the retention reads and writes again. No workload has measured that.
 - The bytes of a history are not reported anywhere.
