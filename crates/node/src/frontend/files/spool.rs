@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::try_join_all;
 use roost_breaks::broken;
 use roost_protocol::scheduler::memory::{Charge, Holder};
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +21,7 @@ use crate::runtime::tasks::Tasks;
 use crate::world::BoxFuture;
 
 const BLOCK_BYTES: usize = 64 << 10;
+const BATCHES_IN_MEMORY: usize = 4;
 /// Far longer than the cache would wait, because the alternative is to fail the import.
 const DISK_LIMIT: Duration = Duration::from_secs(5);
 
@@ -71,8 +73,8 @@ impl Spool {
                 self.has_failed = true;
                 let tasks = self.tasks.clone();
                 let swap = async {
-                    self.make_room().await?;
-                    self.load(number).await
+                    let room = self.make_room().await?;
+                    self.load_with_next(number, room).await
                 };
                 let block =
                     tasks.within(DISK_LIMIT, swap).await.ok_or(io::ErrorKind::TimedOut)??;
@@ -84,26 +86,52 @@ impl Spool {
         Ok(&mut self.in_memory.push_mut(block).bytes[offset as usize % BLOCK_BYTES..])
     }
 
-    async fn make_room(&mut self) -> io::Result<()> {
+    /// Returns how many blocks there is room for. It evicts a batch, so as to wait for the disk once for all of those.
+    async fn make_room(&mut self) -> io::Result<usize> {
         let wanted = (self.in_memory.len() + 1) * BLOCK_BYTES;
-        if wanted <= self.memory.bytes()
-            || wanted <= self.most_memory_bytes && self.memory.holder().can_spare(wanted)
-        {
-            self.memory.resize(wanted);
-            return Ok(());
+        if wanted <= self.memory.bytes() {
+            return Ok(self.memory.bytes() / BLOCK_BYTES - self.in_memory.len());
         }
-        let Block { number, bytes, is_changed: true } = self.in_memory.remove(0) else {
-            return Ok(());
-        };
-        self.hashes.resize(self.hashes.len().max(number + 1), None);
-        self.hashes[number] = Some(xxh3_64(&bytes));
-        let file = match &self.file {
+        if wanted <= self.most_memory_bytes && self.memory.holder().can_spare(wanted) {
+            self.memory.resize(wanted);
+            return Ok(1);
+        }
+        let count = self.in_memory.len().div_ceil(BATCHES_IN_MEMORY);
+        let changed = Vec::from_iter(self.in_memory.drain(..count).filter(|it| it.is_changed));
+        if changed.is_empty() {
+            return Ok(count);
+        }
+        let file = &*match &mut self.file {
             Some(file) => file,
-            None => {
-                self.file.insert(self.space.create(&self.memory.holder().account().tenant).await?)
-            }
+            none => none.insert(self.space.create(&self.memory.holder().account().tenant).await?),
         };
-        file.write((number * BLOCK_BYTES) as u64, Bytes::from(bytes)).await
+        let mut writes = Vec::new();
+        for Block { number, bytes, .. } in changed {
+            self.hashes.resize(self.hashes.len().max(number + 1), None);
+            self.hashes[number] = Some(xxh3_64(&bytes));
+            writes.push(file.write((number * BLOCK_BYTES) as u64, Bytes::from(bytes)));
+        }
+        try_join_all(writes).await?;
+        Ok(count)
+    }
+
+    /// If the reader is going through the file in either direction, this also fills the `room` with what comes next.
+    async fn load_with_next(&mut self, number: usize, room: usize) -> io::Result<Block> {
+        let mut recent = self.in_memory.iter().rev().take(2);
+        let from =
+            recent.find(|block| block.number.abs_diff(number) == 1).map(|block| block.number);
+        let next =
+            |step| if from? < number { Some(number + step) } else { number.checked_sub(step) };
+        let is_only_on_disk = |&number: &usize| {
+            matches!(self.hashes.get(number), Some(Some(_)))
+                && self.in_memory.iter().all(|it| it.number != number)
+        };
+        let numbers = (1..room).filter_map(next).filter(is_only_on_disk).chain([number]);
+        let mut blocks =
+            try_join_all(Vec::from_iter(numbers.map(|number| self.load(number)))).await?;
+        let block = blocks.pop().expect("it comes last");
+        self.in_memory.append(&mut blocks);
+        Ok(block)
     }
 
     async fn load(&self, number: usize) -> io::Result<Block> {
