@@ -7,6 +7,7 @@
 //! Slots go round a [`Ring`]. One may be used only once the published watermark has passed the slot
 //! whose place it takes.
 
+mod beat;
 mod pace;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +19,7 @@ use roost_format::bundle::Segment;
 use roost_format::{DatabaseName, LogRecord, Ring, Slot};
 use rustc_hash::FxHashSet;
 
+use self::beat::Beat;
 pub use self::pace::SLOWEST_GAP;
 use self::pace::{Pace, USUAL_GAP};
 use crate::Instant;
@@ -96,6 +98,7 @@ pub struct Log<T> {
     progress: ProgressClock,
     link: LinkState,
     pace: Pace,
+    beat: Beat,
     /// The bytes of copies in each slot from the watermark on that has any, and their sum. A seal has to
     /// read them all, so the sum has a limit.
     tail_copies: VecDeque<(Slot, usize)>,
@@ -165,6 +168,7 @@ impl<T> Log<T> {
             progress: ProgressClock::default(),
             link: LinkState::default(),
             pace: Pace::new(None),
+            beat: Beat::default(),
             tail_copies: VecDeque::new(),
             tail_copy_bytes: 0,
         }
@@ -192,6 +196,11 @@ impl<T> Log<T> {
         self.pace.count_commit();
     }
 
+    /// Notes when a record was appended, for the [`beat`]. True if the log should be polled again at once.
+    pub fn handle_arrival(&mut self, now: Instant, is_late: bool) -> bool {
+        self.beat.handle_commit(now, is_late)
+    }
+
     /// Asks for a segment that is first sent after now. It has landed once `landed_to` reaches the result.
     pub fn want_segment(&mut self) -> Slot {
         self.wanted_to = self.next_slot.next();
@@ -201,7 +210,8 @@ impl<T> Log<T> {
     /// `budget_gap` is the least time between segments that the scheduler allows.
     pub fn poll(&mut self, now: Instant, budget_gap: Duration) -> Step {
         self.pace.budget_gap = budget_gap;
-        let least_gap = budget_gap.max(self.caution(now).min(SLOWEST_GAP));
+        let caution = self.caution(now).min(SLOWEST_GAP);
+        let least_gap = budget_gap.max(caution);
         let gap = if self.is_quiet() { self.pace.gap_when_quiet() } else { self.pace.gap() };
         // Without a read lease a log tries as often as a busy one that has no target, since its watchers
         // now count its silence.
@@ -227,13 +237,17 @@ impl<T> Log<T> {
         if self.pending.is_empty() && !is_wanted {
             return Step::Idle(heartbeat);
         }
+        let due = self.beat.due(gap, self.pending.len(), now);
+        let next_beat = after(self.last_sent, due.after.max(caution));
         if now < next_beat {
-            return Step::Pace(next_beat);
+            return Step::Pace(next_beat.min(now + due.holds_for));
         }
         let chosen = self.choose(now);
         if is_wanted || chosen.iter().any(|&index| self.needs_segment(&self.pending[index], now)) {
             // A timer that fires a little late must not slow the pace.
-            self.last_sent = Some(if now - next_beat < gap / 2 { next_beat } else { now });
+            let sent = if now - next_beat < gap / 2 { next_beat } else { now };
+            let last = self.last_sent.replace(sent);
+            self.beat.handle_sent(&due, last.map_or(gap, |last| sent - last));
             return self.send(&chosen, now);
         }
         Step::Idle(heartbeat.min(now + gap))

@@ -14,6 +14,8 @@ pub(crate) const PASSED_OVER_FOR: Duration = Duration::from_secs(1);
 
 /// One epoch's progress through the log: how much of it is durable, and how much needs the log no more.
 pub(crate) struct Gate {
+    /// The last transaction before the epoch.
+    pub(super) inherited: TxId,
     state: Mutex<State>,
     /// More has become durable, or the epoch is over.
     pub changed: Notify,
@@ -29,7 +31,7 @@ struct State {
 impl Gate {
     pub fn new(durable: TxId) -> Self {
         let state = State { durable, checkpointed: durable, waiting: VecDeque::new() };
-        Self { state: Mutex::new(state), changed: Notify::new() }
+        Self { inherited: durable, state: Mutex::new(state), changed: Notify::new() }
     }
 
     /// Returns once `txid` and all before it are durable.

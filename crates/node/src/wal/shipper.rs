@@ -104,6 +104,10 @@ impl Shipper {
             let State { intake, log, unpacked, .. } = state;
             for (record, gate) in step(intake).into_iter().chain(intake.release_overtaken()) {
                 unpacked.push((log.next_slot(), (record.clone(), gate.clone())));
+                // An epoch's first commit has already waited for its claim.
+                if log.handle_arrival(self.tasks.now(), record.txid == gate.inherited.next()) {
+                    self.work_arrived.notify_one();
+                }
                 log.append(record, gate);
             }
             if state.wants_pack() {

@@ -20,6 +20,11 @@ struct Run {
     budget_per_s: f64,
     /// `None` for one client, who commits again as soon as it has an answer.
     commits_per_s: Option<f64>,
+    /// The commits that each client makes, each soon after the answer to its last.
+    burst: u8,
+    /// The part of the clients that have waited for a wake.
+    woken: f64,
+    is_beat_even: bool,
     commits: usize,
     commit_bytes: u64,
 }
@@ -28,6 +33,7 @@ struct Run {
 struct Outcome {
     p50_ms: f64,
     p99_ms: f64,
+    woken_mean_ms: f64,
     writes_per_s: f64,
     /// How often a commit was sent.
     sends: f64,
@@ -40,6 +46,9 @@ fn busy(store: Store) -> Run {
         target_ms: None,
         budget_per_s: 2000.0,
         commits_per_s: Some(200.0),
+        burst: 1,
+        woken: 0.0,
+        is_beat_even: false,
         commits: 40_000,
         commit_bytes: 8,
     }
@@ -68,12 +77,22 @@ impl Run {
         let budget_gap = Duration::from_secs_f64(1.0 / self.budget_per_s);
         let (mut now, mut arrival, mut link) = (start, Some(start), Link::<char>::default());
         let (mut landings, mut waits_ms, mut sends) = (BTreeSet::new(), Vec::new(), 0);
+        let (mut next_commits, mut woken_ms) = (BTreeSet::new(), Vec::new());
         link.handle_sample(PACK_BYTES, link.state().round_trip + transfer_time(PACK_BYTES), true);
         while waits_ms.len() < self.commits {
             if arrival.take_if(|at| *at <= now).is_some() {
-                log.append(commit.clone(), now);
-                let pause = |per_s: f64| -(1.0 - self.store.uniform()).ln() / per_s;
+                let is_woken = self.woken > 0.0 && self.store.uniform() < self.woken;
+                next_commits.insert((now, self.burst - 1, is_woken));
+                let pause =
+                    |per_s: f64| -(1.0 - self.store.uniform()).ln() * f64::from(self.burst) / per_s;
                 arrival = self.commits_per_s.map(pause).map(|s| now + Duration::from_secs_f64(s));
+            }
+            while let Some(&(_, left, is_woken)) = next_commits.first().filter(|it| it.0 <= now) {
+                next_commits.pop_first();
+                log.append(commit.clone(), (now, left, is_woken));
+                if !self.is_beat_even {
+                    log.handle_arrival(now, is_woken);
+                }
             }
             while let Some(&(_, slot, sent, bytes)) =
                 landings.first().filter(|&&(at, _, _, _)| at <= now)
@@ -84,8 +103,13 @@ impl Run {
                 // A node makes small requests too.
                 link.handle_sample(0, now - sent - transfer_time(bytes), true);
                 log.set_link(link.state());
-                for (_, appended) in log.handle_landed(slot, now) {
+                for (_, (appended, left, is_woken)) in log.handle_landed(slot, now) {
                     waits_ms.push((now - appended).as_secs_f64() * 1e3);
+                    woken_ms.extend(waits_ms.last().copied().filter(|_| is_woken));
+                    if left > 0 {
+                        let again = Duration::from_secs_f64(0.003 + 0.007 * self.store.uniform());
+                        next_commits.insert((now + again, left - 1, false));
+                    }
                     arrival = arrival.or(Some(now));
                 }
                 if log.has_outrun(log.watermark()) {
@@ -102,7 +126,7 @@ impl Run {
                 }
                 Step::Pace(due) | Step::Idle(due) => {
                     let next = arrival.into_iter().chain(landings.first().map(|it| it.0));
-                    now = next.fold(due, Instant::min);
+                    now = next.chain(next_commits.first().map(|it| it.0)).fold(due, Instant::min);
                 }
             }
         }
@@ -110,6 +134,7 @@ impl Run {
         Outcome {
             p50_ms: waits_ms[waits_ms.len() / 2],
             p99_ms: waits_ms[waits_ms.len() * 99 / 100],
+            woken_mean_ms: woken_ms.iter().sum::<f64>() / woken_ms.len() as f64,
             writes_per_s: log.next_slot().0 as f64 / (now - start).as_secs_f64(),
             sends: sends as f64 / waits_ms.len() as f64,
             misses_target: log.misses_target(),
@@ -132,6 +157,17 @@ fn a_log_with_ten_thousand_commits_a_second_sends_sooner_and_copies_evenly() {
     let it = Run { commit_bytes: 2_200, ..run }.play();
     assert!(it.p50_ms < 105.0 && it.p99_ms < 180.0 && it.sends < 5.0, "{it:?}");
     assert!((105.0..126.0).contains(&it.writes_per_s), "{it:?}");
+}
+
+#[test]
+fn an_uneven_beat_speeds_up_bursts_and_wakes_for_the_same_writes() {
+    let run = Run { commits_per_s: Some(500.0), commits: 600_000, ..busy(Store::CLOUD) };
+    let run = Run { burst: 3, woken: 0.025, ..run.within(21.0) };
+    let (even, it) = (Run { is_beat_even: true, ..run }.play(), run.play());
+    println!("{even:?}\n{it:?}");
+    assert!((20.9..21.05).contains(&it.writes_per_s));
+    assert!(it.p50_ms < even.p50_ms - 2.0 && it.p99_ms < even.p99_ms + 1.0);
+    assert!(it.woken_mean_ms < even.woken_mean_ms - 5.0);
 }
 
 #[test]

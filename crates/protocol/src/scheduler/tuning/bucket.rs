@@ -70,7 +70,7 @@ pub const LOG_RESERVE: f64 = 0.4;
 /// of wakes, which would wait for seconds, gets a third more.
 pub const LOG_RESERVE_IN_A_CROWD: f64 = 0.2;
 /// The log also takes what others leave of this part. The rest is kept for failovers.
-pub const STEADY_USE: f64 = 0.75;
+pub const STEADY_USE: f64 = 0.76;
 /// What others take is averaged over this long, so that their bursts do not show in commits.
 pub const LOG_YIELDS_OVER_S: f64 = 30.0;
 /// Commits give up a tenth of a second each, so that databases that are down come back seconds sooner.
