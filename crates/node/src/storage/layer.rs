@@ -369,13 +369,18 @@ pub(super) async fn read_head(
 ) -> Result<Head, Damaged> {
     let name = &account.database;
     let key = keys::layer_at(name, reference, 0);
-    let end = if has_live_idempotency_records(reference, age) {
+    let end = head_bytes(reference, age);
+    let check = |bytes: &Bytes| parse_head(reference, age, bytes).map_err(Damaged::at(&key));
+    storage.store.read_layer(why, name, reference, 0..end, check).await
+}
+
+/// How much of a layer's start a wake needs.
+pub(super) fn head_bytes(reference: &LayerRef, age: Age) -> u64 {
+    if has_live_idempotency_records(reference, age) {
         reference.bytes_to_keys()
     } else {
         reference.index_bytes.into()
-    };
-    let check = |bytes: &Bytes| parse_head(reference, age, bytes).map_err(Damaged::at(&key));
-    storage.store.read_layer(why, name, reference, 0..end, check).await
+    }
 }
 
 /// `bytes` are the start of the layer.

@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 
 use super::Storage;
 use super::cache::{DiskCopy, Room};
-use super::layer::{Layer, Span, parse_head, read_head};
+use super::layer::{Head, Layer, Span, head_bytes, parse_head, read_head};
 use super::prefetch::Allowance;
 use super::warm::Opened;
 use crate::request::Damaged;
@@ -56,6 +56,8 @@ struct Load {
     span: Shared<BoxFuture<'static, Option<Span>>>,
     /// It should have arrived by then.
     due: Instant,
+    /// It is over [`QUICK_LOAD_BYTES`].
+    is_long: bool,
 }
 
 impl Load {
@@ -75,6 +77,7 @@ impl Load {
         // Joining parts is a long copy.
         let is_large = layer.locate(place.clone()).count() > 1;
         let runtime = if is_large { Runtime::Background } else { why(account).runtime() };
+        let is_long = place.end - place.start > QUICK_LOAD_BYTES;
         let (account, start) = (account.clone(), place.start);
         let read = async move {
             let bytes = store.layer_range(why(&account), &account.database, &layer, place).await;
@@ -82,7 +85,7 @@ impl Load {
         };
         let (read, span) = read.remote_handle();
         tasks.spawn(runtime, read);
-        Self { span: span.boxed().shared(), due: tasks.now() + slow * patience }
+        Self { span: span.boxed().shared(), due: tasks.now() + slow * patience, is_long }
     }
 
     /// What `pick` makes of it. If that is nothing, or it has not come `by` then, `instead` runs beside it.
@@ -124,11 +127,13 @@ impl Layer {
         on_disk.count_reads(1.0);
         let why = storage.wait_to_read(account).await;
         let (load, (index, idempotency_records)) = match first_load(storage, &reference, &on_disk) {
+            None if storage.store.is_racing() => {
+                (None, race_for_head(storage, account, reference, age).await?)
+            }
             None => (None, read_head(storage, why, account, &reference, age).await?),
             Some(allowance) => {
                 let load = Load::begin(storage, account, reference, 0..allowance.bytes, called);
-                let is_hurried = allowance.bytes > QUICK_LOAD_BYTES
-                    && storage.store.wait_for_reads().is_zero()
+                let is_hurried = load.is_long && storage.store.wait_for_reads().is_zero()
                     || allowance.bytes > SMALL_LOAD_BYTES && storage.store.is_racing();
                 let by = if is_hurried { storage.tasks.now() } else { load.due };
                 let pick = |span: Span| parse_head(&reference, age, &span.bytes).ok();
@@ -184,6 +189,9 @@ impl Layer {
         let called = self.storage.wait_to_read(&self.account).map(Either::Right);
         let first = select(pin!(begun), pin!(called)).await.factor_first().0;
         let load = match first {
+            Either::Left(load) if load.is_long && self.storage.store.is_racing() => {
+                Load { due: Instant::default(), ..load }
+            }
             Either::Left(load) => load,
             Either::Right(why) => match self.load_around(chunk) {
                 Some(load) => load,
@@ -207,7 +215,11 @@ impl Layer {
         chunks: Range<usize>,
         span: Span,
     ) -> impl Future<Output = ()> + Send + use<> {
-        let load = Load { span: ready(Some(span)).boxed().shared(), due: Instant::default() };
+        let load = Load {
+            span: ready(Some(span)).boxed().shared(),
+            due: Instant::default(),
+            is_long: false,
+        };
         load.span.clone().now_or_never();
         let landing =
             self.reserve_some(chunks.clone()).map(|room| self.land(chunks, load, room, None));
@@ -323,6 +335,20 @@ impl Drop for Listed {
     fn drop(&mut self) {
         self.layer.loads.listed.lock().retain(|(_, other)| !other.span.ptr_eq(&self.load.span));
     }
+}
+
+/// For a head that has no load beside it to stand in for a slow read.
+async fn race_for_head(
+    storage: &Arc<Storage>,
+    account: &Account,
+    layer: LayerRef,
+    age: Age,
+) -> Result<Head, Damaged> {
+    let read = |_, account: Account| {
+        let storage = storage.clone();
+        async move { read_head(&storage, Purpose::Client(&account), &account, &layer, age).await }
+    };
+    storage.store.race(account, head_bytes(&layer, age), read).await
 }
 
 /// How much of a layer a wake should read with its head, if any.

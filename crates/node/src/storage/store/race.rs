@@ -20,8 +20,10 @@ use super::Store;
 use crate::world::{Instant, Runtime};
 
 /// The most that a read's further copies fetch together. A larger read's time depends more on its bytes than on luck.
-const MAX_RACED_BYTES: u64 = 256 << 10;
+const MAX_RACED_BYTES: u64 = 320 << 10;
 const MOST_COPIES: usize = 3;
+/// On a store that answers sooner, a megabyte's bytes take about as long as the round trip.
+const QUICK_READ: Duration = Duration::from_millis(20);
 /// A read that is dropped takes its connection with it, so one that is not needed has this long to end.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -30,12 +32,14 @@ const LINGER: Duration = Duration::from_secs(1);
 pub(super) struct Races {
     latencies: Latencies,
     extra_copies: usize,
+    is_quick: bool,
 }
 
 impl Races {
     fn handle_read(&mut self, sent: Instant, took: Duration) {
         if let Some(trace) = self.latencies.record(sent, took) {
             self.extra_copies = trace.copies_at_once(MOST_COPIES) - 1;
+            self.is_quick = trace.median() < QUICK_READ;
         }
     }
 }
@@ -81,9 +85,10 @@ impl Store {
         copies.running.next().await.expect("there is a first copy")
     }
 
-    /// Whether a second read beside a first would save time, and hold up no other.
+    /// Whether a small read beside a large one would save time, and hold up no other.
     pub fn is_racing(&self) -> bool {
-        self.has_reads_to_spare() && self.races.lock().extra_copies > 0
+        let gains = |races: &Races| races.extra_copies > 0 || races.is_quick;
+        self.has_reads_to_spare() && gains(&self.races.lock())
     }
 
     fn has_reads_to_spare(&self) -> bool {
