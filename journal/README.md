@@ -13,6 +13,7 @@ When you add a file, add its line here.
 - [large-commits](large-commits.md): Large commits go beside the log, so that a seal moves little.
 - [packs-side-by-side](packs-side-by-side.md): Packs are written side by side, and the emptiest are merged beside the watermark.
 - [slowest-commits](slowest-commits.md): What the slowest thousandth of commits wait for.
+- [uneven-beat](uneven-beat.md): Segments leave a little early for wakes and for waves of commits, and a wake races more of its reads.
 - [pace-by-latency](pace-by-latency.md): The log chooses its pace and its copies by replaying its own latencies, and can aim at a target.
 
 ## Storage

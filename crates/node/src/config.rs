@@ -122,7 +122,7 @@ impl Config {
     /// databases, or a node with many would spend its budget on tiny checkpoints. A large cache alone does
     /// not raise it, since that would only lengthen a failover.
     pub(crate) fn owed_target_bytes(&self, databases: usize) -> u64 {
-        (databases as u64 * (384 << 10)).max(576 << 20).min(self.cache_bytes * 9 / 8)
+        (databases as u64 * (336 << 10)).max(576 << 20).min(self.cache_bytes * 9 / 8)
     }
 
     /// How long the node that took a request may repeat it, with slack for a clock that runs slow.
