@@ -33,6 +33,7 @@ pub struct Runtimes {
     background: Threads,
     offload: Offload,
     rests: Rests,
+    _lookout: timers::Lookout,
 }
 
 /// Threads for slow SQL, started when needed. Some may be stuck, so nobody waits for them to end.
@@ -63,14 +64,13 @@ impl Runtimes {
         // should seldom find every thread in one, since the log's tail grows while it waits.
         let background_threads = (request_threads.get() / 2).max(1);
         let rests = Rests::default();
-        let log = Threads::start(Runtime::Log, 1, &rests)?;
-        log.handle().spawn(timers::keep_looking());
         Ok(Self {
-            log,
+            log: Threads::start(Runtime::Log, 1, &rests)?,
             requests: Threads::start(Runtime::Requests, request_threads.get(), &rests)?,
             background: Threads::start(Runtime::Background, background_threads, &rests)?,
             offload: Offload::new()?,
             rests,
+            _lookout: timers::Lookout::start()?,
         })
     }
 
@@ -315,8 +315,10 @@ mod tests {
     }
 
     #[test]
-    fn a_distant_timer_ends_and_not_early() {
+    fn a_distant_timer_ends_and_not_early_even_if_the_logs_thread_is_stuck() {
         let runtimes = Runtimes::start(NonZeroUsize::MIN).unwrap();
+        let (_release, stuck) = mpsc::channel::<()>();
+        runtimes.handles().spawn(Runtime::Log, Box::pin(async move { _ = stuck.recv() }));
         let (began, time) = (std::time::Instant::now(), Duration::from_millis(600));
         runtimes.block_on(runtimes.handles().sleep(time));
         assert!(began.elapsed() >= time);

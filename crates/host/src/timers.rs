@@ -4,9 +4,10 @@
 //! the runtime's one lock twice. So a distant timer only joins a list, and becomes a real one when it is near.
 
 use std::future::poll_fn;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, mpsc};
 use std::task::Poll;
 use std::time::Duration;
+use std::{io, thread};
 
 use roost_node::Waiters;
 use tokio::time::Instant;
@@ -18,16 +19,27 @@ const NEAR: Duration = Duration::from_millis(400);
 /// With the time at which each is near.
 static DISTANT: LazyLock<Waiters<Instant>> = LazyLock::new(Waiters::default);
 
-/// Call it on the log's runtime, which requests cannot hold up.
-pub async fn keep_looking() {
-    loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        let now = Instant::now();
-        DISTANT.wake(|&near| near <= now);
+/// Looks for timers that have come near, until it is dropped. It has a thread of its own, so that a
+/// runtime which is stuck holds up no other's timers.
+pub struct Lookout {
+    _stop: mpsc::Sender<()>,
+}
+
+impl Lookout {
+    pub fn start() -> io::Result<Self> {
+        let (_stop, stopped) = mpsc::channel();
+        thread::Builder::new().name("timers".to_owned()).spawn(move || {
+            while stopped.recv_timeout(LOOK_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                let now = Instant::now();
+                DISTANT.wake(|&near| near <= now);
+                crate::solo::nudge();
+            }
+        })?;
+        Ok(Self { _stop })
     }
 }
 
-/// Needs [`keep_looking`] to be running.
+/// Needs a [`Lookout`].
 pub async fn until_near(deadline: Instant) {
     let Some(near) = deadline.checked_sub(NEAR) else { return };
     let mut waiting = DISTANT.waiting();
