@@ -132,7 +132,7 @@ When you add a file, add its line here.
 - [audit-of-fixes](audit-of-fixes.md): Layers in parts, mended losses and counted loops, tried on real processes.
 - [fault-tests-after-the-fixes](fault-tests-after-the-fixes.md): The lab's faults, the gray scenes and the check of the promises on `6eb8f3a`, and a fleet with too few cores.
 - [checking-the-faster-paths](checking-the-faster-paths.md): The promises on `2da61881`, rolling deploys from `d96828e8`, and whether the checks can see a stale read.
-- [main-job-measured](main-job-measured.md): `steady`, `express`, `small` and `wake`, on `d96828e8` and `ad758021` alternately.
+- [main-job-measured](main-job-measured.md): `steady`, `express`, `small` and `wake`, on `d96828e8` and `ad758021` alternately; then the whole workloads, and two that collapsed.
 - [testers](testers.md): What five testers of `c121529a` ran and found, and the leads that nobody has followed.
 - [bugs](bugs.md): The early bugs that tests found, and why earlier tests missed them.
 - [bugs/](bugs/README.md): One file for each bug since `b536d18`, mended or open, and [what the fixes cost together](cost-of-the-fixes.md).

@@ -103,6 +103,52 @@ With 2,000 databases for the file's 3,000, the nodes' disks hold a larger share 
 - The workloads had their own cores, but shared memory and caches. `express` ends first, so its read-back ran during `steady`'s timed part, for both builds.
 - The machine's host was busier during the old build's third run: `steady`'s generator lagged 3.3 ms at p99, and 2.0 in the other five. That run's CPU figures are the least sure.
 
+## The whole workloads
+
+One run each of `c3d2a604`, with the `quick` profile and the data in memory. None had a violation or a healthy takeover.
+`steady` had seed 82, and 8 cores of a machine whose others were building. `compact` had seed 81, and 20 cores beside a shortened `steady`.
+
+| | `steady` | `compact` |
+|---|---|---|
+| commit p50; p99; p99.9 | **136.7**; 254.95; 354 | 116.4; 185.6; 302 |
+| drift of the p99 | 1.029 | 1.018 |
+| wake p50; p99; creation p50 | 369.1; 666; 356 | **357.7**; 643; 331 |
+| writes a second; of those, upkeep; records; layers | 131.4; 51.6; 38.5; 4.4 | 245; 126; 99; 15 |
+| owed on the worst node, MiB; its growth | 384; 1.05 | 1,282; 1.00 |
+| the largest node, MiB | 1,117 | **4,095** |
+| dollars for a million commits | 0.338 | 0.254 |
+
+**Shortening `steady` flatters its p99 by about 7 ms.** A short run ends before what is owed has reached its bound, so its upkeep takes 46 or 47 writes a second, and the log has the other five.
+[An uneven beat](uneven-beat.md) is what followed.
+
+Shortened, with seed 81 on 12 cores, a correlation of 0.5 gave a commit p99 of 297 and one of 1 gave 504. The real `Log` against drawn latencies had said 275 and about 410, for the log's wait alone.
+
+One client on a bucket with no latency made 51,331 commits in a minute, at 1.03 ms (p99 2.98, and 1.11 at p50 in the last quarter). Its reads took 0.21.
+
+One database took 800 keyed writes a second for 15 minutes, each with a reply of 2 KB, and all were answered. The script then killed the node, repeated each client's first request, and failed, since all 200 ran again.
+Those keys were 15 minutes old, and a key lasts ten. With keys of nine minutes, on a draft of `d06a1a0b`, 720,000 writes applied once each and all 200 repeats got their first reply.
+
+### Two collapses
+
+Each had 32 cores to itself. Neither had a violation, and neither recovered.
+
+| `c3d2a604`, whole | commits a second | unanswered | the nodes' cores | seconds that the machine's CPUs waited for their host |
+|---|---|---|---|---|
+| `large-nodes` | 12,033 of 20,800 | 899,000 | 14.1 | 2,427 |
+| `peak` | 6,871 of 40,000 | 5.0 million | 27.3 | 340 |
+
+In `large-nodes` the busiest databases were already going unanswered when the warm-up ended. It was the first run on a fresh machine, whose memory had never been touched.
+
+`peak` fits that machine only below about 500 µs a request, and **a request to a small database costs 8 to 9% more than at `d96828e8`.** These are three of its nodes with their share of the load and the bucket, for 40 + 35 s, old and new side by side on four cores:
+
+| µs a request | `d96828e8` | new |
+|---|---|---|
+| a draft of `d06a1a0b` | 468 | 507 |
+| `d5c6f027` | 420 | 459 |
+| the draft, with 30 nodes and a hundredth of the load | 2,406 | 2,526 |
+
+So it is not the size of the fleet. We had suspected the log's copies and the raced reads, but the profiles of the second pair show no one cause. Of 10% more samples, the kernel has 1.7, `node/runtime` 1.2, `alloc` 0.9, JSON 0.8 and the log's whole thread 0.6.
+
 ## For comparison: `9353c57`, one run each
 
 The same 40,000 commits a second on 80 nodes and the `cloud` bucket, with databases of 1 to 50 MB:

@@ -47,3 +47,21 @@ The fleet now aims at 76% of the bucket's writes, and not 75. All of that goes t
 
 `compact`'s largest node had 4,095 MiB (mark 4,000), of which 1,282 were commits that no checkpoint held. Their bound fell from 384 KB for each database to 336. `steady` is at the bound's floor, and does not feel it.
 A higher floor would save it about three writes a second, on paper 4 ms at p99, but a successor would read a third more.
+
+## Measured
+
+The beat by itself, in the real `Log` against drawn latencies (`log/pace/tests.rs`), for the same 21.0 writes a second: p50 123.2 to 120.1 ms, p99 228.7 to 228.2, and a wake's commit 128.0 to 119.1. So the p99 gains less than in the model.
+
+All of it together, in a draft of `d06a1a0b`, one run each on four cores of a busy machine. The reads' parts were not measured apart.
+
+| six nodes of `peak`, 60 + 50 s | `c3d2a604` | the draft |
+|---|---|---|
+| wake p50; p99; creation p50 | 353; 646; 367 | 339; 635; 357 |
+| commit p50; p99 | 136.7; 251 | **137.9; 261** |
+| the generator's lag at p99, which shows that the second run was the more disturbed | 2.8 | 4.8 |
+| dollars for a million commits | 0.313 | 0.321 |
+
+`steady`, shortened, had a commit p50 of 134.0 and a p99 of 244, a wake p50 of 351 and a creation of 343, for $0.348.
+
+**Seen on the way.** With 76.5% of the budget, `a_crowd_of_small_tenants_keeps_its_owner_at_useful_work` failed on one seed: its crowd of readers was not worked off in time. It passed on the build that was merged.
+Nothing was mended in between, and the cause was not found, so some draws may still [collapse](bugs/retry_collapse.md).
