@@ -71,3 +71,27 @@ A request asked the processor at once for its database's structs, for the first 
 To get round the machine's noise, one node did so for half of its requests, by a bit of the body's hash, and timed each write from its database to its commit.
 In six stretches of 20,000 writes those took 3.6 to 5.8 µs less, of 121 to 151. That is 1.5% of a whole request, for a hundred lines that walked SQLite's memory in unsafe code.
 The code is in the commit "Ask the processor for a database's memory all at once". The method is worth keeping: it resolves 1 µs where whole runs differ by 20.
+
+## Against `d96828e8`
+
+On the same machine, by `tests/ceilings/find.py --once`. The new build is `6c0cd965` with the three small things, so it also has all other work since `d96828e8`, some of which costs CPU.
+The pairs on three cores ran side by side, and changed places. Those on five ran one after the other, and the generator's CPU says that the machine was 17% slower for the new build's `real-sizes`.
+
+| workload, cores, commits offered a second, seconds | `d96828e8`: p99, ms; µs a request | new |
+|---|---|---|
+| `real-sizes`, 3, 4,500, 30 + 14 | 270; 327 | 194; 294 |
+| the same, and the new build without huge pages | 268; 320 | 178; 301 |
+| `real-sizes`, 5, 8,000, 35 + 12 | 305; 289 | 176; 327 |
+| `real-sizes`, 6, 10,000, 40 + 16 | not run | 190; 321 |
+| `database`, 5, too many, 3 + 7 | 6,490 a second of 8,000 | 11,580 of 16,000 |
+
+So a busy node's request costs 0.90 of what it did, and 0.94 without huge pages, whose gathering still took 4% in so short a run.
+An earlier build was offered a rate that rose to 20,000 on five cores. It fell behind at 9,300, with its cores full and its databases still waking.
+
+## What stops it
+
+The goal was three times the commits on five cores, which needs about 125 µs a request. SQL and its reply alone take about 130 on this machine, of which 50 fetch pages, and no other part is over a tenth.
+The ceiling is the cores and not a lock. On one database, the one thread spends 60% on SQL, 20% on compressing commits and their replies, and 10% on finding what changed.
+Compressing could move to other threads, if the log took a commit's bytes later than its place.
+
+Not run: twelve cores, and so whether the timers' and the term's own lists gain anything. Under a light load they do not.
