@@ -93,7 +93,9 @@ test("an earlier state is forked and restored, and the restore is undone", async
   await press(page, "Fork");
   await sees(page, "#travelled", "choose another name");
   assert.deepEqual(await browse(page, "notes", "rows 1 to 1"), ["spoilt"]);
-  assert.deepEqual(await browse(await open(t, `${url}/#db/undone-before`), "notes", "rows 1 to 1"), ["kept"]);
+  const fork = await open(t, `${url}/#db/undone-before`);
+  await run(fork, "SELECT body FROM notes", "1 row");
+  assert.deepEqual(await cells(fork), ["kept"]);
 
   page.on("dialog", (question) => question.accept());
   await press(page, "Restore");
@@ -104,7 +106,7 @@ test("an earlier state is forked and restored, and the restore is undone", async
 
   await page.getByLabel("or at").fill("2999-01-01T00:00");
   await press(page, "Restore");
-  await sees(page, "#travelled .bad", /future|not yet|ahead/);
+  await sees(page, "#travelled .bad", "has not reached 299");
   await run(page, "SELECT body FROM notes", "1 row");
   assert.deepEqual(await cells(page), ["spoilt"]);
 });

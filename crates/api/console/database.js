@@ -26,12 +26,12 @@ export async function openDatabase(name) {
     $("name").focus();
     return listDatabases("");
   }
-  const showAfresh = () => {
+  const showAfresh = (options) => {
     awaitRows();
-    return showDetails(name);
+    return showDetails(name, options);
   };
   hideList();
-  resetHistory(name, showAfresh);
+  resetHistory(name, () => showAfresh({ mayWake: true }));
   await showAfresh();
 }
 
