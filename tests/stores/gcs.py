@@ -13,6 +13,8 @@ import itertools
 import re
 import sys
 import threading
+from datetime import UTC, datetime
+from email.utils import format_datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote, urlsplit
@@ -24,10 +26,12 @@ PAGE_KEYS, BATCH_KEYS = 1000, 100
 class Object(NamedTuple):
     body: bytes
     generation: int
+    written: datetime
 
     def headers(self):
         etag = f'"{hashlib.md5(self.body).hexdigest()}"'
-        return {"ETag": etag, "x-goog-generation": self.generation, "Last-Modified": "Mon, 04 Jan 2027 00:00:00 GMT"}
+        date = format_datetime(self.written, usegmt=True)
+        return {"ETag": etag, "x-goog-generation": self.generation, "Last-Modified": date}
 
 
 objects, generations, lock = {}, itertools.count(1_800_000_000_000_000), threading.Lock()
@@ -44,7 +48,7 @@ def error(status, code):
 def write(key, body, condition):
     if condition is not None and int(condition) != (objects[key].generation if key in objects else 0):
         return error(412, "PreconditionFailed")
-    objects[key] = Object(body, next(generations))
+    objects[key] = Object(body, next(generations), datetime.now(UTC))
     return 200, objects[key].headers(), b""
 
 
@@ -68,7 +72,7 @@ def listing(query):
         text += f"<NextContinuationToken>{escape(page[-1])}</NextContinuationToken>"
     for key in page:
         text += f"<Contents><Key>{escape(key)}</Key><Size>{len(objects[key].body)}</Size>"
-        text += "<LastModified>2027-01-04T00:00:00.000Z</LastModified></Contents>"
+        text += f"<LastModified>{objects[key].written:%Y-%m-%dT%H:%M:%S}.000Z</LastModified></Contents>"
     return xml(200, f"<ListBucketResult>{text}</ListBucketResult>")
 
 
