@@ -8,7 +8,6 @@ It writes NAME.bin and NAME.json beside this file. README.md says what they hold
 import base64
 import json
 import os
-import re
 import sqlite3
 import subprocess
 import sys
@@ -20,6 +19,7 @@ from urllib.request import urlopen
 
 HERE = Path(__file__).parent
 sys.path.insert(0, str(HERE.parent / "repro"))
+import layout  # noqa: E402
 from fleet import BIN, Fleet  # noqa: E402
 
 ADMIN = "--admin"
@@ -44,6 +44,7 @@ class Recording:
         self.fleet = Fleet()
         self.requests: list[dict[str, Any]] = []
         self.rows: dict[str, list[str]] = {}
+        self.past: str | None = None
         self.roost("token keygen")
         self.has_tenants = "--tenant" in self.roost("token create --help")
 
@@ -101,14 +102,15 @@ class Recording:
         with urlopen(f"http://127.0.0.1:{self.fleet.bucket_port}/repro{path}") as reply:
             return reply.read()
 
-    def object_keys(self, prefix: str = "") -> list[str]:
-        return re.findall("<Key>(.*?)</Key>", self.fetch(f"?list-type=2&prefix={prefix}").decode())
+    def object_keys(self, kind: str = "") -> list[str]:
+        return list(layout.sizes(lambda query: self.fetch(query).decode(), kind))
 
     def save(self, name: str) -> None:
         objects = {key: self.fetch(f"/{key}") for key in self.object_keys()}
         (HERE / f"{name}.bin").write_bytes(b"".join(objects.values()))
         manifest = {
             "has_rules": self.has_tenants,
+            "past": self.past,
             "rows": self.rows,
             "requests": self.requests,
             "objects": [f"{key} {len(content)}" for key, content in objects.items()],
@@ -121,6 +123,17 @@ def sqlite_file() -> bytes:
     for sql in ["PRAGMA page_size = 512", *SCHEMA, "INSERT INTO notes VALUES (7, 'a note')"]:
         file.execute(sql)
     return file.serialize()
+
+
+def add_history_and_a_shared_fork(it: Recording) -> None:
+    """The test imports the state that `past` names as the database `past`."""
+    it.send("POST", "/db/acme.layered/fork", b'{"to": "parent"}')
+    it.send("POST", "/db/parent/fork", b'{"to": "orphan"}')
+    it.send("DELETE", "/db/parent")
+    it.read_rows("orphan")
+    headers = {"Authorization": f"Bearer {it.token(ADMIN)}"}
+    txid = json.loads(it.fleet.http(0, "GET", "/db/acme.layered", None, headers)[1])["txid"]
+    it.past, it.rows["past"] = f"acme.layered --txid={txid}", it.rows["orphan"]
 
 
 def run_until_a_clean_stop(it: Recording) -> None:
@@ -138,6 +151,8 @@ def run_until_a_clean_stop(it: Recording) -> None:
         "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 43) "
         f"INSERT INTO notes (body) SELECT x'{os.urandom(3900).hex()}' FROM n",
     )
+    if it.fetch("/fleet")[4] >= 4:
+        add_history_and_a_shared_fork(it)
     it.send("PUT", "/db/imported/file", sqlite_file())
     it.send("POST", "/db/acme.asleep/fork", b'{"to": "forked"}')
     for db in ["deleted", "reborn"]:
@@ -156,10 +171,10 @@ def run_until_killed(it: Recording) -> None:
     it.add_notes("acme.layered", "in a layer")
     # An export takes a checkpoint, which writes the layer.
     it.operate("export acme.layered exported")
-    older_terms = {key.split("/")[1] for key in it.object_keys("packs/")}
+    older_terms = {key.split("/")[-2] for key in it.object_keys(layout.PACKS)}
     for db in ["acme.awake", "acme.layered"]:
         it.add_notes(db, "in a pack")
-    while all(key.split("/")[1] in older_terms for key in it.object_keys("packs/")):
+    while all(key.split("/")[-2] in older_terms for key in it.object_keys(layout.PACKS)):
         time.sleep(0.1)
     it.write("acme.new", *SCHEMA)
     for db in ["acme.awake", "acme.layered", "acme.new"]:
