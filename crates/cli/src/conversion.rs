@@ -96,7 +96,7 @@ fn explain(stopped: Stopped, place: &Place, new: &Location) -> Error {
     let old = &place.bucket;
     match stopped {
         Stopped::NoFleet => place.no_fleet(),
-        Stopped::NeedsNoConversion(version) if version > Format::RELEASED as u8 => Error::failed(
+        Stopped::NeedsNoConversion(version) if Format::try_from(version).is_err() => Error::failed(
             format!("{old} has format version {version}, which is newer than this build"),
         ),
         Stopped::NeedsNoConversion(version) => Error::failed(format!(

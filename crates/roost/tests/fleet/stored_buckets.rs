@@ -109,10 +109,25 @@ async fn open(name: &str) {
         stored.upload(&fleet.objects()).await;
     }
     fleet.roost(&["verify"]).await.ok();
+    let past = stored.manifest["past"].as_str();
+    if let Some(past) = past {
+        let bucket = fleet.setting("ROOST_BUCKET").unwrap();
+        fleet.operate(&format!("export {past} past --bucket {bucket}")).await.ok();
+    }
 
     fleet.add_nodes(2).await;
+    if past.is_some() {
+        fleet.operate("import past past").await.ok();
+    }
     let admin = issuer.token("--admin").await;
     stored.check_rows(&fleet, &admin, &[]).await;
+    stored.check_repeats(&fleet, &issuer).await;
+    stored.check_rows(&fleet, &admin, &[]).await;
+    fleet.roost(&["upgrade"]).await.ok();
+    for node in 0..fleet.size() {
+        fleet.kill_and_wipe(node).await;
+        fleet.start_node(node).await;
+    }
     stored.check_repeats(&fleet, &issuer).await;
     stored.check_rows(&fleet, &admin, &[]).await;
     assert_eq!(fleet.get(0, "/db/deleted").await.status, 404);

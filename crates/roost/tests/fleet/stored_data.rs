@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fs;
 
-use roost_format::{DatabaseRecord, Stored, TermRecord, TermState, keys};
+use roost_format::{DatabaseRecord, FleetRecord, Format, Stored, TermRecord, TermState, keys};
 use roost_layout as layout;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -42,6 +42,11 @@ impl Fleet {
         let object = |line: &Value| Some(line["object"].as_str()?.to_owned());
         let mut objects: Vec<_> = ran.json_lines().iter().filter_map(object).collect();
         objects.dedup();
+        for named in &mut objects {
+            let key = keys::Layout::key_of(named).0.into_owned();
+            assert_eq!(*named, self.objects().stored_key(&key).await);
+            *named = key;
+        }
         objects
     }
 }
@@ -146,7 +151,7 @@ async fn verify_names_each_object_that_is_damaged_or_missing() {
             assert_eq!(fleet.damaged_objects().await, [key]);
         }
         if ![keys::FLEET, keys::POLICY].contains(&key) {
-            fleet.export_from_bucket("a").await.fails(7, key);
+            fleet.export_from_bucket("a").await.fails(7, &objects.stored_key(key).await);
         }
         objects.set(key, Some(intact)).await;
     }
@@ -190,7 +195,10 @@ async fn verify_refuses_a_copy_whose_records_are_older_than_its_log() {
     let bucket = fleet.setting("ROOST_BUCKET").unwrap();
     fleet.roost(&["export", "awake", "out", "--bucket", &bucket, "--allow-older"]).await.ok();
     fleet.start_node(0).await;
-    fleet.roost(&["sql", "awake", "SELECT * FROM notes"]).await.fails(7, &awake);
+    fleet
+        .roost(&["sql", "awake", "SELECT * FROM notes"])
+        .await
+        .fails(7, &objects.stored_key(&awake).await);
 }
 
 #[tokio::test]
@@ -263,9 +271,10 @@ async fn stray_keys_hinder_neither_a_first_start_nor_verify() {
     assert_eq!(fleet.roost(&["verify", "--json"]).await.json()["totals"]["terms"], 1);
 }
 
-/// The record as an earlier or a later version of the format would have it.
-fn of_another_version(record: Vec<u8>, step: i8) -> Vec<u8> {
-    layout::shift_version(layout::RECORDS, record, step)
+/// `fleet` with another version in its envelope.
+fn of_version(record: Vec<u8>, version: u8) -> Vec<u8> {
+    let own = FleetRecord::decode(&record).unwrap().format;
+    layout::shift_version(layout::FLEET, record, version as i8 - own as i8)
 }
 
 #[tokio::test]
@@ -274,8 +283,10 @@ async fn a_node_does_not_start_in_a_fleet_of_another_format() {
     fleet.kill_and_wipe(0).await;
     let objects = fleet.objects();
     let ours = objects.get(keys::FLEET).await.unwrap();
-    for (step, advice) in [(1, "upgrade the node"), (-2, "roost upgrade --bucket OLD --to NEW")] {
-        objects.set(keys::FLEET, Some(of_another_version(ours.clone(), step))).await;
+    for (version, advice) in
+        [(Format::V4 as u8 + 1, "upgrade the node"), (1, "roost upgrade --bucket OLD --to NEW")]
+    {
+        objects.set(keys::FLEET, Some(of_version(ours.clone(), version))).await;
         let before = (objects.get(keys::FLEET).await, objects.keys(layout::TERMS).await);
         let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
         run(&mut fleet.command(&serve), "").await.fails(1, advice);
@@ -288,12 +299,18 @@ async fn a_node_does_not_start_in_a_fleet_of_another_format() {
 #[tokio::test]
 async fn a_fleet_of_the_earlier_format_serves_and_is_upgraded_once_no_earlier_node_has_a_term() {
     let mut fleet = Fleet::start(1).await;
-    fleet.db(0, "notes").create_notes().await;
     fleet.kill_and_wipe(0).await;
     let objects = fleet.objects();
-    let upgraded = objects.get(keys::FLEET).await.unwrap();
-    let earlier = Some(of_another_version(upgraded.clone(), -1));
+    let new = FleetRecord::decode(&objects.get(keys::FLEET).await.unwrap()).unwrap();
+    for key in objects.keys("").await.iter().filter(|key| *key != keys::POLICY) {
+        objects.set(key, None).await;
+    }
+    let upgraded = FleetRecord { layout: keys::Layout::KindFirst, ..new }.encode().to_vec();
+    let earlier = Some(of_version(upgraded.clone(), new.format as u8 - 1));
     objects.set(keys::FLEET, earlier.clone()).await;
+    fleet.start_node(0).await;
+    fleet.db(0, "notes").create_notes().await;
+    fleet.kill_and_wipe(0).await;
     objects.set(&objects.keys(layout::MEMBERS).await[0], Some(Vec::new())).await;
     fleet.roost(&["upgrade"]).await.fails(1, "are of an earlier build");
 

@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use roost_format::keys::{Layout, Shard};
 use roost_host::{CloudBucket, Handles};
 use roost_layout as layout;
 use roost_node::world::{Bucket, Condition, Put, Runtime};
@@ -96,22 +97,36 @@ impl Fleet {
     }
 }
 
+/// It takes and gives keys as `roost_format::keys` spells them, whatever the fleet's layout.
 pub struct Objects(pub CloudBucket);
 
 impl Objects {
     /// The keys that a [selector](roost_layout::selects) picks out.
     pub async fn keys(&self, selector: &str) -> Vec<String> {
-        let mut keys = self.0.list(Runtime::Log, layout::prefix_of(selector), None).await.unwrap();
-        keys.retain(|key| layout::selects(selector, key));
+        let stored = self.0.list(Runtime::Log, "", None).await.unwrap();
+        let keys = stored.iter().map(|key| Layout::key_of(key).0.into_owned());
+        let mut keys = Vec::from_iter(keys.filter(|key| layout::selects(selector, key)));
+        keys.sort();
         keys
     }
 
+    /// As the bucket has it. Tests damage `fleet`, so the layout is told by the first key, which is in a shard if any is.
+    pub async fn stored_key(&self, key: &str) -> String {
+        let has_shards = Shard::of(key).is_some() && {
+            let first = self.0.list_objects(Runtime::Log, "", None, 1).await.unwrap();
+            first.iter().any(|it| Layout::key_of(&it.key).1 == Layout::HashFirst)
+        };
+        if has_shards { Layout::HashFirst } else { Layout::KindFirst }.stored(key).into()
+    }
+
     pub async fn get(&self, key: &str) -> Option<Vec<u8>> {
-        self.0.get(Runtime::Log, key, None).await.unwrap().map(|object| object.bytes.into())
+        let key = self.stored_key(key).await;
+        self.0.get(Runtime::Log, &key, None).await.unwrap().map(|object| object.bytes.into())
     }
 
     /// `None` removes it.
     pub async fn set(&self, key: &str, bytes: Option<Vec<u8>>) {
+        let key = &self.stored_key(key).await;
         let Some(bytes) = bytes else {
             return self.0.delete(Runtime::Log, vec![key.into()]).await.unwrap();
         };
