@@ -94,6 +94,8 @@ pub(crate) enum Message {
     Spread { news: Bytes, to: Vec<TermId> },
     /// Messages that I pass on as a herald.
     Bulletin(Vec<Bytes>),
+    /// This fork to a database of yours has not come about. End its epoch, so that it never can.
+    Abandoned(roost_format::ForkId),
 }
 
 /// What a term's record held when it was first written, and whether it has been sealed since.

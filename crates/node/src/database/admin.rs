@@ -80,7 +80,13 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
         }
         AdminOp::Replace(replacement, contents) => {
             let swap_in = |key| swap_in(term, call, &database, *replacement, contents.clone(), key);
-            settle(term, call, &database, replacement, swap_in).await?
+            let answer = settle(term, call, &database, replacement, swap_in).await?;
+            if let (Answer::Refused(_), Some(fork)) = (&answer, contents.fork_to(&call.name)) {
+                database.timeline.pins().end_for(replacement.key);
+                database.end_soon(fork.epoch);
+                term.service.backend.note_refused(fork);
+            }
+            answer
         }
         AdminOp::Refuse(replacement, refusal) => {
             settle(term, call, &database, replacement, async |_| Err(refusal.clone())).await?

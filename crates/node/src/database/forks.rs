@@ -6,12 +6,14 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, ForkId, PinUse};
+use serde::de::DeserializeOwned;
 
 use super::abandoned::release;
 use super::admin::change_pins;
 use super::{Service, orphans};
 use crate::cluster::envelope;
 use crate::cluster::messages::Message;
+use crate::cluster::roster::Peer;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::record::read_record;
@@ -86,16 +88,32 @@ async fn review_one(
 async fn use_of(service: &Service, fork: &ForkId) -> Result<PinUse, Damaged> {
     let (mut child, when) = read_record(&service.store, Purpose::Cleanup, &fork.child).await?;
     let found = child.use_of(fork);
-    // A living owner ends the epoch when the name goes to sleep. A dead one's swap may land at any
-    // time until another has won, and no sweep comes for a name that has no commits.
-    if found == PinUse::Undecided
-        && let Some(owner) = child.owner
-        && service.cluster.peer(owner).await.is_none()
-        && Box::pin(release(service, &mut child, when)).await?
-    {
-        return Ok(child.use_of(fork));
+    let Some(owner) = child.owner.filter(|_| found == PinUse::Undecided) else { return Ok(found) };
+    // A name that is kept in use would never end its epoch by itself. A dead owner's swap may land at
+    // any time until another has won, and no sweep comes for a name that has no commits.
+    match service.cluster.peer(owner).await {
+        Some(owner) if owner.member.address == service.config.address => {
+            end_epoch_of(service, fork)
+        }
+        Some(owner) => _ = ask::<()>(service, &owner, Message::Abandoned(fork.clone())).await,
+        None => {
+            let has_won = Box::pin(release(service, &mut child, when)).await?;
+            return Ok(if has_won { child.use_of(fork) } else { found });
+        }
     }
     Ok(found)
+}
+
+async fn ask<T: DeserializeOwned>(service: &Service, peer: &Peer, message: Message) -> Option<T> {
+    let route = peer.route();
+    let answer = envelope::ask(&service.cluster, &peer.member, route.relay.as_deref(), &message);
+    service.tasks.within(service.config.patience, answer).await?.ok()
+}
+
+pub(crate) fn end_epoch_of(service: &Service, fork: &ForkId) {
+    if let Some(child) = service.term().and_then(|term| term.databases.open_database(&fork.child)) {
+        child.end_soon(fork.epoch);
+    }
 }
 
 /// False unless the pins are known to be gone.
@@ -114,10 +132,7 @@ async fn unpin(
         if owner.member.address == service.config.address {
             return Ok(unpin_as_owner(service, forks.to_vec()).await);
         }
-        let (message, route) = (Message::Unpin(forks.to_vec()), owner.route());
-        let answer =
-            envelope::ask(&service.cluster, &owner.member, route.relay.as_deref(), &message);
-        return Ok(service.tasks.within(service.config.patience, answer).await == Some(Ok(true)));
+        return Ok(ask(service, &owner, Message::Unpin(forks.to_vec())).await == Some(true));
     }
     if let Some(life) = &mut parent.life {
         forks.iter().for_each(|fork| life.forks.unpin(fork));

@@ -213,6 +213,11 @@ impl OpenDatabase {
         !self.timeline.has_life() && !self.is_outdated.swap(true, Relaxed)
     }
 
+    /// Has `epoch` ended soon, if it is this one, and once no transfer has a pin.
+    pub fn end_soon(&self, epoch: Epoch) {
+        self.is_outdated.fetch_or(self.epoch == epoch, Relaxed);
+    }
+
     pub fn is_over(&self) -> bool {
         self.state.lock().is_over
     }

@@ -41,6 +41,10 @@ impl Node {
                 server.service.backend.recovery_logs.expect(pack, &head);
                 Reply::of(&())
             }
+            Message::Abandoned(fork) => {
+                database::forks::end_epoch_of(&server.service, &fork);
+                Reply::of(&())
+            }
             Message::Unpin(forks) => {
                 Reply::of(&Box::pin(database::forks::unpin_as_owner(&server.service, forks)).await)
             }

@@ -1,8 +1,9 @@
 //! Forks that share their parent's layers. Those stay while any fork needs them, and no longer.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, select};
 use roost_format::keys;
 use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Inspector, Node};
@@ -183,6 +184,29 @@ fn a_pin_stays_while_its_fork_can_still_land_and_goes_once_it_cannot() {
             }
         });
     }
+}
+
+#[test]
+fn the_pin_of_an_abandoned_fork_goes_although_its_name_is_kept_awake() {
+    play_seeds(3, 2, sharing(), async |stage| {
+        stage.fill_the_parent().await;
+        let pinned = stage.audit.next(Moment::Checkpointed);
+        let give_up = async move |node: Node| {
+            let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
+            let fork = node.fork(&from, &to, Caller::ANY_WRITER, None);
+            select(pin!(fork), pin!(pinned)).await;
+        };
+        stage.call(Machine(0), give_up).await;
+        stage.delete(0).await.unwrap();
+        assert_eq!((stage.pins(0), stage.times(Moment::Shared)), (1, 0));
+        let keep_awake = async {
+            loop {
+                stage.run(1, &["SELECT 1"]).await;
+                stage.sim.sleep(seconds(2)).await;
+            }
+        };
+        select(pin!(stage.expect_no_layers()), pin!(keep_awake)).await;
+    });
 }
 
 #[test]
