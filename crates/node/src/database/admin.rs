@@ -19,6 +19,7 @@ use crate::repair::{Salvager, lost_keys};
 use crate::replies::{HeldKey, KeyUse, replacements};
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::unless;
 use crate::tenants::uploads;
 use crate::timeline::{PinChange, Then, Timeline, marker};
 use crate::world::Runtime;
@@ -232,22 +233,30 @@ async fn lend(
 }
 
 /// Has a checkpoint hold all that was committed and make the change, and `then` looks at its result.
-pub(super) async fn change_pins<T: Send + 'static>(
+pub(super) async fn change_pins<T>(
     term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     change: PinChange,
-    then: impl FnOnce(&Timeline) -> T + Send + 'static,
+    then: impl FnOnce(&Timeline) -> T,
 ) -> Result<T, Failure> {
     let (txid, change) = (database.engine.txid(), database.timeline.wanted_pins.add(change));
-    let work = async move |term: Arc<Term>, lock: MaintenanceLock| {
-        let is_done = |record: &DatabaseRecord| record.txid >= txid && change.is_in(record);
-        if !is_done(&lock.timeline.image().record) {
+    let is_done = move |database: &OpenDatabase| {
+        let record = &database.timeline.image().record;
+        record.txid >= txid && change.is_in(record)
+    };
+    // Whoever has had their change made by another's checkpoint must not wait for the lock as well,
+    // since newcomers may take that again and again.
+    let is_made = is_done.clone();
+    let made = database.until_maintained(|| is_made(database));
+    let make = async move |term: Arc<Term>, lock: MaintenanceLock| {
+        if !is_done(&lock) {
             let _memory = lock.memory_to_checkpoint()?;
             checkpoint_in_turn(&term, &lock).await;
         }
-        Ok(then(&lock.timeline))
+        Ok::<_, Failure>(())
     };
-    see_through(term, database, work).await?
+    unless(made, see_through(term, database, make)).await.transpose()?.transpose()?;
+    Ok(then(&database.timeline))
 }
 
 /// Runs maintenance in a task of its own, because a swap must be seen through even if its client leaves.

@@ -218,6 +218,11 @@ impl OpenDatabase {
         self.is_outdated.fetch_or(self.epoch == epoch, Relaxed);
     }
 
+    /// Returns once `holds` does, which only maintenance can bring about.
+    pub async fn until_maintained(&self, holds: impl Fn() -> bool) {
+        until(&self.maintenance_ended, || holds().then_some(())).await;
+    }
+
     pub fn is_over(&self) -> bool {
         self.state.lock().is_over
     }
