@@ -141,8 +141,10 @@ impl Timeline {
         let mut expired = Expired::default();
         if record.life.is_some() {
             let backend = &writer.backend;
-            let (history, has_dropped) =
+            let (mut history, mut has_dropped) =
                 std::mem::take(&mut at_cut.unsaved).added_to(backend, &old.record);
+            // Only refusals and their replies could be in it, where no listing or quota would see them.
+            has_dropped |= !record.exists_with(record.page_count) && history.clear();
             record.set_history(history);
             if then != Then::HandOver {
                 let ((_, why), horizon) = (then.purposes(&self.account), self.horizon(backend));
