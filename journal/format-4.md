@@ -1,7 +1,7 @@
 # Format 4: history, shared forks and cheaper wakes, designed together
 
-**Status: a design.** No node writes any of it. Two of its protocols are [modelled](#the-models). Every size and count of requests below
-is arithmetic, unless it is said to be measured. Until `roost upgrade` offers format 4, write it only behind a switch for tests, and change it freely.
+**Status:** built, [with these departures](#where-the-code-left-the-design). It is behind a switch, `ROOST_TEST_FORMAT=4`, and may change freely until `roost upgrade` offers it.
+Two of its protocols are [modelled](#the-models). Every size and count of requests below is arithmetic, unless it is said to be [measured](#against-format-3-measured).
 
 ## The problem
 
@@ -355,7 +355,29 @@ They do not cover encryption, the upgrade, notes and visits, or a pin on a span 
 - **Encryption** should cost about a microsecond for a commit, and some tens for a chunk. A miss on the disk's cache must not pay for a whole chunk, so the cache may have to keep pages, with checksums of its own.
 - **A template's record** takes a swap for each batch of forks, and some stores allow one a second. A fork's p99 would then be over a second there.
 
-## An order of work
+## Where the code left the design
 
-Each step can be tested alone, behind the switch: (1) lives, keys and sections, with maps; (2) always borrowing; (3) runs and key tables; (4) spans, expiry and visits; (5) restore; (6) pins and loans;
-(7) the layout of keys, and padding; (8) the upgrade. The first six belong in `node/src/timeline` and `node/src/replies`. The tests' knowledge of layouts is in `crates/layout` and `tests/repro/layout.py`.
+| the design said | what is built | why |
+|---|---|---|
+| Objects are under `data/`, and their keys and the logs' indexes have the life's id | Both are as in format 3, so `jumps/` stays | A log's bundles are then the same in both formats, and an upgrade changes no term's record |
+| A chunk of 64 pages is encrypted as one | Each page is, and a map has a byte for its length | The disk's cache reads single pages |
+| Key tables are sections, and replies lie only in runs | Both are still in layers | A wake reads the head of each layer that has live keys, with its pages |
+| A claim always borrows | It borrows on a slow link, or if its commits would add over 256 KB of history to the record | To borrow costs a second write for each database, just after a failover |
+| A fork may pin layers of format 3 | It copies them | See [forks](forks.md) |
+
+## Against format 3, measured
+
+`steady` with 6,600 stored agents, 100 + 130 s, seed 1, at `2a6f52da`. One run of each, on four cores apiece, keeping a day's history. Neither had a violation.
+
+| | format 3 | format 4 |
+|---|---|---|
+| commit p50, p99, p99.9 | 136.5, 251.5, 359 ms | 137.0, 253.8, 354 |
+| wake p50, p99 | 371, 665 ms | 357, 676 |
+| creation p50, p99 | 357, 678 ms | 354, 712 |
+| CPU for a request | 600 µs | 575 |
+| writes; reads a second | 131.6; 89.7 | 131.6; 73.7 |
+| dollars for a million commits | 0.341 | 0.338 |
+| KB written for a commit: all; records; layers | 13.1; 1.4; 0.3 | 15.0; 2.6; 0.9 |
+| a node's peak memory | 953 MB | 1,157 |
+
+The last two rows are history's price: each commit is written once more, and waits in memory until then. `steady` allows 14 KB, so format 4 misses that mark.
