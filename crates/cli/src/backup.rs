@@ -58,6 +58,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
             progress.set_message(HumanBytes(totals.written_bytes).to_string());
         }
         Event::Unreadable(name, Damaged { key, damage }) => {
+            let key = backup.original.respell(&key);
             let finding = json!({"database": name, "object": key, "problem": damage.to_string()});
             progress.suspend(|| {
                 output.report(&finding, || format!("NOT COPIED {name}: {key}: {damage}"))
@@ -67,7 +68,8 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let work = async { backup.run(tell).await.map_err(|why| explain(why, from, &to.bucket)) };
     let ended = original.unless_failing(target.unless_failing(Box::pin(work))).await;
     progress.finish_and_clear();
-    let totals = ended?;
+    let totals =
+        ended.map_err(|it| Error { message: backup.original.respell(&it.message), ..it })?;
     let result = json!({"to": to.bucket.to_string(), "totals": totals});
     output.show(&result, || summary(totals, &to.bucket))?;
     match totals.unreadable {

@@ -79,7 +79,8 @@ impl Place {
         let bucket = self.open(false)?;
         let inspector =
             Inspector::new(Arc::new(Handles::shared()), bucket.clone(), pace.requests_per_s.into());
-        bucket.unless_failing(work(&inspector)).await
+        let ended = bucket.unless_failing(work(&inspector)).await;
+        ended.map_err(|error| Error { message: inspector.respell(&error.message), ..error })
     }
 
     /// Fails unless the records here can tell which databases exist. Other damage to `fleet` does not

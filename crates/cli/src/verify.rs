@@ -59,7 +59,7 @@ pub struct Args {
     pace: Pace,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct Finding {
     /// Otherwise it only could not be checked.
     damaged: bool,
@@ -84,6 +84,7 @@ struct Totals {
 struct Report {
     output: Output,
     progress: ProgressBar,
+    layout: keys::Layout,
     totals: Totals,
     objects: BTreeSet<String>,
     /// The databases whose records a term's log has shown to be missing or too old.
@@ -92,8 +93,8 @@ struct Report {
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let progress = output.progress("{spinner} {human_pos} checked, {elapsed}");
-    let (totals, objects, contradicted) = Default::default();
-    let mut report = Report { output, progress, totals, objects, contradicted };
+    let (layout, totals, objects, contradicted) = Default::default();
+    let mut report = Report { output, progress, layout, totals, objects, contradicted };
     args.place
         .inspect(args.pace, async |inspector: &Inspector| {
             check(&args, inspector, &mut report).await
@@ -103,6 +104,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
 }
 
 async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Result<()> {
+    report.layout = inspector.layout().await;
     match inspector.check_fleet().await {
         Ok(false) if inspector.names(None).await.names.is_empty() => {
             return Err(args.place.no_fleet());
@@ -269,7 +271,9 @@ impl Report {
             }
         }
         self.totals.unchecked += u64::from(!finding.damaged && finding.database.is_none());
-        self.progress.suspend(|| self.output.show(finding, || finding.line()))
+        let object = finding.object.as_ref().map(|key| self.layout.respell(key));
+        let finding = Finding { object, ..finding.clone() };
+        self.progress.suspend(|| self.output.show(&finding, || finding.line()))
     }
 
     fn add_from_term(&mut self, damaged: Damaged) -> Result<()> {

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use roost_node::Failure;
+
 use super::routes::Routes;
 use crate::base::body::RequestBody;
 use crate::base::connections::Connection;
@@ -16,7 +18,7 @@ impl Routes {
         body: &mut RequestBody,
         connection: &Arc<Connection>,
     ) -> Result<Reply, Problem> {
-        match job {
+        let answer = match job {
             Job::Answered(reply) => Ok(reply),
             Job::Sql(pass, head) => self.hrana(pass, head, body, connection).await,
             // Boxed, so that its size is not added to that of every request's task.
@@ -31,6 +33,12 @@ impl Routes {
             Job::Fleet(access, route, head) => {
                 Box::pin(self.about_fleet(&access, route, &head, body, connection)).await
             }
-        }
+        };
+        answer.map_err(|problem| match problem {
+            Problem::Node(Failure::Damaged(why)) => {
+                Failure::Damaged(self.node.respell(&why)).into()
+            }
+            other => other,
+        })
     }
 }

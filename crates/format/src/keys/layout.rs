@@ -1,7 +1,8 @@
 //! The two ways in which a fleet's keys are spelt in the bucket.
 //!
 //! All code names an object by the key that [`super`] gives. Only the node's `Store` turns that into a
-//! *stored key*, just before a request is sent, and turns listings back.
+//! *stored key*, just before a request is sent, and turns listings back. Whoever tells a person of a key
+//! [respells](Layout::respell) it.
 
 use std::borrow::Cow;
 
@@ -106,6 +107,17 @@ impl Layout {
         (shard.directory(root) + rest).into()
     }
 
+    /// A message for a person, with each key in it spelt as it is stored.
+    pub fn respell(self, text: &str) -> String {
+        let respell = |piece: &str| {
+            let word = piece.trim_end_matches([' ', '.', ',', ':', ';', ')']);
+            let stored = self.stored(word);
+            let is_a_key = Self::key_of(&stored).0 == word;
+            if is_a_key { format!("{stored}{}", &piece[word.len()..]) } else { piece.into() }
+        };
+        text.split_inclusive(' ').map(respell).collect()
+    }
+
     /// The key that is stored as this, and in which layout. `KindFirst` stands for all keys that are in no
     /// shard, strays included.
     pub fn key_of(stored: &str) -> (Cow<'_, str>, Self) {
@@ -196,6 +208,17 @@ mod tests {
         }
         for stray in ["00/entities/not ours", "00/terms/ffffffffffffffff", "00/log/", "é/é", ""] {
             assert_eq!(Layout::key_of(stray), (stray.into(), Layout::KindFirst));
+        }
+    }
+
+    #[test]
+    fn a_message_names_the_keys_that_are_in_the_bucket() {
+        for key in some_keys() {
+            let message = |key: &str| format!("{key}: not in entities/, see {key}.");
+            let expected = message(&Layout::HashFirst.stored(&key));
+            assert_eq!(Layout::HashFirst.respell(&message(&key)), expected);
+            assert_eq!(Layout::HashFirst.respell(&expected), expected);
+            assert_eq!(Layout::KindFirst.respell(&message(&key)), message(&key));
         }
     }
 

@@ -100,6 +100,15 @@ impl Inspector {
         }
     }
 
+    pub async fn layout(&self) -> keys::Layout {
+        self.store.layout().await
+    }
+
+    /// The text, with each key in it spelt as it is in this bucket.
+    pub fn respell(&self, text: &str) -> String {
+        self.store.respell(text)
+    }
+
     /// `None` if the name has never been used.
     pub async fn state(&self, name: &DatabaseName) -> Result<Option<StoredState>, Damaged> {
         match self.replayed(name, |log| log).await? {

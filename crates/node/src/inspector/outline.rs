@@ -86,7 +86,7 @@ pub(crate) async fn outline(store: &Store, name: &DatabaseName) -> Result<Outlin
     }
     Ok(Outline {
         name: name.clone(),
-        key: keys::database(name),
+        key: store.respell(&keys::database(name)),
         deleted: !record.exists_with(record.page_count),
         owner,
         epoch: record.epoch,
@@ -111,7 +111,11 @@ async fn layer(store: &Store, name: &DatabaseName, layer: LayerRef) -> LayerOutl
     let key = keys::layer_at(name, &layer, 0);
     let check = |head: &bytes::Bytes| layer.index(head).map_err(Damaged::at(&key));
     let index = store.read_layer(WHY, name, &layer, 0..layer.index_bytes.into(), check).await;
-    let known = LayerOutline { key, is_slice: layer.is_slice(), ..LayerOutline::default() };
+    let known = LayerOutline {
+        key: store.respell(&key),
+        is_slice: layer.is_slice(),
+        ..LayerOutline::default()
+    };
     match index {
         Ok(index) => {
             let pages = index.page_count();

@@ -160,6 +160,11 @@ impl Node {
         self.0.frontend.wait_for_change(account, after, limit).await
     }
 
+    /// The text, with each key in it spelt as it is in this fleet's bucket.
+    pub fn respell(&self, text: &str) -> String {
+        self.0.store.respell(text)
+    }
+
     pub async fn list(
         &self,
         query: &ListingQuery,

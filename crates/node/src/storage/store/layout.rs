@@ -98,6 +98,11 @@ impl Store {
         }
     }
 
+    /// See [`Layout::respell`]. The layout is known once any such key has been asked for.
+    pub fn respell(&self, text: &str) -> String {
+        self.bucket.assumed().respell(text)
+    }
+
     pub(super) fn place(&self, key: &str) -> Place {
         self.bucket.assumed().place(key)
     }

@@ -125,6 +125,7 @@ impl Store {
         let (now, mut logged) = (self.tasks.now(), self.damage_logged.lock());
         if logged.is_none_or(|logged| now - logged >= DAMAGE_LOGGED_EVERY) {
             *logged = Some(now);
+            let damaged = self.respell(&damaged.to_string());
             tracing::error!(%damaged, "{consequence}");
         }
     }
