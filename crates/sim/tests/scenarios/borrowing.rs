@@ -12,7 +12,8 @@ use roost_sim::world::{BucketFault, Climate, Cut, InForce, Machine, Requests, Ve
 
 use crate::damage::{REMOVE, expect_damage};
 use crate::newer::{restart_in_an_earlier_format, set_upgraded};
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, seconds};
+use crate::upgrade::{of_format_3, of_format_4};
 
 /// It goes to an overflow object, and its checkpoint needs a layer.
 const LARGE: Effect = Effect::Blob { bytes: 300_000 };
@@ -64,7 +65,7 @@ fn no_record_is_of_a_later_version_than_its_fleet() {
 
 #[test]
 fn no_claim_borrows_until_its_fleet_is_upgraded_which_running_nodes_notice() {
-    play(1, borrowing(), async |stage| {
+    play(1, of_format_3(borrowing()), async |stage| {
         restart_in_an_earlier_format(&stage, 3).await;
         let no_layers =
             stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::LAYERS)));
@@ -82,7 +83,7 @@ fn no_claim_borrows_until_its_fleet_is_upgraded_which_running_nodes_notice() {
 /// An earlier build borrowed without raising the version of `fleet`.
 #[test]
 fn what_was_borrowed_before_an_upgrade_is_taken_in_by_the_next_claim() {
-    play(2, borrowing(), async |stage| {
+    play(2, of_format_3(borrowing()), async |stage| {
         let no_layers = borrow(&stage).await;
         restart_in_an_earlier_format(&stage, 1).await;
         stage.write(0, ROW).await;
@@ -208,9 +209,10 @@ fn an_export_has_what_was_borrowed_and_a_deletion_gives_it_up() {
     }
 }
 
+/// Unless it would add much history to its record.
 #[test]
 fn a_claim_on_a_fast_link_borrows_nothing() {
-    play(2, config(), async |stage| {
+    play(2, forgetful(config()), async |stage| {
         stage.write(0, Effect::Blob { bytes: 2_000_000 }).await;
         stage.crash(stage.owner(0));
         stage.write(0, ROW).await;
@@ -228,7 +230,7 @@ fn always_borrowing_against_replaying_into_the_record() {
         for config in [config(), borrowing()] {
             let always = config.borrow_from.0 == 0;
             let config = Config { bucket_writes_per_s: 130.0, bucket_reads_per_s: 200.0, ..config };
-            play(3, crate::upgrade::of_format_4(config), move |stage| async move {
+            play(3, of_format_4(config), move |stage| async move {
                 for first in (0..DATABASES).step_by(10) {
                     join_all((first..first + 10).map(|it| stage.write(it, Effect::Blob { bytes })))
                         .await;

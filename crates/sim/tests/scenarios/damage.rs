@@ -14,7 +14,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Cut, Machine, Requests, Verb};
 
-use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
+use crate::stage::{ROW, Stage, config, forgetful, name, pipeline, play, seconds, sleepy};
 
 pub type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
 
@@ -127,7 +127,7 @@ fn an_owner_writes_again_a_record_that_was_removed_or_set_back() {
 
 #[test]
 fn an_older_record_whose_layer_has_been_merged_away_stops_only_its_database() {
-    play(1, sleepy(), async |stage| {
+    play(1, forgetful(sleepy()), async |stage| {
         let record = keys::database(&name(0));
         stage.write(0, Effect::Blob { bytes: 500_000 }).await;
         stage.until_asleep(0).await;
@@ -550,7 +550,7 @@ fn a_node_does_not_start_without_its_fleets_secret() {
 fn a_replaced_owner_does_not_report_a_layer_that_its_successor_has_merged_away() {
     const SPILLS: Effect = Effect::Row { bytes: 3_000_000 };
     // With a disk its merge would read nothing from the bucket.
-    play(3, Config { disk_bytes: 0, ..sleepy() }, async |stage| {
+    play(3, forgetful(Config { disk_bytes: 0, ..sleepy() }), async |stage| {
         stage.write(0, SPILLS).await;
         stage.until_asleep(0).await;
         stage.write(0, SPILLS).await;

@@ -11,7 +11,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Climate, Cut, Dropped, InForce, Machine};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, seconds};
 
 const DATABASES: usize = 20;
 
@@ -147,7 +147,7 @@ fn an_owner_that_wakes_after_its_term_was_swept_changes_nothing() {
 
 #[test]
 fn a_claimant_that_is_replaced_while_it_opens_a_layer_does_not_call_the_layer_damaged() {
-    play(3, Config { sleep_after: seconds(2), ..config() }, async |stage| {
+    play(3, forgetful(Config { sleep_after: seconds(2), ..config() }), async |stage| {
         let blob = Effect::Blob { bytes: 200_000 };
         stage.write(0, blob).await;
         let (home, others) = (stage.owner(0), stage.all_but(stage.owner(0)));

@@ -195,8 +195,9 @@ fn the_pin_of_an_abandoned_fork_goes_although_its_name_is_kept_awake() {
             let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
             let fork = node.fork(&from, &to, Caller::ANY_WRITER, None);
             select(pin!(fork), pin!(pinned)).await;
+            Ok(())
         };
-        stage.call(Machine(0), give_up).await;
+        stage.call(Machine(0), give_up).await.unwrap();
         stage.delete(0).await.unwrap();
         assert_eq!((stage.pins(0), stage.times(Moment::Shared)), (1, 0));
         let keep_awake = async {

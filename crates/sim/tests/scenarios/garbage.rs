@@ -11,7 +11,9 @@ use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Requests};
 
 use crate::damage::replace_the_node;
-use crate::stage::{ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy};
+use crate::stage::{
+    ROW, Stage, config, forgetful, name, pipeline, play, play_seeds, seconds, sleepy,
+};
 
 const SMALL: Effect = Effect::Blob { bytes: 300_000 };
 /// Its layer absorbs that of the small one.
@@ -68,7 +70,7 @@ fn the_sweep_finds_the_orphans_of_more_databases_than_the_scrubber_could() {
 #[test]
 fn a_layer_goes_whose_owner_died_between_its_release_and_the_deletion() {
     for in_use in [true, false] {
-        play(3, sleepy(), move |stage| async move {
+        play(3, forgetful(sleepy()), move |stage| async move {
             stage.write(0, SMALL).await;
             stage.until_asleep(0).await;
             stage.write(0, LARGE).await;
@@ -99,7 +101,7 @@ fn a_layer_goes_that_a_frozen_owner_writes_long_after_its_last_sweep() {
 
 #[test]
 fn a_layer_goes_that_a_late_copy_has_brought_back() {
-    play(1, sleepy(), async |stage| {
+    play(1, forgetful(sleepy()), async |stage| {
         let late = stage.bucket.inject(None, BucketFault::LateWrites(layout::LAYERS));
         for _ in 0..8 {
             stage.write(0, SMALL).await;
@@ -114,7 +116,7 @@ fn a_layer_goes_that_a_late_copy_has_brought_back() {
 
 #[test]
 fn a_search_spares_a_dropped_layer_that_an_old_snapshot_may_read() {
-    play(2, Config { cache_bytes: 8 << 20, ..config() }, async |stage| {
+    play(2, forgetful(Config { cache_bytes: 8 << 20, ..config() }), async |stage| {
         stage.write(0, SMALL).await;
         stage.audit.next(Moment::Checkpointed).await;
         let (layer, owner) = (stage.bucket.keys(layout::LAYERS).remove(0), stage.owner(0));
@@ -144,7 +146,7 @@ fn copies(stage: &Stage, prefixes: &[&str]) -> Vec<(String, Vec<u8>)> {
 #[test]
 fn the_scrubber_finds_a_late_layer_that_nothing_leads_to() {
     for config in [sleepy(), Config { sleep_after: Duration::MAX, ..config() }] {
-        play(2, config, async |stage| {
+        play(2, forgetful(config), async |stage| {
             stage.write(0, SMALL).await;
             stage.export(0).await.unwrap();
             let (key, bytes) = copies(&stage, &[layout::LAYERS]).remove(0);
@@ -249,7 +251,7 @@ async fn expect_at_most(stage: &Stage, shrinking: &[&str], bytes: usize) {
 
 #[test]
 fn the_pages_that_a_database_gives_back_leave_the_bucket() {
-    play_seeds(1, 1, sleepy(), async |stage| {
+    play_seeds(1, 1, forgetful(sleepy()), async |stage| {
         let [kept, gone] = filling(100_000, 2_000_000);
         stage.run(0, &[&kept, &gone]).await;
         expect_at_most(&stage, &["DROP TABLE gone", "VACUUM"], 500_000).await;
@@ -258,7 +260,7 @@ fn the_pages_that_a_database_gives_back_leave_the_bucket() {
 
 #[test]
 fn so_do_those_whose_owner_dies_first() {
-    play_seeds(1, 2, sleepy(), async |stage| {
+    play_seeds(1, 2, forgetful(sleepy()), async |stage| {
         let [kept, gone] = filling(100_000, 2_000_000);
         stage.run(0, &[&kept, &gone]).await;
         stage.until_asleep(0).await;
@@ -274,7 +276,7 @@ fn so_do_those_whose_owner_dies_first() {
 
 /// Only an imported file can shrink without having all its pages written again.
 fn shrink_an_import(slice_bytes: usize, kept_bytes: usize, gone_bytes: usize) {
-    play_seeds(1, 1, Config { slice_bytes, ..sleepy() }, move |stage| async move {
+    play_seeds(1, 1, forgetful(Config { slice_bytes, ..sleepy() }), move |stage| async move {
         let file = {
             let mut stock = rusqlite::Connection::open_in_memory().unwrap();
             let [kept, gone] = filling(kept_bytes, gone_bytes);

@@ -263,7 +263,7 @@ fn a_database_whose_term_has_lost_both_its_record_and_its_log_is_deleted() {
 
 #[test]
 fn no_log_is_fenced_without_its_record_until_its_fleet_is_upgraded() {
-    play(1, small_ring(), async |stage| {
+    play(1, crate::upgrade::of_format_3(small_ring()), async |stage| {
         stage.write(0, ROW).await;
         let term = term_of_the_first(&stage);
         set_upgraded(&stage, false);

@@ -12,7 +12,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Cut, InForce, Machine, Refuser, Requests};
 
-use crate::stage::{Stage, config, name, pipeline, play, seconds, sleepy};
+use crate::stage::{Stage, config, forgetful, name, pipeline, play, seconds, sleepy};
 
 const DATABASES: usize = 12;
 const SICK: Machine = Machine(0);
@@ -129,7 +129,7 @@ fn a_node_is_not_sealed_for_requests_that_a_shared_fault_swallowed_before_it_end
 #[test]
 fn denied_deletes_stop_nothing_and_the_garbage_goes_once_they_are_allowed() {
     let cramped = Config { cache_bytes: 2 << 20, max_gc_intents: 8, ..config() };
-    play(1, cramped, async |stage| {
+    play(1, forgetful(cramped), async |stage| {
         let denied = BucketFault::Errors(Requests::Deletes, Refuser::Policy);
         let denied = stage.bucket.inject(None, denied);
         for _round in 0..6 {

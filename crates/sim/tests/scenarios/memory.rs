@@ -12,7 +12,9 @@ use roost_sim::clients::Manner;
 use roost_sim::world::{Climate, Cut, Machine};
 use serde_json::{Value, json};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, play_seeds, seconds,
+};
 
 const MIB: usize = 1 << 20;
 const NODE: Machine = Machine(0);
@@ -387,7 +389,7 @@ fn a_database_whose_unread_replies_are_damaged_can_be_deleted() {
 
 #[test]
 fn replies_that_expire_unread_do_not_keep_layers_from_being_merged() {
-    play(1, holding_replies(cramped()), async |stage| {
+    play(1, forgetful(holding_replies(cramped())), async |stage| {
         let pages = begin("t", 1, &["CREATE TABLE u AS SELECT randomblob(300000)"]);
         stage.unless_refused(NODE, pages).await.unwrap();
         stage.wake_without_replies(|| ()).await;

@@ -9,7 +9,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Climate};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, seconds};
 
 /// It is stored twice, and so is more than the bucket takes as one object.
 const LARGE: Effect = Effect::Blob { bytes: 2_700_000 };
@@ -52,7 +52,7 @@ fn checkpoints_and_merges_write_a_large_layer_in_parts_and_delete_them_all() {
 
 #[test]
 fn a_claim_spills_a_replay_that_is_too_large_for_a_record() {
-    play(2, small_parts(), async |stage| {
+    play(2, forgetful(small_parts()), async |stage| {
         die_in_debt(&stage).await;
         let ((), waited) = stage.timed(stage.write(0, ROW)).await;
         assert!(waited < seconds(8), "{waited:?}");
@@ -95,7 +95,7 @@ fn a_spill_goes_whose_writer_died_before_naming_it() {
 
 #[test]
 fn a_spill_goes_that_lost_its_race_with_another() {
-    play(3, small_parts(), async |stage| {
+    play(3, forgetful(small_parts()), async |stage| {
         die_in_debt(&stage).await;
         // The claim is still uploading when the sweep begins.
         let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::LAYERS));

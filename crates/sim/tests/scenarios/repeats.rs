@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use crate::damage::{FLIP_FIRST, replace_the_node};
 use crate::stage::{
-    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy,
+    ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, play_seeds, seconds, sleepy,
 };
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS t(x)";
@@ -466,7 +466,7 @@ fn a_crowd_of_repeats_is_charged_before_their_reply_is_unpacked_off_the_request_
 
 #[test]
 fn large_replies_do_not_stay_in_the_bucket_under_a_quota() {
-    play(1, sleepy(), async |stage| {
+    play(1, forgetful(sleepy()), async |stage| {
         stage.allow_bytes(100_000).await;
         let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
         let first = stage.send(&stash).await;
@@ -481,7 +481,7 @@ fn large_replies_do_not_stay_in_the_bucket_under_a_quota() {
 #[test]
 fn expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database() {
     for (bytes, write) in [(100_000, "DELETE FROM missing"), (2_000_000, "DELETE FROM t WHERE 0")] {
-        play(1, sleepy(), move |stage| async move {
+        play(1, forgetful(sleepy()), move |stage| async move {
             stage.allow_bytes(1_000_000).await;
             let rows_bytes = if write.contains("missing") { 0 } else { 120_000 };
             if rows_bytes > 0 {
@@ -505,7 +505,7 @@ fn expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database() {
 
 #[test]
 fn large_replies_do_not_stay_under_a_quota_when_their_owner_dies() {
-    play(3, sleepy(), async |stage| {
+    play(3, forgetful(sleepy()), async |stage| {
         stage.allow_bytes(100_000).await;
         let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
         stage.send(&stash).await.unwrap();
@@ -519,7 +519,7 @@ fn large_replies_do_not_stay_under_a_quota_when_their_owner_dies() {
 
 #[test]
 fn checkpointed_replies_do_not_stay_under_a_quota_when_one_owner_after_another_dies() {
-    play(3, sleepy(), async |stage| {
+    play(3, forgetful(sleepy()), async |stage| {
         stage.allow_bytes(100_000).await;
         stage.must(&[CREATE]).await;
         let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
@@ -536,7 +536,7 @@ fn checkpointed_replies_do_not_stay_under_a_quota_when_one_owner_after_another_d
 
 #[test]
 fn expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge() {
-    play_seeds(1, 1, Config { memory_bytes: 4 << 30, ..sleepy() }, async |stage| {
+    play_seeds(1, 1, forgetful(Config { memory_bytes: 4 << 30, ..sleepy() }), async |stage| {
         stage.allow_bytes(20_000_000).await;
         let fill = "INSERT INTO t VALUES (randomblob(9e6))";
         let stash = [CREATE, fill, "SELECT randomblob(9e6), randomblob(9e6)"];
@@ -552,7 +552,7 @@ fn expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge() {
 
 #[test]
 fn expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages() {
-    play(1, sleepy(), async |stage| {
+    play(1, forgetful(sleepy()), async |stage| {
         stage.allow_bytes(20_000_000).await;
         let stash = [CREATE, "INSERT INTO t VALUES (randomblob(4e6))", "SELECT randomblob(1e6)"];
         stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
@@ -566,7 +566,7 @@ fn expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages() {
 
 #[test]
 fn expired_replies_do_not_stay_beside_more_pages_than_a_checkpoint_may_merge() {
-    play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..sleepy() }, async |stage| {
+    play_seeds(1, 1, forgetful(Config { memory_bytes: 8 << 30, ..sleepy() }), async |stage| {
         stage.allow_bytes(200_000_000).await;
         let fill = "INSERT INTO t VALUES (randomblob(9e6))";
         let stash = [CREATE, fill, fill, fill, fill, "SELECT randomblob(9e6)"];
@@ -604,7 +604,7 @@ async fn expire_replies_while_memory_is_short(stage: &Stage, short_s: u32) {
 
 #[test]
 fn expired_replies_do_not_stay_although_memory_was_short_when_they_expired() {
-    play_seeds(1, 1, Config { memory_bytes: 4 << 30, ..sleepy() }, async |stage| {
+    play_seeds(1, 1, forgetful(Config { memory_bytes: 4 << 30, ..sleepy() }), async |stage| {
         expire_replies_while_memory_is_short(&stage, 200).await;
         stage.sim.sleep(seconds(900)).await;
         assert!(stage.stored_bytes() < 15_000_000, "expired replies are still in the bucket");
@@ -625,7 +625,7 @@ fn a_database_that_cannot_shed_its_replies_is_woken_ever_less_often() {
 
 #[test]
 fn large_replies_do_not_stay_under_a_name_outside_every_quota_when_their_owner_dies() {
-    play(2, sleepy(), async |stage| {
+    play(2, forgetful(sleepy()), async |stage| {
         stage.allow_bytes(100_000).await;
         let (name, tenant) = ("outside".parse::<DatabaseName>().unwrap(), "acme".parse().unwrap());
         let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
@@ -639,7 +639,7 @@ fn large_replies_do_not_stay_under_a_name_outside_every_quota_when_their_owner_d
 
 #[test]
 fn large_replies_do_not_stay_although_the_sweep_could_not_wake_their_database() {
-    play(2, sleepy(), async |stage| {
+    play(2, forgetful(sleepy()), async |stage| {
         stage.allow_bytes(100_000).await;
         let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
         stage.send(&stash).await.unwrap();

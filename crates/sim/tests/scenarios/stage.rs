@@ -36,6 +36,11 @@ pub fn sleepy() -> Config {
     Config { sleep_after: seconds(2), ..config() }
 }
 
+/// For the stories of layers and replies that go at once. A history would keep them for its retention.
+pub fn forgetful(config: Config) -> Config {
+    Config { retain: roost_node::Retention(Duration::ZERO), ..config }
+}
+
 /// A keyless request, for SQL that the clients do not send.
 pub fn pipeline(database: usize, body: impl Into<Bytes>) -> Request {
     Request {

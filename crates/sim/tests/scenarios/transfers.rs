@@ -12,7 +12,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::Machine;
 
-use crate::stage::{ROW, Stage, config, name, play, seconds};
+use crate::stage::{ROW, Stage, config, forgetful, name, play, seconds};
 
 /// The database holds five, twice each.
 const BLOBS: usize = 5;
@@ -75,7 +75,7 @@ fn unnamed_layers(stage: &Stage, database: usize) -> usize {
 
 #[test]
 fn a_slow_export_keeps_its_layers_through_merges_and_breaks_off_at_a_deletion() {
-    play(2, small(), async |stage| {
+    play(2, forgetful(small()), async |stage| {
         // More than an export reads ahead.
         write_blobs(&stage, 1_300_000).await;
         let via = stage.all_but(stage.owner(0))[0];

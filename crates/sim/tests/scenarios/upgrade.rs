@@ -18,6 +18,11 @@ pub fn of_format_4(config: Config) -> Config {
     Config { format: Format::V4, ..config }
 }
 
+/// For the stories of fleets that an earlier build created.
+pub fn of_format_3(config: Config) -> Config {
+    Config { format: Format::V3, ..config }
+}
+
 impl Stage {
     /// For a stage with no nodes yet. They could serve format 4, and their fleet has not been upgraded.
     pub async fn begin_in_format_3(&self, nodes: usize) {
