@@ -116,7 +116,7 @@ impl<'a> NewContents<'a> {
     /// The release that puts these contents in the place of a database's `last` state.
     pub async fn record_after(&self, writer: &Writer, mut last: DatabaseRecord) -> DatabaseRecord {
         let Self { contents, idempotency_record: own, .. } = self;
-        if last.has_plain_past() && (!last.layers.is_empty() || self.is_deletion && self.existed) {
+        if !last.layers.is_empty() || self.is_deletion && self.existed {
             writer.gc.note_replacement(&last.name);
         }
         if self.is_deletion {

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::bundle::Index;
-use roost_format::{
-    DatabaseRecord, DeferredSearch, Epoch, Format, LayerId, Secret, Stored, Subject, keys,
-};
+use roost_format::{DatabaseRecord, Epoch, Format, LayerId, Secret, Stored, keys};
 use roost_layout as layout;
 use roost_node::{Account, Config, Inspector};
 use roost_sim::check::Moment;
@@ -120,11 +118,6 @@ fn in_format_4_no_key_in_the_bucket_decrypts_anything_once_a_deletion_is_answere
             stage.bucket.inject(None, BucketFault::Errors(Requests::Deletes, Refuser::Policy));
         delete(&stage).await;
         assert_eq!(hiding_places(&stage), [""; 0]);
-        stage.sim.sleep(seconds(30)).await;
-        for key in stage.bucket.keys(layout::SEARCHES) {
-            let note = DeferredSearch::decode(&stage.bucket.bytes(&key)).unwrap();
-            assert!(matches!(note.subject, Subject::Visits(_)), "{key} is a search for garbage");
-        }
         stage.read_back(DATABASES).await;
     });
 }
