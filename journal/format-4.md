@@ -362,7 +362,7 @@ They do not cover encryption, the upgrade, notes and visits, or a pin on a span 
 | Objects are under `data/`, and their keys and the logs' indexes have the life's id | Both are as in format 3, so `jumps/` stays | A log's bundles are then the same in both formats, and an upgrade changes no term's record |
 | A chunk of 64 pages is encrypted as one | Each page is, and a map has a byte for its length | The disk's cache reads single pages |
 | Key tables are sections, and replies lie only in runs | Both are still in layers | A wake reads the head of each layer that has live keys, with its pages |
-| A claim always borrows | It borrows on a slow link, or if its commits would add over 256 KB of history to the record | To borrow costs a second write for each database, just after a failover |
+| A claim always borrows | It borrows on a slow link, or if its commits would add over 256 KB of history to the record | See [below](#always-borrowing) |
 | A fork may pin layers of format 3 | It copies them | See [forks](forks.md) |
 
 ## Against format 3, measured
@@ -381,3 +381,47 @@ They do not cover encryption, the upgrade, notes and visits, or a pin on a span 
 | a node's peak memory | 953 MB | 1,157 |
 
 The last two rows are history's price: each commit is written once more, and waits in memory until then. `steady` allows 14 KB, so format 4 misses that mark.
+
+### Always borrowing
+
+`always_borrowing_against_replaying_into_the_record` kills one of three simulated nodes that hold 300 databases. These are the middle of three seeds.
+
+| each database's log; link | as built: back in; writes | always borrowing |
+|---|---|---|
+| 1 KB; 1 GB/s | 2.64 s; 92 | 2.64 s; 184 |
+| 100 KB; 1 GB/s | 2.65 s; 92 | 2.64 s; 276 |
+| 100 KB; 4 MB/s | 8.72 s; 139 | 2.64 s; 278 |
+| 400 KB; 40 MB/s | 2.62 s; 276 | the same, since both borrow |
+
+On a wide link it takes two or three times the writes and gains nothing, so it was not made the rule. But the third row shows that the rule is wrong for many middling logs on a narrow link:
+it asks for 1 MB in one database, and should ask whether the link is full.
+
+### The upgrade, on real nodes
+
+`tests/upgrade/run.py` replaced four nodes of `d96828e8` one at a time under 700 commits a second, upgraded the fleet, and then killed and wiped two nodes.
+There was no violation in 136,265 requests, and none of the sleepers' 464 objects changed. The longest wait was 3.1 s, on a very busy machine.
+
+## Before it becomes the default
+
+The branch `default-4` has the change and the manual. It has never been compiled.
+
+**To decide.**
+
+- `steady` misses its mark for bytes written, as above.
+- History is outside quotas, so a tenant can keep any amount for up to twice the retention. The scenarios in which layers or replies go at once now run with no history (`forgetful`), and nobody else has checked that change.
+
+**To mend.** Under `ROOST_TEST_FORMAT=4`, 51 of the 1,187 tests that involve a node or a format failed at `2a6f52da`. Those were run again after fixes, and these are left:
+
+| test | cause |
+|---|---|
+| `garbage::the_scrubber_finds_a_late_layer_that_nothing_leads_to`, `whatever_a_swept_term_wrote_goes_again_however_late_it_lands` | The scrubber lists one shard in a step, so even an empty fleet's round takes 21 minutes for layers and 64 for logs |
+| `stalls::a_large_upload_is_tried_as_soon_as_it_is_overdue_…` | 3.2 s against 3. Not traced. `a_node_whose_narrow_link_begins_to_swallow_…` (20.06 s) and `large::a_seal_whose_reads_crowd_…` failed at `2a6f52da` and pass now, with no fix aimed at them |
+| `repeats::large_replies_do_not_stay_in_the_bucket_under_a_quota`, and probably `expired_replies_do_not_stay_beside_pages_…` | They bound a record's length, and it is padded |
+| `repeats::a_fork_ends_on_a_narrow_link`, `nor_does_one_that_is_still_writing_…` | They expect a fork to copy |
+| `client_commands::a_listing_goes_through_many_pages_…` | It plants records with no padding |
+| `stored_data::a_layer_in_parts_outlives_two_owners_…` | It found no layer in the record, probably since the claim had borrowed |
+
+Of `tests/repro`, `late_layer` and `replies_escape_quota` failed, and have fixes that they have not been run on. `too_many_small` and two cases of `fault_workload` failed on an overloaded machine, and need a quiet one.
+The deliberate breaks `a-pin-goes-before-its-fork-is-decided` and `a-loan-ends-while-it-is-lent-on` were not caught in seven minutes of one starved thread, so `scripts/breaks` lists them as rare. The seven others of lives and forks were, by seed 46 at the latest.
+
+**Not run in format 4:** the audit, the check of the promises, and the clients' whole suites. `tests/stored` and `layouts.rs` have no specimen of it; `make.py` is ready to write one.
