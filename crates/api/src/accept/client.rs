@@ -60,8 +60,8 @@ impl Service for Client {
         self.authorizer.screen(head, &self.connection)
     }
 
-    fn is_surplus(&self, candidate: &mut Candidate, body: &[u8], is_late: bool) -> bool {
-        self.authorizer.is_surplus(candidate, body, is_late)
+    fn is_surplus(&self, candidate: &mut Candidate, body: &[u8], behind: Duration) -> bool {
+        self.authorizer.is_surplus(candidate, body, behind)
     }
 
     fn receive(&self, head: Parts, candidate: Option<Candidate>) -> Judged {

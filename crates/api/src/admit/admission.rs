@@ -1,5 +1,7 @@
 //! Admitting one HTTP request: who pays for it, and how and when it is told of a refusal.
 
+use std::time::Duration;
+
 use http::StatusCode;
 use http_body_util::{Either, Full};
 use hyper::body::Body as _;
@@ -64,9 +66,9 @@ impl Admission {
         attempt: &mut Attempt,
         account: &Account,
         body: &[u8],
-        is_late: bool,
+        behind: Duration,
     ) -> bool {
-        let is_surplus = attempt.is_surplus(account, body, is_late);
+        let is_surplus = attempt.is_surplus(account, body, behind);
         if is_surplus {
             self.refuse_stream();
         }

@@ -5,6 +5,7 @@
 //! [`Authorizer::answer`] runs in the request's own task, and passes it on to admission.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::header::EXPECT;
 use http::request::Parts;
@@ -75,8 +76,8 @@ impl Authorizer {
     }
 
     /// For one whose whole `body` has come. If it is not surplus, it must still be received.
-    pub fn is_surplus(&self, candidate: &mut Candidate, body: &[u8], is_late: bool) -> bool {
-        self.admission.sheds(&mut candidate.attempt, &candidate.account, body, is_late)
+    pub fn is_surplus(&self, candidate: &mut Candidate, body: &[u8], behind: Duration) -> bool {
+        self.admission.sheds(&mut candidate.attempt, &candidate.account, body, behind)
     }
 
     fn begin_attempt(&self, headers: &HeaderMap) -> Attempt {

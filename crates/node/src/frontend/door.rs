@@ -6,12 +6,15 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_engine::continues_a_stream;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::shedding::{Unanswered, Waste};
-use roost_protocol::scheduler::tuning::cpu::{HELD_PER_THREAD, RETRIES_HELD_PER_THREAD};
+use roost_protocol::scheduler::tuning::cpu::{
+    HELD_PER_THREAD, RETRIES_HELD_PER_THREAD, TARGET_WAIT,
+};
 use rustc_hash::FxBuildHasher;
 
 use crate::cluster::Cluster;
@@ -31,8 +34,8 @@ pub(crate) struct Door {
 pub struct Attempt {
     door: Option<Arc<Door>>,
     key_hash: Option<u64>,
-    /// The hash by which its retries would be known.
-    new_request: Option<u64>,
+    /// The hashes by which its retries, and its account, would be known.
+    new_request: Option<[u64; 2]>,
     is_let_in: bool,
     coming: Option<Arc<()>>,
 }
@@ -83,17 +86,23 @@ impl Attempt {
     /// If so, the host must refuse it, and do no more for it. A step of a transaction never is, because
     /// all the requests that are held may be waiting for that transaction to end.
     ///
-    /// A retry that is read late always is. Its client may have gone, and then it only seems to find room.
-    /// A host that began such requests would never catch up with those whose clients still wait.
-    pub fn is_surplus(&mut self, account: &Account, body: &[u8], is_late: bool) -> bool {
+    /// A host that has been `behind` in reading a connection finds requests whose clients are about to leave,
+    /// and so only seems to have room for them. If it began those it would never catch up. So it first
+    /// sheds every retry, and then all that comes for an account whose requests have gone unanswered.
+    pub fn is_surplus(&mut self, account: &Account, body: &[u8], behind: Duration) -> bool {
         let Some(door) = self.door.as_ref().filter(|_| !self.is_let_in) else { return false };
         let now = door.cluster.tasks.now();
         if door.is_flooded_at(now) && !continues_a_stream(body) {
             let request = self.key_hash.unwrap_or_else(|| FxBuildHasher.hash_one(body));
             let request = FxBuildHasher.hash_one((account, request));
             let is_retry = door.unanswered.lock().has(request);
-            self.new_request = (!is_retry).then_some(request);
-            if is_retry && is_late || !door.has_room_for(account, is_retry, now) {
+            let sender = FxBuildHasher.hash_one(account);
+            self.new_request = (!is_retry).then_some([request, sender]);
+            let is_stale = match is_retry {
+                true => behind > TARGET_WAIT,
+                false => behind > 3 * TARGET_WAIT && door.unanswered.lock().has(sender),
+            };
+            if is_stale || !door.has_room_for(account, is_retry, now) {
                 return true;
             }
             self.coming = is_retry.then(|| door.retries_coming.clone());
@@ -104,7 +113,7 @@ impl Attempt {
 
     /// For just before the request is given to the node. Returns false if it is [surplus](Self::is_surplus).
     pub fn enter(&mut self, account: &Account, body: &[u8]) -> bool {
-        let is_surplus = self.is_surplus(account, body, false);
+        let is_surplus = self.is_surplus(account, body, Duration::ZERO);
         self.coming = None;
         !is_surplus
     }
@@ -118,7 +127,7 @@ impl Attempt {
 impl Drop for Attempt {
     fn drop(&mut self) {
         let Some(door) = &self.door else { return };
-        self.new_request.into_iter().for_each(|request| door.unanswered.lock().add(request));
+        self.new_request.into_iter().flatten().for_each(|hash| door.unanswered.lock().add(hash));
         let (threads, now) = (door.cluster.config.threads, door.cluster.tasks.now());
         if let Some(end) = door.waste.lock().add(threads, now) {
             if !door.is_flooded_at(now) {

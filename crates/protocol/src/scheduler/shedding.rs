@@ -34,7 +34,7 @@ impl Waste {
     }
 }
 
-/// The hashes of the requests that have gone unanswered in one flood, as a Bloom filter.
+/// The hashes of the requests that have gone unanswered in one flood, and of their accounts, as a Bloom filter.
 ///
 /// It takes at worst one new request in 200 for a retry. When it is full it forgets them all.
 #[derive(Default)]
@@ -70,8 +70,8 @@ impl Unanswered {
             self.added = 0;
         }
         let (at, bits) = self.place_of(request);
+        self.added += usize::from(!self.has(request));
         self.words.get_mut(at).into_iter().for_each(|word| *word |= bits);
-        self.added += 1;
     }
 }
 

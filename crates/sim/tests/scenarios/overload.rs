@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use roost_node::Request;
+use roost_node::{Account, Node, Request};
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Dropped, Machine};
@@ -14,7 +14,7 @@ use roost_sim::{CpuCost, Fleet, Process};
 use serde_json::{Value, json};
 
 use crate::cpu::{ATTEMPT_TIMEOUT, fixed, neighbours_wait};
-use crate::stage::{ROUND_TRIP, Stage, pipeline, play_seeds, seconds};
+use crate::stage::{ROUND_TRIP, Stage, pipeline, play, play_seeds, seconds};
 
 const DATABASES: usize = 60;
 /// After so many attempts a client gives its commit up.
@@ -176,5 +176,29 @@ fn a_fleet_recovers_from_three_times_capacity_with_attempts_of_a_second() {
         let wait = agents.longest_recent_wait(seconds(5));
         assert!(wait < seconds(1), "the fleet has not recovered: a commit waited {wait:?}");
         assert_eq!(stage.times(Moment::SealBegun), 0);
+    });
+}
+
+#[test]
+fn a_host_that_is_behind_sheds_retries_then_their_accounts_new_requests_and_nobody_elses() {
+    play(1, fixed(), async |stage| {
+        let verdicts = async |node: Node| {
+            while !node.is_flooded() {
+                drop(node.begin_attempt(None));
+            }
+            // Each attempt is dropped, and so goes unanswered.
+            let is_surplus = |name: &str, key: &str, behind_ms| {
+                let account = Account::own(&name.parse().unwrap());
+                let mut attempt = node.begin_attempt(Some(key.as_bytes()));
+                attempt.is_surplus(&account, b"{}", Duration::from_millis(behind_ms))
+            };
+            Ok([
+                [is_surplus("busy", "a", 200), is_surplus("busy", "a", 200)],
+                [is_surplus("busy", "b", 200), is_surplus("busy", "c", 900)],
+                [is_surplus("busy", "a", 0), is_surplus("calm", "a", 900)],
+            ])
+        };
+        let verdicts = stage.call(stage.running()[0], verdicts).await.ok();
+        assert_eq!(verdicts, Some([[false, true], [false, true], [false, false]]));
     });
 }

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use h2::{Reason, RecvStream};
 use http::request::Parts;
-use roost_protocol::scheduler::tuning::cpu::{SURPLUS_HELD, TARGET_WAIT};
+use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
 use roost_protocol::scheduler::tuning::memory::LOOK_AT_CLIENTS_EVERY;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -32,8 +33,8 @@ pub trait Service: Send + Sync + 'static {
     /// `None` unless there is a flood, and this is a POST that it could make surplus.
     fn screen(&self, head: &Parts) -> Option<Self::Candidate>;
 
-    /// `is_late` if it has lain in its socket for some time.
-    fn is_surplus(&self, candidate: &mut Self::Candidate, body: &[u8], is_late: bool) -> bool;
+    /// For the time `behind`, there has always been more to read on its connection.
+    fn is_surplus(&self, candidate: &mut Self::Candidate, body: &[u8], behind: Duration) -> bool;
 
     fn receive(&self, head: Parts, candidate: Option<Self::Candidate>) -> Self::Request;
 
@@ -122,12 +123,10 @@ impl<S: Service> Requests<S> {
         mut inflow: Inflow,
         mut responder: Responder,
     ) {
-        let is_late = self.behind_since.is_some_and(|since| since + TARGET_WAIT < self.round.began);
+        let behind = self.round.began - self.behind_since.unwrap_or(self.round.began);
         match (inflow.ending(), inflow.short()) {
             (Some(Err(_)), _) => {}
-            (Some(Ok(())), Some(body))
-                if self.service.is_surplus(&mut candidate, body, is_late) =>
-            {
+            (Some(Ok(())), Some(body)) if self.service.is_surplus(&mut candidate, body, behind) => {
                 self.refuse(responder);
             }
             _ => match head() {

@@ -51,7 +51,7 @@ impl Service for Echo {
         (head.uri.path() == "/").then_some(())
     }
 
-    fn is_surplus(&self, (): &mut (), body: &[u8], _: bool) -> bool {
+    fn is_surplus(&self, (): &mut (), body: &[u8], _: Duration) -> bool {
         body == b"surplus"
     }
 
