@@ -97,3 +97,5 @@ Giving some places to the oldest in the one queue served only tenants that had h
   Now silence does not count while the crowd still waits and more keep coming. With stalls of 8, 12 and 20 s nobody is sealed, and the work ends about as much later as the stall lasted. The test is `a_crowd_is_not_let_loose_on_its_owner_by_a_stall_of_the_bucket`.
 - Crowds whose clients give an attempt 2, 5, 7, 10 or 25 s were worked off at about the full rate, and so were those of 5 to 300 tenants on 200 databases. The body with the timer was read again, and nothing was found.
 - *Only read:* calls that are slow for their wakes report no wait, so they make no crowd. A ping that is left out is sent a second later, unless the owner has answered again.
+
+**Since then,** a node [catches up with a flooded connection first](../own-http2.md#the-steps). With attempts of 1 s it works off 20 s at twice its capacity. After three times it still answers next to nothing for a minute.

@@ -1,6 +1,6 @@
 # waiting_bodies_fill_the_window: eight bodies that waited held up all others on their connection
 
-**Status:** fixed. **Kind:** broken promise (P6). **Found by** someone who worked on Roost; it is not recorded who.
+**Status:** fixed, but for a proxy that passes on frames with no data. **Kind:** broken promise (P6). **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** Twelve large bodies waited for memory on one HTTP/2 connection. Another tenant's small request on it could not send its body until they had been refused, 8 s later.
 
