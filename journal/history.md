@@ -33,6 +33,9 @@ The simulator's first 400 seeds found three mistakes, all in the replacement. A 
 dropped the history of a database that had commits since its checkpoint. And a replacement that gave a database its first life began a span that lacked those commits, so an older state was given for their `txid`s.
 A reader now also refuses a span that ends before the transaction that it was asked for.
 
+Seed 56 of format 4 later found a state that expired early. A refused restore binds its key by a transaction that changes nothing, and that had counted as the end of the state before it.
+So a client's last write could not be restored a moment after a bad `DELETE`. A span now says since when its base has been the state, and a point from then on is given that base. Expiry did not change.
+
 ## Under faults on real nodes
 
 `tests/repro/restored_states.py` holds each restore, fork and export against what a client read in the transaction that made that state. In its first run of 70 s, with a retention of 25 s,

@@ -97,6 +97,15 @@ impl PackedCommit {
         Ok((commit, postcard::from_bytes(rest).ok()))
     }
 
+    /// Whether it is known to change no page, as one that only binds a key to a refusal does.
+    pub(crate) fn changes_nothing(&self) -> bool {
+        const WORTH_A_LOOK_BYTES: usize = 64 << 10;
+        self.plain_bytes() <= WORTH_A_LOOK_BYTES
+            && self
+                .unpack()
+                .is_ok_and(|(commit, _)| crate::Changes::from_bytes(commit.changes).is_empty())
+    }
+
     /// How large it is before compression, if it is intact.
     pub fn plain_bytes(&self) -> usize {
         stated_len(&self.0).map_or(0, |bytes| bytes.min(MAX_PLAIN_BYTES))

@@ -104,8 +104,13 @@ impl DatabaseRecord {
     /// Empty before format 4.
     pub fn history(&self) -> &History {
         const NEVER: Timestamp = Timestamp::UNKNOWN;
-        static EMPTY: History =
-            History { written_at: NEVER, visit_due: NEVER, closed: Vec::new(), open: None };
+        static EMPTY: History = History {
+            written_at: NEVER,
+            visit_due: NEVER,
+            closed: Vec::new(),
+            open: None,
+            unchanged: None,
+        };
         self.life.as_ref().map_or(&EMPTY, |life| &life.history)
     }
 

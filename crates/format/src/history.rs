@@ -33,12 +33,17 @@ pub struct History {
     /// Oldest first.
     pub closed: Vec<Closed>,
     pub open: Option<Span>,
+    /// The transactions after this moment and up to that one changed no page. Whoever made a state hears of
+    /// no such transaction, so it must not count as that state's end.
+    pub unchanged: Option<(Moment, TxId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     /// Of its base.
     pub first: Moment,
+    /// Since when its base has been the database's state. See [`History::unchanged`].
+    pub same_since: Moment,
     pub last: TxId,
     #[serde(deserialize_with = "crate::page::page_count")]
     pub page_count: u32,
@@ -107,8 +112,10 @@ impl Run {
 impl Span {
     /// One with no commits, whose base is all that `record` holds, as written at this time.
     pub fn new(record: &DatabaseRecord, at: Timestamp) -> Self {
+        let first = Moment { txid: record.txid, at };
         Self {
-            first: Moment { txid: record.txid, at },
+            first,
+            same_since: first,
             last: record.txid,
             page_count: record.page_count,
             layers: record.layers.clone(),
@@ -172,8 +179,14 @@ impl History {
         self.closed.first().map(|it| it.first).or(self.open.as_ref().map(|span| span.first))
     }
 
+    /// The first moment that is known to have had the same state as the record's own, `newest`.
+    pub fn same_since(&self, newest: Moment) -> Moment {
+        self.unchanged.filter(|&(_, until)| until == newest.txid).map_or(newest, |(since, _)| since)
+    }
+
     /// Ends the open span, if there is one, and goes on with `next`.
-    pub fn begin(&mut self, next: Span) {
+    pub fn begin(&mut self, mut next: Span) {
+        next.same_since = self.same_since(next.first);
         let first_ended = next.first.at;
         let close = |span: Span| Closed {
             first: span.first,
@@ -185,13 +198,15 @@ impl History {
 
     /// The open span, which begins at `record` if there is none. `latest` stands in for the time of the
     /// record's transaction, if that is not known.
-    fn open_at(&mut self, record: &DatabaseRecord, latest: Timestamp) -> &mut Span {
+    pub fn open_at(&mut self, record: &DatabaseRecord, latest: Timestamp) -> &mut Span {
         // Only a record that was forged or mended by hand has such a gap.
         if self.open.as_ref().is_some_and(|open| open.last != record.txid) {
             self.clear();
         }
-        let at = self.written_at_or(latest);
-        self.open.get_or_insert_with(|| Span::new(record, at))
+        if self.open.is_none() {
+            self.begin(Span::new(record, self.written_at_or(latest)));
+        }
+        self.open.as_mut().expect("it has begun")
     }
 
     pub fn written_at_or(&self, stand_in: Timestamp) -> Timestamp {
@@ -204,8 +219,17 @@ impl History {
             return;
         };
         if commits.iter().all(|(stamp, _)| stamp.is_kept) {
+            let after = |count: usize| TxId(record.txid.0 + count as u64);
+            let base = Moment { txid: record.txid, at: self.written_at_or(first.before()) };
+            let changed = match commits.iter().rposition(|(_, commit)| !commit.changes_nothing()) {
+                Some(rank) => Moment { txid: after(rank + 1), at: commits[rank].0.at },
+                None => self.same_since(base),
+            };
+            let unchanged =
+                Some((changed, after(commits.len()))).filter(|(since, until)| since.txid < *until);
             let open = self.open_at(record, first.before());
             commits.into_iter().for_each(|(_, commit)| open.push(commit));
+            self.unchanged = unchanged;
         } else {
             self.clear();
         }

@@ -60,6 +60,17 @@ impl<'a> HistoryReader<'a> {
         Ok(None)
     }
 
+    /// The same, or else the oldest span, if its base has not changed since `point`.
+    async fn find(self, history: &History, point: Point) -> Result<Option<Span>, Damaged> {
+        match history.oldest().filter(|&oldest| !point.includes(oldest)) {
+            None => self.span_with(history, point).await,
+            Some(oldest) => {
+                let span = self.span_with(history, Point::TxId(oldest.txid)).await?;
+                Ok(span.filter(|span| point.includes(span.same_since)))
+            }
+        }
+    }
+
     /// Every span, in no order.
     pub fn spans(self, history: &History) -> impl Stream<Item = Result<Span, Damaged>> + use<'a> {
         let next = move |mut unread: Vec<Closed>| async move {
@@ -83,7 +94,7 @@ impl<'a> HistoryReader<'a> {
         self,
         tasks: &Tasks,
         (latest, history): (DatabaseRecord, &History),
-        point: Point,
+        mut point: Point,
         now: Timestamp,
         memory_for: impl FnOnce(usize) -> Result<M, Failure>,
     ) -> Result<DatabaseRecord, Failure> {
@@ -95,12 +106,17 @@ impl<'a> HistoryReader<'a> {
         if is_to_come {
             return Err(Failure::in_the_future(self.name, point, newest.txid, now));
         }
-        if point.includes(newest) {
+        if point.includes(newest)
+            || history.open.is_none() && point.includes(history.same_since(newest))
+        {
             return Ok(latest);
         }
-        let damaged = match self.span_with(history, point).await {
+        let damaged = match self.find(history, point).await {
             Ok(None) => return Err(Failure::history_expired(self.name, point, oldest)),
             Ok(Some(span)) => {
+                if !point.includes(span.first) {
+                    point = Point::TxId(span.first.txid);
+                }
                 // The runs, the pages that they change, and those packed again.
                 let _memory = memory_for((span.commit_bytes as usize).saturating_mul(2))?;
                 let DatabaseRecord { epoch, revision, .. } = latest;

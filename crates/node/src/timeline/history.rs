@@ -84,8 +84,9 @@ impl Unsaved {
         let mut history = History::default();
         if keeps_past && is_kept && !broken!(AReplacementDropsTheHistory) {
             (history, _) = self.added_to(backend, base);
-            let written_at = history.written_at_or(at - Timestamp::TICK);
-            history.open.get_or_insert_with(|| Span::new(base, written_at));
+            if history.open.is_none() {
+                history.open_at(base, at - Timestamp::TICK);
+            }
             history.begin(Span::new(new, at));
         }
         History { written_at: at, ..history }

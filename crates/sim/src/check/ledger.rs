@@ -13,6 +13,7 @@ use roost_layout::{self as layout, cell_of, records_in, term_of};
 
 /// One write or deletion that has taken effect.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "only one is held at a time")]
 pub enum Change<'a> {
     Database(DatabaseRecord),
     Birth(DatabaseName),

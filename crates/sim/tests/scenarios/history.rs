@@ -290,6 +290,25 @@ fn a_restore_does_not_bring_back_a_layer_that_was_dropped_meanwhile() {
     });
 }
 
+/// A refusal binds its key by a transaction of its own.
+#[test]
+fn a_refused_request_does_not_end_a_state() {
+    play(1, keeping(300), async |stage| {
+        let txids = stage.write_versions(2, 1000, 0).await;
+        let refused = async |it: Node| {
+            it.restore(&account(), Point::TxId(TxId(99)), Caller::ANY_WRITER, Some("k")).await
+        };
+        stage.call(stage.running()[0], refused).await.unwrap_err();
+        assert!(stage.sim.eventually(seconds(900), || stage.has_only_the_present()).await);
+        assert_eq!(stage.oldest_and_newest().await.0, txids[1].next());
+        for version in 2..4 {
+            assert_eq!(stage.version_at(txids[0]).await, Err(Failure::HISTORY_EXPIRED.into()));
+            assert_eq!(stage.version_at(txids[1]).await, Ok(1));
+            stage.write_version(version, 1000).await;
+        }
+    });
+}
+
 #[test]
 fn a_deletion_takes_the_history_out_of_the_bucket() {
     play(2, keeping(600), async |stage| {
