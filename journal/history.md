@@ -36,10 +36,14 @@ A reader now also refuses a span that ends before the transaction that it was as
 Seed 56 of format 4 later found a state that expired early. A refused restore binds its key by a transaction that changes nothing, and that had counted as the end of the state before it.
 So a client's last write could not be restored a moment after a bad `DELETE`. A span now says since when its base has been the state, and a point from then on is given that base. Expiry did not change.
 
+Of history's 15 deliberate breaks, eleven are caught within 61 seeds of format 4, and three more by seeds 163, 508 and 857. Over 850 seeds did not catch `a-deletion-leaves-the-history`,
+so only the scenario `a_deletion_takes_the_history_out_of_the_bucket` guards that step.
+
 ## Under faults on real nodes
 
 `tests/repro/restored_states.py` holds each restore, fork and export against what a client read in the transaction that made that state. In its first run of 70 s, with a retention of 25 s,
 three kills, three freezes and two drains, clients saw 2,851 states. 27 restores, 26 forks, 42 exports and 29 exports from the bucket alone were right, and none of the 7 refusals came early.
+With restores that share layers, 150 s and 16 faults gave 5,161 states, 228 right answers, and 34 refusals, none early.
 
 Trying it as a user found that an interactive transaction's own `txid` could not be had from either client, and that the manual's way to be rid of deleted rows, a fork, no longer works now that forks share layers.
 
