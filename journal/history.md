@@ -33,11 +33,10 @@ The simulator's first 400 seeds found three mistakes, all in the replacement. A 
 dropped the history of a database that had commits since its checkpoint. And a replacement that gave a database its first life began a span that lacked those commits, so an older state was given for their `txid`s.
 A reader now also refuses a span that ends before the transaction that it was asked for.
 
-Seed 56 of format 4 later found a state that expired early. A refused restore binds its key by a transaction that changes nothing, and that had counted as the end of the state before it.
+Seeds 56 and 678 of format 4 later found a state that expired early. A refused restore binds its key by a transaction that changes nothing, and that had counted as the end of the state before it.
 So a client's last write could not be restored a moment after a bad `DELETE`. A span now says since when its base has been the state, and a point from then on is given that base. Expiry did not change.
 
-Of history's 15 deliberate breaks, eleven are caught within 61 seeds of format 4, and three more by seeds 163, 508 and 857. Over 850 seeds did not catch `a-deletion-leaves-the-history`,
-so only the scenario `a_deletion_takes_the_history_out_of_the_bucket` guards that step.
+Of history's 15 deliberate breaks, eleven are caught within 61 seeds of format 4, and the other four by seeds 163, 508, 857 and 970.
 
 ## Under faults on real nodes
 

@@ -31,6 +31,9 @@ On `cloud`, a commit of 1 MB and the scan, export and import of 50 MB were each 
 3. **A restore and a fork of an earlier state [share layers](history.md#a-restore-that-shares).**
 4. **The spool moves a quarter of its blocks at a time.** It had waited for the disk once for each 64 KB, in each of three passes.
 
+Two fault scenarios then failed, and their fixes came after these times were taken. A route that had just narrowed still counted as wide, so an export now widens only after its own first read, which should cost it a round trip.
+And layers that were written together each had only the time of one, so they now have their sum, and a transfer goes back to one at a time once it has repeated a write.
+
 ## What is left
 
 - The cold scan had been mended by [loads](cold-pages.md). It is a wake's round trips and the slowest of its reads.

@@ -126,15 +126,19 @@ impl StoredPages {
         let stretch_bytes =
             (buffer_bytes / (STRETCHES_AT_ONCE + 1)).clamp(PAGE_BYTES, MAX_STRETCH_BYTES);
         let (mut numbers, mut reads) = (numbers.peekable(), FuturesOrdered::new());
+        // Until one of its own reads has ended, the route may have narrowed unnoticed.
+        let mut is_wide = false;
         stream::poll_fn(move |context| {
             while numbers.peek().is_some()
                 && (reads.len() < STRETCHES_AT_ONCE
-                    || (reads.len() + 2) * stretch_bytes <= buffer_bytes && self.store.is_wide())
+                    || (reads.len() + 2) * stretch_bytes <= buffer_bytes && is_wide)
             {
                 let stretch = numbers.by_ref().take(stretch_bytes / PAGE_BYTES).collect();
                 reads.push_back(self.clone().stretch(stretch, shared.clone()));
             }
-            reads.poll_next_unpin(context)
+            let next = std::task::ready!(reads.poll_next_unpin(context));
+            is_wide = self.store.is_wide();
+            next.into()
         })
     }
 

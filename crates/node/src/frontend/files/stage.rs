@@ -5,6 +5,8 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{Either, Shared, select};
@@ -144,6 +146,7 @@ struct Stage<'a> {
     /// Asks the owner when the first layer is ready. False if the epoch is over.
     is_announced: Shared<BoxFuture<'a, Result<bool, Failure>>>,
     writes: FuturesUnordered<BoxFuture<'a, Result<(LayerId, LayerWritten), Halt>>>,
+    most_at_once: Arc<AtomicUsize>,
     /// Layers that no record can ever name. They are deleted when this is dropped, since
     /// the owner's own search may have come and gone by then.
     unoffered: Vec<LayerRef>,
@@ -164,6 +167,7 @@ impl<'a> Stage<'a> {
             next,
             is_announced,
             writes,
+            most_at_once: Arc::default(),
             unoffered: Vec::new(),
         }
     }
@@ -233,6 +237,7 @@ impl<'a> Stage<'a> {
         while !self.writes.is_empty() {
             let more_bytes = ((2 + self.writes.len()) * slice_bytes).saturating_sub(memory.bytes());
             if self.writes.len() < LAYERS_AT_ONCE
+                && self.was_written_once
                 && self.frontend.store.is_wide()
                 && memory.holder().can_spare(more_bytes)
             {
@@ -266,13 +271,20 @@ impl<'a> Stage<'a> {
             NewLayer::new(self.next, secret, pages, Vec::new()).in_parts_of(config.part_bytes);
         let (reference, is_announced) = (layer.reference, self.is_announced.clone());
         self.unoffered.push(reference);
+        let most_at_once = self.most_at_once.clone();
+        most_at_once.fetch_max(self.writes.len() + 1, Relaxed);
         self.writes.push(Box::pin(async move {
             is_announced.await?.then_some(()).ok_or(Halt::EpochOver)?;
             let limit = config.patience + TIME_PER_MIB * (layer.bytes.len() >> 20) as u32;
             // Giving this write up is harmless, since nothing will name the layer then.
-            let write = store.write_layer(Purpose::Background(account), name, &layer);
-            let written = tasks.within(limit, write).await;
-            Ok((reference.id, written.ok_or_else(|| Failure::retry("The bucket is too slow"))?))
+            let mut write = pin!(store.write_layer(Purpose::Background(account), name, &layer));
+            // Layers that share the route have as long together as they would have one after another.
+            for _ in (0..).take_while(|&turn| turn < most_at_once.load(Relaxed)) {
+                if let Some(written) = tasks.within(limit, &mut write).await {
+                    return Ok((reference.id, written));
+                }
+            }
+            Err(Failure::retry("The bucket is too slow").into())
         }));
         reference
     }
