@@ -88,6 +88,15 @@ The pairs on three cores ran side by side, and changed places. Those on five ran
 So a busy node's request costs 0.90 of what it did, and 0.94 without huge pages, whose gathering still took 4% in so short a run.
 An earlier build was offered a rate that rose to 20,000 on five cores. It fell behind at 9,300, with its cores full and its databases still waking.
 
+Three fleets of the half `steady` also ran side by side on four cores, once, each from a file of its own. The goals were 0.6 of `d96828e8`'s CPU, and 0.45 with routed clients.
+Two nodes forward only half of their requests, so routing saves less here than in a real fleet.
+
+| | µs a request | commit p50; p99, ms | read p50; p99, ms |
+|---|---|---|---|
+| `d96828e8` | 702 | 144; 336 | 6.4; 259 |
+| `d5c6f027` | 688, or **0.98** | 140; 258 | 7.6; 34 |
+| the same, with routed clients | 642, or **0.91** | 139; 257 | 8.3; 35 |
+
 ## What stops it
 
 The goal was three times the commits on five cores, which needs about 125 µs a request. SQL and its reply alone take about 130 on this machine, of which 50 fetch pages, and no other part is over a tenth.
