@@ -47,10 +47,11 @@ The last layer went 131 s after the last of the 2,001 forks was deleted. In form
 
 A fork whose checkpoint must write a layer waits for a GC intent and that layer too, which is the chain's tail.
 The template's tail was a mistake: a fork that another's checkpoint had pinned still waited for the parent's lock, which newcomers kept taking.
+With that mended, the thousand had a p50 of 555 ms and a p99 of 838, in a debug build on a busy machine. There, 100 in a row had a p99 of 1,004.
 
 ## What review and tests found
 
-- **A refused fork kept its pin** for as long as its name was kept awake, since a pin goes only once the child's epoch has ended. `refused_import_stays.py` showed it. The child's owner now ends the epoch at a refusal, or when a reviewer asks.
+- **A refused fork kept its pin** for as long as its name was kept awake, since a pin goes only once the child's epoch has ended. `refused_import_stays.py` showed it. The child's owner now ends the epoch at a refusal, or when a reviewer asks. The layers then go in about 140 s, and the script allows 60.
 - **Notes were made one at a time, and a chain took a note for each link,** 15 to 45 s apart. One parent's notes now share a swap, and a review goes on up the chain.
 - **A fork of a backup's copy** would have read its layers under the original parent's name. A backup gives each fork its own copy of what it has on loan, so a thousand forks take a thousand times the room there.
 

@@ -421,7 +421,8 @@ The branch `default-4` has the change and the manual. It has never been compiled
 | `client_commands::a_listing_goes_through_many_pages_…` | It plants records with no padding |
 | `stored_data::a_layer_in_parts_outlives_two_owners_…` | It found no layer in the record, probably since the claim had borrowed |
 
-Of `tests/repro`, `late_layer` and `replies_escape_quota` failed, and have fixes that they have not been run on. `too_many_small` and two cases of `fault_workload` failed on an overloaded machine, and need a quiet one.
-The deliberate breaks `a-pin-goes-before-its-fork-is-decided` and `a-loan-ends-while-it-is-lent-on` were not caught in seven minutes of one starved thread, so `scripts/breaks` lists them as rare. The seven others of lives and forks were, by seed 46 at the latest.
+Of `tests/repro`, `refused_import_stays` [still fails](forks.md#what-review-and-tests-found), probably since earlier transfers keep the name awake past the first review. `late_layer` and `replies_escape_quota` failed, and have fixes that they have not been run on. `too_many_small` and two cases of `fault_workload` failed on an overloaded machine, and need a quiet one.
+The deliberate breaks `a-pin-goes-before-its-fork-is-decided` and `a-loan-ends-while-it-is-lent-on` **have never been caught,** in two short campaigns. `scripts/breaks --common` leaves them out, and the seeds need clients that reach them. The seven others of lives and forks were, by seed 46 at the latest.
+Seeds 0 to 299 passed in format 4.
 
 **Not run in format 4:** the audit, the check of the promises, and the clients' whole suites. `tests/stored` and `layouts.rs` have no specimen of it; `make.py` is ready to write one.
