@@ -319,6 +319,7 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [waiting_writers_called_slow](waiting_writers_called_slow.md) | false refusal (D12), brought by the fix of [slow_requests_livelock](slow_requests_livelock.md) | Small writes that had waited for their turn got 429 as slow requests |
 | [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
+| [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance beside a flood of creations kept another tenant's databases waiting for over 20 s |
 
 ## Checks that were too weak
 
@@ -338,7 +339,6 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [soak_marks_loose](soak_marks_loose.md) | weak test | `soak.toml` had looser marks than its goals |
 | [stall_excused_refusals](stall_excused_refusals.md) | weak test | The lab excused a quick refusal because the bucket was stalled |
 | [stores_beside_load](stores_beside_load.md) | weak test | The tests on other stores ran beside steps that load the machine |
-| [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance beside a flood of creations kept another tenant's databases waiting for over 20 s |
 | [taint_break_masked](taint_break_masked.md) | weak test | The simulator no longer noticed a tainted connection that was shared |
 | [tests_share_ports](tests_share_ports.md) | a test that fails now and then | Two tests of quarantine failed together, once |
 | [two_jobs_untested](two_jobs_untested.md) | weak test | Nothing tested that a database gets only one job of maintenance in a round |
