@@ -480,5 +480,7 @@ fn read_gap(watcher: &Watcher) -> Duration {
     let roster = &watcher.failover.cluster.roster;
     let unreachable = roster.view().ring.iter().filter(|peer| !peer.is_reachable()).count();
     let in_doubt = unreachable + roster.sealing_terms().len();
-    watcher.paced(READ_EVERY) * in_doubt.div_ceil(READS_PER_ROUND).max(1) as u32
+    // Each node of a large fleet looks into only a few of the suspects, and cannot tell how many there are.
+    let least = if watcher.is_in_a_large_fleet() { 2 } else { 1 };
+    watcher.paced(READ_EVERY) * in_doubt.div_ceil(READS_PER_ROUND).max(least) as u32
 }
