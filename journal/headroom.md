@@ -17,3 +17,12 @@ The model's constants (2 ms of CPU for a claim, 200 MB replayed in a second of C
 ## Beside runs
 
 In the simulator, with three nodes and 60 databases, a test holds both estimates to between 1 s under and 3 s over what then happens.
+
+On real nodes we asked a few seconds before each fault. The lab reports the longest wait of one request, and not when the last was over, so these bound the error only loosely.
+
+| | the estimate for the loss | the longest wait | the estimate for a restart |
+|---|---|---|---|
+| `many-nodes`, two runs | 5 s | 4.3 and 4.0 s | 5 s |
+| `zone` | 11 s | 2.5 s | 24 s, short of writes |
+
+For `zone` it errs on the safe side. It assumes a silent death where these were kills, and requests that are spread evenly where these are not.

@@ -40,9 +40,9 @@ The changes were measured together, and before the last few of [takeover-steps](
 **The cost.** A hundred nodes that join at once take 1.9 s where they took 0.7, on a simulated bucket with no limit: asking an informant is two more round trips, and a listing may wait 250 ms. One join is as quick as before.
 Among 300 nodes, one that is cut off from its peers alone is sealed about 4 s later, on paper.
 
-## Real nodes
+## Real nodes, after the first round
 
-**`many-nodes` still does not form,** on twelve cores. 294 of the 300 had joined within 8 s. From the third second on the test bucket stopped answering many nodes, its queue of connections overflowed, and after 25 s peers began to seal those that landed nothing.
+**`many-nodes` still did not form,** on twelve cores. 294 of the 300 had joined within 8 s. From the third second on the test bucket stopped answering many nodes, its queue of connections overflowed, and after 25 s peers began to seal those that landed nothing.
 The bucket had 20,000 descriptors, 66 for each node, and 90,000 TLS handshakes between nodes fell in the same seconds. We did not separate the two. A joiner could then have 64 reads in flight, which is why it now has sixteen; that was not run at 300.
 
 ## The second round
@@ -60,7 +60,36 @@ The bucket had 20,000 descriptors, 66 for each node, and 90,000 TLS handshakes b
 No living peer can tell a joiner who the dead were, so each read every record. A roster in one object was planned for that, and would have needed format 4.
 But a dead term matters only to its watchers, to the process at its address, and to those who claim its databases. So if over 96 terms are listed and none of 28 has a living holder, a joiner reads only those.
 
+## Three hundred nodes
+
+With all of the above, `many-nodes` formed on twelve cores in 25 s, and ran at 10 to 11 of them. **When a third were killed it collapsed:** no seal ended in the next two minutes, and the bucket left requests unanswered for 10 s.
+In a profile of the restart that followed, the logs' threads had 71% of the CPU and the bucket 2%. We had counted requests and messages, and never CPU.
+
+| it was | it is |
+|---|---|
+| Every node polled each seal five times a second, and walked the whole ring and the list of seals each time. That is the cube of the fleet. | One loop follows all seals, and a line is walked only as far as the turns that have come. |
+| Each seal could have 256 requests in flight, each on a new connection. A hundred could ask for more than the bucket's 20,000. | They share 5,000. A watcher's count tells it how many seals to expect before it has heard of any. |
+| A listing that took over 1 s made a sealer read up to 512 cells. | It first reads one, and waits twice as long as that took. |
+
+These three (`d5c6f027`) were measured only together and on 32 cores. That build was `b989d8c6` with them and with [the race](health-by-race.md), which is not merged. So we cannot say how much of the gain is theirs and how much the cores', and twelve cores were not tried again.
+Format 3, `--profile quick`, the data in memory, on a quiet AMD EPYC:
+
+| | `many-nodes`, seed 1 | seed 2 | mark | `zone` | mark |
+|---|---|---|---|---|---|
+| all ready after, s | 10.7 | 6.0 | | 3.3 | |
+| databases moved | 1,024 | 1,024 | 800 | 19,627 | |
+| their longest wait, s | 4.32 | 3.97 | 5 | 2.46 | 5 |
+| bystanders' commit p99, ms | 192 | 188 | 400 | 188 | |
+| violations; healthy takeovers | 0; 0 | 0; 0 | 0 | 0; 0 | 0 |
+| cores of the nodes; of the bucket | 6.8; 1.3 | 6.7; 1.3 | | 8.2; 0.8 | |
+| dollars an hour | 75.1 | 74.4 | | 22.6 | |
+
+Three quarters of the hundred seals began within a second of the first. In a sample of sixteen, each took 1.2 to 2.5 s, of which up to 1.7 were the wait for the read lease.
+The failover took the machine from 9 busy cores to about 16 for three seconds.
+
 ## What is left
 
+- By reading, a node that has missed the news of many deaths catches up only six terms at a time.
+- **A large fleet with a light load is dear.** Each of its commits has segments of its own, so `many-nodes` pays $14 for a million.
 - **A stall makes a node open more connections,** for copies and segments. Nothing bounds their sum, and on a store that is short of connections that feeds on itself.
 - Every successor reads the index of each pack of each dead node that it inherits from.
