@@ -41,10 +41,11 @@ A node that is refused every connection once took **22.0 s** while replies were 
 
 No healthy node was sealed in nineteen kinds of shared trouble, of five node-hours each: jitter, 30 to 90% of replies lost, stalls, throttling, and pauses of up to 1.4 s.
 With one node after another paused for 1.25 to 2.5 s there was **1 seal in about 930 pauses**, and for 1.75 to 3.5 s there were 20 in about 780.
-The first had been 131. We put that gain down to the watcher's memory of pauses (`LongestPause`), which is merged.
+[With trials](progress-clock.md#with-a-memory-of-pauses) those are 2 and 10.
 
 On real nodes, one run each had no violation and no healthy takeover: `grey` on four cores (longest wait 8.5 s), `partitions` on eight (12.4 s),
 and 44 nodes, half of them of `d96828e8`, through drains, kills, power cuts, slow routes and cuts (9.0 s).
+Nor had `soak --scale 0.1`, on cores that were several times oversubscribed. It missed two marks: commit p99 207 ms (200), and the longest moved wait 4.0 s (3).
 
 ## Why it waits
 

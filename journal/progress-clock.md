@@ -55,3 +55,15 @@ In the simulator, five nodes on a bucket of 150 ms, give or take a factor of thr
 
 Pauses of 1.25 to 2.5 s had **131 seals in about 900 pauses.** By the constants, a node that stops for a little over 2 s is sealed. That run had none while an idle watcher's clock moved in steps of 0.8 s,
 so this is the price of [the quicker takeover](takeover-steps.md#what-was-taken-out) in an idle fleet.
+
+### With a memory of pauses
+
+A watcher that has seen a peer come back from a pause now allows up to twice the silence, for ten minutes. A node that really dies meanwhile is sealed up to 1.4 s later. The same measurement, just after `d5c6f027`:
+
+| trouble | seals in five node-hours |
+|---|---|
+| each of the nineteen kinds: jitter, losses, stalls, throttling, pauses of up to 1.4 s | 0 |
+| about 930 pauses of 1.25 to 2.5 s | 2, where it was 131 |
+| about 780 pauses of 1.75 to 3.5 s | 10 |
+
+On real nodes of `d5c6f027`, one run each had no violation and no healthy takeover: `grey` on four cores (longest wait 7.7 s), and `partitions` on eight (12.8 s).
