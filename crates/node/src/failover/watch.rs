@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join4, select};
+use futures::channel::oneshot;
+use futures::future::{join, join_all, join4, maybe_done, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -213,7 +214,9 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         Probe::Unreachable | Probe::Refused | Probe::Gone | Probe::GivenUp => false,
     };
     let first_asked = watcher.tasks.now();
-    let (first, glimpse) = probe_and_glimpse(watcher, peer).await;
+    let mut glimpse = Box::pin(maybe_done(glimpse_if_late(watcher, peer)));
+    let meanwhile = glimpse.as_mut().then(|()| std::future::pending::<()>());
+    let first = unless(meanwhile, probe(&failover.cluster, peer)).await?;
     if is_cleared(first) {
         return None;
     }
@@ -226,16 +229,12 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let tiebreak = Tiebreak::new(watcher.id, subject, began);
     let is_padded = padding_for(&failover.cluster, peer) > 0;
     let tiebreak = Mutex::new(if is_padded { tiebreak.found_late() } else { tiebreak });
-    let glimpsed = glimpse.as_ref().and_then(|(found, _)| found.sighting.newest);
-    let segments = EarlyReads::default();
+    let (segments, (tell_newest, newest)) = (EarlyReads::default(), oneshot::channel());
     let rehearsal = async {
-        if let (Probe::Unreachable, Some(newest)) = (first, glimpsed) {
+        if let (Probe::Unreachable, Ok(Some(newest))) = (first, newest.await) {
             Box::pin(rehearse(failover, subject, newest, &segments)).await;
         }
     };
-    if let Some((found, [asked, answered])) = glimpse {
-        suspicion.lock().handle_look(found.sighting, asked, answered);
-    }
     // Whoever answers at its address now, or was asked to take over, is the first in line.
     if first == Probe::Gone && peer.member.address == failover.config.address {
         return Some((Reason::Gone, Leads::default()));
@@ -283,6 +282,15 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         }
     };
     let judge = async {
+        // On a slow bucket the look outlasts the probe, and is worth finishing.
+        if first == Probe::Unreachable {
+            glimpse.as_mut().await;
+        }
+        if let Some((found, [asked, answered])) = glimpse.as_mut().take_output().flatten() {
+            let sighting = suspicion.lock().handle_look(found.sighting, asked, answered);
+            let _ = tell_newest.send(sighting.newest);
+        }
+        drop(glimpse);
         let mut leads = Leads::default();
         loop {
             if is_our_turn(watcher, peer, line_opens) {
@@ -399,31 +407,17 @@ async fn tell_watchers(watcher: &Watcher, subject: &Peer) {
 
 /// Silence is counted from the first sight of a log's newest segment. So the first in line looks as
 /// soon as an answer is late, and does not wait for the probe to give up. Also returns when the look began and ended.
-async fn probe_and_glimpse(
-    watcher: &Watcher,
-    peer: &Peer,
-) -> (Probe, Option<(Look, [Reading; 2])>) {
-    let (failover, subject) = (&watcher.failover, peer.member.term);
-    let mut glimpse = None;
-    let look_if_late = async {
-        watcher.tasks.sleep(HEAD_START).await;
-        // When the trouble may be everyone's, everyone would look.
-        let is_calm =
-            failover.service.scheduler.load() < CpuLoad::Lagging && !failover.store.is_throttled();
-        if is_calm
-            && !watcher.holds_back()
-            && peer.route().relay.is_none()
-            && is_among_first(watcher, 1, peer)
-            && let Some(record) = failover.cluster.roster.record(subject)
-        {
-            let asked = watcher.wal.log.progress();
-            let found = look(&failover.cluster, &record, None).await;
-            glimpse = Some((found, [asked, watcher.wal.log.progress()]));
-        }
-        std::future::pending::<()>().await;
-    };
-    let found = unless(look_if_late, probe(&failover.cluster, peer)).await;
-    (found.expect("looking never ends"), glimpse)
+async fn glimpse_if_late(watcher: &Watcher, peer: &Peer) -> Option<(Look, [Reading; 2])> {
+    let Failover { cluster, service, store, .. } = &*watcher.failover;
+    watcher.tasks.sleep(HEAD_START).await;
+    // When the trouble may be everyone's, everyone would look.
+    let is_calm = service.scheduler.load() < CpuLoad::Lagging
+        && !store.is_throttled()
+        && !watcher.holds_back();
+    (is_calm && peer.route().relay.is_none() && is_among_first(watcher, 1, peer)).then_some(())?;
+    let (record, asked) = (cluster.roster.record(peer.member.term)?, watcher.wal.log.progress());
+    let found = look(cluster, &record, None).await;
+    Some((found, [asked, watcher.wal.log.progress()]))
 }
 
 /// Returns what would let a seal begin at once, should the log have stayed silent.
