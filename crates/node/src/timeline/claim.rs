@@ -4,7 +4,8 @@
 //! places for them. Usually they go into the record that it writes. If they are too large for that,
 //! they are [spilled](super::spill) into a layer beneath it.
 //!
-//! On a narrow link either would take as long again as reading them did. The claim then *borrows* them: it
+//! On a narrow link either would take as long again as reading them did, and a busy database cannot wait for a spill.
+//! The claim then *borrows* them: it
 //! writes the record as it found it, with a note of where they are, and serves from what it has replayed.
 //! Its first checkpoint, which is due at once, writes them. Only two could delete them meanwhile. The
 //! sweep waits while a record has such a note, and their sealed owner learns of it from the swap that it loses.
@@ -137,7 +138,8 @@ impl<'a> Claim<'a> {
         }
         let Backend { config, cluster, .. } = &*self.writer.backend;
         self.writer.backend.give_life(&mut self.record);
-        let borrow = |found| borrow(config, found, &self.record, self.replayed.reading);
+        let is_busy = self.is_busy();
+        let borrow = |found| borrow(config, found, &self.record, self.replayed.reading, is_busy);
         let borrower = self.abandoned.take().and_then(borrow);
         if borrower.is_some() && Box::pin(is_upgraded(cluster, self.why)).await {
             self.borrower = borrower;
@@ -217,6 +219,7 @@ fn borrow(
     mut found: DatabaseRecord,
     replayed: &DatabaseRecord,
     reading: Duration,
+    is_busy: bool,
 ) -> Option<DatabaseRecord> {
     if replayed.txid > found.last_txid() {
         let (term, epoch) = (found.owner?, found.epoch);
@@ -232,6 +235,8 @@ fn borrow(
     let is_slow = is_slow
         || replayed.history().inline_bytes()
             > found.history().inline_bytes() + MAX_INLINE_HISTORY_BYTES;
+    // A spill waits for a renewal of the lease and then for a layer, while a backlog grows.
+    let is_slow = is_slow || is_busy && Spill::is_needed(replayed, config);
     (is_slow && (1..=MOST_LENDERS).contains(&found.borrowed.len())).then_some(found)
 }
 

@@ -54,6 +54,21 @@ fn a_log_is_swept_only_once_its_borrower_has_made_a_checkpoint_which_is_due_at_o
 }
 
 #[test]
+fn a_busy_database_borrows_what_it_would_have_to_spill() {
+    play(2, Config { part_bytes: 256 << 10, ..config() }, async |stage| {
+        let hang = BucketFault::Hang(Requests::Under(layout::LAYERS));
+        let no_layers = stage.bucket.inject(None, hang);
+        stage.write(0, LARGE).await;
+        join_all((0..40).map(|_| stage.write(0, ROW))).await;
+        stage.crash(stage.owner(0));
+        stage.write(0, ROW).await;
+        assert_eq!(lenders(&stage), 1);
+        drop(no_layers);
+        until_swept(&stage).await;
+    });
+}
+
+#[test]
 fn no_record_is_of_a_later_version_than_its_fleet() {
     play(2, borrowing(), async |stage| {
         let _no_layers = borrow(&stage).await;
