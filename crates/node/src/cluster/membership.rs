@@ -283,9 +283,17 @@ pub(crate) async fn fleet_record(
 
 /// That a term is open, or is being sealed, only steers requests, so a peer's word will do. Claims
 /// rest on what comes after, so that is read from the bucket, by the nodes that need it.
-pub(crate) async fn handle_news(cluster: &Cluster, news: TermRecord) {
+pub(crate) async fn handle_news(cluster: &Arc<Cluster>, news: TermRecord) {
     let term = news.member.term;
     if cluster.roster.hear(news) && cluster.roster.is_pressing(term) {
-        cluster.read_term(term).await;
+        let read = || {
+            let cluster = cluster.clone();
+            async move { drop(cluster.read_term(term).await) }
+        };
+        if cluster.roster.is_one_of_few_awaited(term) {
+            cluster.store.race_for_a_failover(read).await;
+        } else {
+            read().await;
+        }
     }
 }

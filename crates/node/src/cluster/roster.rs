@@ -299,6 +299,12 @@ impl Roster {
         known.awaited.contains(&term) || known.unsealed().nth(FOLLOWED).is_none()
     }
 
+    /// Whether a claim waits for its seal, while few others are under way.
+    pub fn is_one_of_few_awaited(&self, term: TermId) -> bool {
+        let known = self.known.lock();
+        known.awaited.contains(&term) && known.unsealed().nth(FOLLOWED).is_none()
+    }
+
     pub fn note_sealer(&self, term: TermId, now: Instant) {
         let known = &mut *self.known.lock();
         if known.records.get(&term).is_some_and(|record| record.state.is_being_sealed()) {

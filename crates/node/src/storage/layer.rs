@@ -17,6 +17,7 @@ use roost_protocol::scheduler::Account;
 use super::Storage;
 use super::cache::{BlockKey, DiskCopy, Room, SourceId};
 use super::load::Loads;
+use super::store::Store;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::world::Runtime;
@@ -267,10 +268,15 @@ impl Layer {
     ) -> Result<(PackedPage, Option<Span>), Damaged> {
         let end = (position + NEIGHBOURS + 1).min(self.index.page_count());
         let place = self.index.place(position.saturating_sub(NEIGHBOURS)..end);
-        let (why, name) = (self.storage.wait_to_read(&self.account).await, &self.account.database);
-        let start = place.start;
-        let bytes = self.storage.store.layer_range(why, name, &self.reference, place).await?;
-        let span = Span { start, bytes };
+        let read = |store: Arc<Store>, account| {
+            let (storage, layer, place) = (self.storage.clone(), self.reference, place.clone());
+            async move {
+                let why = storage.for_client(&account);
+                store.layer_range(why, &account.database, &layer, place).await
+            }
+        };
+        let bytes = self.storage.store.race(&self.account, place.end - place.start, read).await?;
+        let span = Span { start: place.start, bytes };
         match self.page_in(&span, position) {
             Ok(page) => Ok((page, Some(span))),
             Err(_) => Ok((self.fetch_alone(position).await?, None)),

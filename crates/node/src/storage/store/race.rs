@@ -85,6 +85,18 @@ impl Store {
         copies.running.next().await.expect("there is a first copy")
     }
 
+    /// The first answer to a small `read` for which all the databases of a failover are waiting.
+    pub async fn race_for_a_failover<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> T {
+        let has_tokens = self.reads.rate.lock().has_tokens_to_spare(self.tasks.now());
+        let count = if has_tokens { MOST_COPIES } else { 1 };
+        let running = (0..count).map(|_| read().boxed()).collect();
+        let mut copies = Copies { store: self, account: &self.own_account, running };
+        copies.running.next().await.expect("there is a first copy")
+    }
+
     /// Whether a small read beside a large one would save time, and hold up no other.
     pub fn is_racing(&self) -> bool {
         let gains = |races: &Races| races.extra_copies > 0 || races.is_quick;
