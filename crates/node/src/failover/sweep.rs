@@ -180,7 +180,10 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
             Err(damaged) => unread = Err(damaged),
         }
     }
-    let settle = |(name, logged)| database::settle(service, name, dead, logged);
+    let settle = |(name, logged)| async move {
+        service.storage.after_failovers().await;
+        database::settle(service, name, dead, logged).await
+    };
     let settlements: Vec<_> = newest.iter().filter(|_| unread.is_ok()).map(settle).collect();
     let settled: Vec<_> =
         stream::iter(settlements).buffer_unordered(DATABASES_AT_ONCE).collect().await;

@@ -13,6 +13,7 @@ use roost_protocol::scheduler::tuning::bucket::BACKLOG_TIME;
 use rustc_hash::FxHashSet;
 
 use super::Storage;
+use super::store::Store;
 use crate::runtime::purpose::Purpose;
 use crate::world::Runtime;
 
@@ -39,6 +40,16 @@ impl Storage {
     pub fn give_precedence(self: &Arc<Self>, name: &DatabaseName) -> Precedence {
         self.inherited.lock().insert(name.clone());
         Precedence { storage: self.clone(), name: name.clone() }
+    }
+
+    /// Returns once no failover has clients waiting here for the bucket. Work that can wait would
+    /// otherwise take a fifth of their turns.
+    pub async fn after_failovers(&self) {
+        let Store { reads, writes, .. } = &*self.store;
+        let is_inheriting = || !self.inherited.lock().is_empty();
+        while is_inheriting() && reads.clients_waiting() + writes.clients_waiting() > 0 {
+            self.tasks.sleep_about(BACKLOG_TIME).await;
+        }
     }
 
     /// The purpose of a read that a client of `account` is waiting for.

@@ -160,6 +160,9 @@ impl Queue {
         };
         loop {
             until(&self.added, || self.spans.lock().front().map(|_| ())).await;
+            if urgency == Urgency::Later {
+                storage.after_failovers().await;
+            }
             while urgency == Urgency::Later && prefetcher.is_making_way(tasks.now()) {
                 // Unevenly, so that the successors do not all begin together.
                 tasks.sleep_about(BACKLOG_TIME * 2).await;

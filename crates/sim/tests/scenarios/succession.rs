@@ -94,6 +94,40 @@ fn the_successors_of_a_silent_node_have_only_its_last_pack_left_to_read() {
 }
 
 #[test]
+fn successors_read_ahead_although_a_look_takes_longer_than_a_probe() {
+    play(4, drowsy(), async |stage| {
+        let slow = BucketFault::SlowRoute { by: ROUND_TRIP * 5, over: seconds(1) };
+        let _slow = stage.bucket.inject(None, slow);
+        let (victim, _) = in_use(&stage).await;
+        let _silence = stage.host(victim).unwrap().freeze(None);
+        let early = stage.bucket.requests_during(stage.audit.next(Moment::SealBegun)).await;
+        assert!(!reads_of(layout::PACKS, &early).is_empty());
+        stage.read_back(DATABASES).await;
+    });
+}
+
+#[test]
+fn a_sweep_takes_no_reads_from_the_clients_of_its_failover() {
+    const WANTED: usize = 110;
+    const ALL: usize = 120;
+    let config = Config { bucket_reads_per_s: 2.5, sleep_after: seconds(9000), ..config() };
+    play_seeds(1, 1, config, async |stage| {
+        for database in 0..ALL {
+            stage.write(database, ROW).await;
+        }
+        stage.crash(Machine(0));
+        stage.start(Machine(0));
+        let failover = stage.bucket.requests_during(stage.write_all(WANTED, Manner::DOGGED));
+        let (requests, took) = stage.timed(failover).await;
+        assert!(took > seconds(45), "the sweep was not due after {took:?}");
+        let is_unwanted =
+            |key: &&String| (WANTED..ALL).any(|it| key.ends_with(&format!("/{}", name(it))));
+        assert_eq!(reads_of(layout::RECORDS, &requests)[..WANTED].iter().find(is_unwanted), None);
+        stage.until(|| stage.times(Moment::Swept) == 1).await;
+    });
+}
+
+#[test]
 fn what_was_read_for_a_false_alarm_does_not_hide_later_commits() {
     play(4, Config { cache_bytes: 16 << 20, ..drowsy() }, async |stage| {
         let (suspect, manner) = in_use(&stage).await;
