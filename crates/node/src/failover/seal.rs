@@ -77,7 +77,14 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
     if !is_fenced {
         let fenced = unless(
             report_progress(failover, term),
-            fence(failover, record, look, leads.remembered, leads.segments),
+            fence(
+                failover,
+                record,
+                look,
+                leads.remembered,
+                leads.segments,
+                reason == Reason::Refusing,
+            ),
         );
         (record, lease_over_at) = match fenced.await.expect("reporting never ends") {
             Ok(fenced) => fenced,

@@ -14,20 +14,24 @@ use super::Failover;
 use crate::cluster::messages::Message;
 use crate::cluster::news::tell_all;
 use crate::request::Damaged;
+use crate::runtime::tasks::unless;
 use crate::wal::taker::{EarlyReads, Found, Taker, too_new};
-use crate::wal::{Look, Remembered, pack_for_another};
+use crate::wal::{self, Look, Remembered, pack_for_another};
 use crate::world::Instant;
 
 /// To all peers together. More would hold up the news of the seal itself.
 const MOST_FORETOLD_BYTES: usize = 4 << 20;
 
 /// Returns the record that names all of the log, and when the holder's last read lease will have run out.
+///
+/// If the holder `has_just_died`, its last segments may have landed since the `look`.
 pub(super) async fn fence(
     failover: &Arc<Failover>,
     sealing: TermRecord,
     look: Look,
     remembered: Remembered,
     early: EarlyReads,
+    has_just_died: bool,
 ) -> Result<(TermRecord, Instant), Damaged> {
     let Look { sighting, free } = look;
     // A holder expects its segments in flight to land, and so need not wait for them to know where to seal.
@@ -48,11 +52,22 @@ pub(super) async fn fence(
         let records = if let Some(all) = known { all } else { to_pack.await.unwrap_or_default() };
         (pack_for_successors(failover, term, &records).await, records.len())
     };
+    // A seal that loses to such a segment sees it only once all of it has been read back. Its label comes sooner.
+    let mut second_sight = None;
+    let look_again = async {
+        if has_just_died {
+            second_sight = Some(wal::look(&failover.cluster, &sealing, sighted).await.sighting);
+        }
+        std::future::pending::<()>().await;
+    };
+    let take = join3(pack_early, taker.take_all(&mut found, read), taker.survey());
     let ((mut last_pack, packed), (), full) =
-        join3(pack_early, taker.take_all(&mut found, read), taker.survey()).await;
+        unless(look_again, take).await.expect("looking never ends");
     taker.take_beyond_a_hole(&mut found, full).await;
 
     let Found { tail, newest_seen, versions } = found;
+    let of_newest = second_sight.filter(|it| it.newest.map(Slot::next) == Some(tail.used_to()));
+    let newest_seen = of_newest.map_or(newest_seen, |sighting| sighting.at.min(newest_seen));
     if let Some((slot, damage)) = too_new(&tail) {
         return Err(Damaged::at(&sealing.key_of(slot))(damage));
     }
