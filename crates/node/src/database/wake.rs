@@ -150,10 +150,10 @@ impl<'a> Wake<'a> {
         let unread = unread.map(|layer| layer.id).collect();
         let (previous, is_new) = (record.owner, when == Condition::Absent);
         let dead = ownership::predecessor(&record, self.term.id);
-        // On a full link, a failover goes on long after its seal.
         let is_failover = (dead.and_then(|owner| service.cluster.roster.record(owner)))
-            .is_some_and(|owner| owner.state.is_being_sealed() || service.store.is_congested());
+            .is_some_and(|owner| owner.state.is_being_sealed());
 
+        let _claiming = dead.map(|_| service.store.begin_claim_from_the_dead());
         let _precedence = dead.map(|_| service.storage.give_precedence(&record.name));
         if is_failover {
             service.storage.prefetcher.make_way(service.tasks.now());

@@ -98,10 +98,6 @@ impl Prefetcher {
         self.max_loading_bytes / 4
     }
 
-    fn is_making_way(&self, now: Instant) -> bool {
-        self.last_failover.lock().is_some_and(|last| now - last < BACKLOG_TIME)
-    }
-
     /// `fits` is told how many bytes are loading already.
     fn allow(&self, bytes: u64, fits: impl FnOnce(u64) -> bool) -> Option<Allowance> {
         let mut loading = self.loading_bytes.lock();
@@ -117,16 +113,19 @@ impl Storage {
     /// For a load that takes the place of a client's smaller read.
     pub(super) fn allow_beside_a_read(&self, bytes: u64) -> Option<Allowance> {
         // A failover's reads all come before any has shown how wide the route is.
-        let must_wait = self.prefetcher.is_making_way(self.tasks.now())
-            && self.store.wait_for_reads() < READS_ARE_SHORT;
+        let must_wait = self.is_making_way() && self.store.wait_for_reads() < READS_ARE_SHORT;
         (!must_wait && self.caches.disk.is_working()).then_some(())?;
         self.prefetcher.allow(bytes, |loading| self.route_carries(loading + bytes))
     }
 
     /// Whether the link is full, or a failover may be about to fill it, while requests are still to be had.
     pub(super) fn is_short_of_bytes(&self) -> bool {
-        self.store.wait_for_reads().is_zero()
-            && (self.store.is_congested() || self.prefetcher.is_making_way(self.tasks.now()))
+        self.store.wait_for_reads().is_zero() && (self.store.is_congested() || self.is_making_way())
+    }
+
+    fn is_making_way(&self) -> bool {
+        let last = *self.prefetcher.last_failover.lock();
+        last.is_some_and(|last| self.tasks.now() - last < BACKLOG_TIME) || self.store.is_rationed()
     }
 
     /// A load that is refused costs a request later, so bytes may take as long as a token does.
@@ -163,7 +162,7 @@ impl Queue {
             if urgency == Urgency::Later {
                 storage.after_failovers().await;
             }
-            while urgency == Urgency::Later && prefetcher.is_making_way(tasks.now()) {
+            while urgency == Urgency::Later && storage.is_making_way() {
                 // Unevenly, so that the successors do not all begin together.
                 tasks.sleep_about(BACKLOG_TIME * 2).await;
             }

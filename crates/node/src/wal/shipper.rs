@@ -285,7 +285,7 @@ pub(super) async fn ship(wal: Arc<Wal>) {
     let (shipper, tasks) = (&wal.log, &wal.tasks);
     loop {
         let (gap, now) = (wal.cluster.store.segment_gap(), tasks.now());
-        let link = wal.cluster.store.link();
+        let link = wal.cluster.store.link_for_the_log();
         let step = {
             let mut state = shipper.state.lock();
             state.intake.set_link(link);

@@ -7,6 +7,7 @@ mod layout;
 mod listing;
 mod queues;
 mod race;
+mod rationing;
 mod retry;
 mod scan;
 mod trial;
@@ -39,6 +40,7 @@ use self::layout::LaidOut;
 pub(crate) use self::listing::PAGE_KEYS;
 use self::queues::{LinkQueue, Permit, RateQueue, Turn};
 use self::race::Races;
+use self::rationing::Rationing;
 use self::retry::Cost;
 use self::trial::Overdue;
 pub(crate) use self::trial::{TimeLimit, Trial};
@@ -84,6 +86,7 @@ pub(crate) struct Store {
     carrier: OnceLock<Carrier>,
     detours: Detours,
     races: Mutex<Races>,
+    rationing: Mutex<Rationing>,
     damage_logged: Mutex<Option<Instant>>,
 }
 
@@ -115,6 +118,7 @@ impl Store {
             carrier: OnceLock::new(),
             detours: Detours::default(),
             races: Mutex::default(),
+            rationing: Mutex::default(),
             damage_logged: Mutex::default(),
         }
     }

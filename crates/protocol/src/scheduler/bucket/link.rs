@@ -202,6 +202,9 @@ impl<T> Link<T> {
                 let requests = (ALL_SEALS_IN_FLIGHT / self.seals as u64).max(LEAST_SEAL_IN_FLIGHT);
                 self.window_bytes.min((requests * LEAST_IN_FLIGHT) as f64)
             }
+            Priority::Failover => (self.window_bytes * FAILOVER_OF_CLOSED_WINDOW)
+                .min(USUAL_WINDOW_BYTES / 2.0)
+                .max(self.window_bytes),
             _ => self.window_bytes,
         }
     }

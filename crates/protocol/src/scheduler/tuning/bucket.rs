@@ -110,6 +110,9 @@ pub const WINDOW_CLOSES: f64 = 0.5;
 pub const MOST_LATENESS: f64 = 4.0;
 /// A log with more than this part of the window in flight is short of room for its copies.
 pub const LOG_OF_WINDOW: f64 = 0.5;
+/// A failover's first burst closes the window, to one large transfer in a round trip. Its claims get this many
+/// times as much, or the link would stand idle while they wait.
+pub const FAILOVER_OF_CLOSED_WINDOW: f64 = 3.0;
 /// When more than this is slow at once, the trouble is not one that more copies would get round.
 pub const HEDGES_OF_WINDOW: f64 = 0.25;
 
