@@ -89,6 +89,11 @@ struct Wake<'a> {
 
 impl<'a> Wake<'a> {
     async fn find_record(&self, looks_new: bool) -> Result<(DatabaseRecord, Condition), Absent> {
+        // Many clients begin with `CREATE TABLE IF NOT EXISTS`. In a failover that is short of reads, the
+        // guess would spend each database's turn on its marker, and its record might never get one.
+        let Service { storage, store, cluster, .. } = &*self.term.service;
+        let is_failover = || storage.is_inheriting() || !cluster.roster.sealing_terms().is_empty();
+        let looks_new = looks_new && (store.wait_for_reads().is_zero() || !is_failover());
         let read = marker::find_record(&self.term.writer, self.account, looks_new);
         let read = unless(self.until_home(Home::has_moved), read);
         let read = unless(self.until_over_its_share(), read).await;

@@ -42,12 +42,15 @@ impl Storage {
         Precedence { storage: self.clone(), name: name.clone() }
     }
 
+    pub fn is_inheriting(&self) -> bool {
+        !self.inherited.lock().is_empty()
+    }
+
     /// Returns once no failover has clients waiting here for the bucket. Work that can wait would
     /// otherwise take a fifth of their turns.
     pub async fn after_failovers(&self) {
         let Store { reads, writes, .. } = &*self.store;
-        let is_inheriting = || !self.inherited.lock().is_empty();
-        while is_inheriting() && reads.clients_waiting() + writes.clients_waiting() > 0 {
+        while self.is_inheriting() && reads.clients_waiting() + writes.clients_waiting() > 0 {
             self.tasks.sleep_about(BACKLOG_TIME).await;
         }
     }
