@@ -29,6 +29,8 @@ use crate::world::Instant;
 const URGENT_READS: usize = 8;
 /// Beyond this a span is not prefetched, and is fetched when it is missed.
 const MAX_QUEUED: usize = 100_000;
+/// If a miss takes this long, a failover has no time for several in a row. Loads then make way only on a full link.
+const SLOW_MISS: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub(crate) struct Prefetcher {
@@ -125,7 +127,8 @@ impl Storage {
 
     fn is_making_way(&self) -> bool {
         let last = *self.prefetcher.last_failover.lock();
-        last.is_some_and(|last| self.tasks.now() - last < BACKLOG_TIME) || self.store.is_rationed()
+        let is_recent = last.is_some_and(|last| self.tasks.now() - last < BACKLOG_TIME);
+        is_recent && self.store.link().round_trip < SLOW_MISS || self.store.is_rationed()
     }
 
     /// A load that is refused costs a request later, so bytes may take as long as a token does.
