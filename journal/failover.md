@@ -130,3 +130,24 @@ This is probably the "CPU spent on moving bytes" of the first section, and the c
 
 Two full runs without huge pages had longest waits of 4.2 and 4.4 s, and bystanders' p99 of 507 and 343 ms. In the first, the slow seconds were the 10th to the 17th after the kill,
 when successors fetch the rest of their databases and the test bucket took up to 6.7 cores. We have not timed what small pages cost in CPU.
+
+## Runs before successors read ahead
+
+On quiet machines of 32 cores, unless a row says otherwise. [takeover-steps.md](takeover-steps.md) has later ones.
+
+| workload | commit | runs | measured (mark) | |
+|---|---|---|---|---|
+| `peak-kill` | `120497b` | 1 | commit p50 144 ms, p99 351; bystanders' p99 **345** (280); read p50 8.8; wake p50 390, p99 868; 425 µs a request; $0.33 a million commits; longest wait **5.0 s** (3) | **missed** |
+| `peak-kill`, on the same machine | `b536d18`, `79fc3cf` | 1 each | both [collapsed](bugs/retry_collapse.md), with thousands of databases late for P5 | **failed** |
+| `peak-kill`, on another | `b536d18` | 1 | commit p50 141 ms, p99 278; wake p99 745; 378 µs a request; longest wait **4.2 s** (3) | **missed** |
+| `freeze`, on 8 cores of a busy machine | `6eb8f3a` | 1 | longest wait **4.6 s** (4) | **missed** |
+| `hot-kill`, likewise | `6eb8f3a` | 1 | longest wait **8.8 s** (7) | **missed** |
+| `zone` and `brownout`, on 8 cores, which are too few | `19f6f64` | 1 each | both [collapsed](fault-tests-after-the-fixes.md#at-19f6f64) before any fault | **failed** |
+| `storm`, on 8 cores | `120497b` | 1 | longest wait **10.1 s** (8) | **missed** |
+| `restart` | `74c3462` | 3 | 0, 0 and **3** of 60,000 databases late for P5; longest wait 9.6 to 10.5 s | **failed once** |
+
+**`restart`.** At `088e629`, in three runs on 32 cores, the longest waits were **9.8, 11.5 and 10.0 s**, and every database was back within P5's 20 s.
+In turns with those, `b536d18` had [42, 0 and 2 that were late](bugs/restart_claims_late.md), the first on a busy host. Three later runs of `74c3462` had 0, 0 and 3.
+Since `54a52c9a` the longest queues of claims get more of the bucket's writes, which gains about 0.3 s. In six runs with that (three of it, and three of `c121529a`) none was late, and the longest waits were **9.2 to 11.7 s**.
+In six without it, in turns with those, one had 23 that were late and one had 1, and the longest waits were 10.6 to 15.9 s. **There is still almost no margin.** Each database needs a claim, and those
+of the databases that are asked for meanwhile take the bucket's whole limit from the fourth second to the nineteenth.
