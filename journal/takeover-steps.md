@@ -114,6 +114,9 @@ The times are from the swap to *sealing*, or a drain's announcement, in seconds.
 **At Larkspire's limits** half of `cold-start` took 22.9 s with 962 violations of P5, and in format 4 21.6 s with 702. Two reads for each of 3,000 databases take 22 s at 275 a second, and the claims alone take 17 s at 175.
 Format 4 read 0.85 layers for each record while the queue lasted, since most of these databases miss a page at once. Its claims were twice as large, at about 200 KB, and its four cores were full.
 
+**`restart`** filled its 16 cores, claimed 3,070 databases a second, and broke P5 15,419 times. To see whether that was a regression, a quarter of it ran on 4 cores, once with each build:
+8.8 s, and 9.4 with `d96828e8`, neither with a violation. That does not clear what only 24 nodes would show.
+
 ### One write a second to a key
 
 `deploy` and `freeze` had no violation. A drain's one swap took 0.1 to 0.3 s. The last swap of `freeze`'s seal took 0.7 s, since it follows the first too soon.

@@ -339,6 +339,7 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [soak_marks_loose](soak_marks_loose.md) | weak test | `soak.toml` had looser marks than its goals |
 | [stall_excused_refusals](stall_excused_refusals.md) | weak test | The lab excused a quick refusal because the bucket was stalled |
 | [stores_beside_load](stores_beside_load.md) | weak test | The tests on other stores ran beside steps that load the machine |
+| [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that fails now and then | A deletion of a damaged database, during a failover, once ended with its outcome unknown |
 | [taint_break_masked](taint_break_masked.md) | weak test | The simulator no longer noticed a tainted connection that was shared |
 | [tests_share_ports](tests_share_ports.md) | a test that fails now and then | Two tests of quarantine failed together, once |
 | [two_jobs_untested](two_jobs_untested.md) | weak test | Nothing tested that a database gets only one job of maintenance in a round |
