@@ -5,6 +5,7 @@
 //! or three times over. So a database waits once, for its record, and what has been begun is finished first.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::DatabaseName;
@@ -13,11 +14,20 @@ use roost_protocol::scheduler::tuning::bucket::BACKLOG_TIME;
 use rustc_hash::FxHashSet;
 
 use super::Storage;
-use super::store::Store;
 use crate::runtime::purpose::Purpose;
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
-pub(super) type Inherited = Mutex<FxHashSet<DatabaseName>>;
+/// A failover's queue may empty for a moment while its clients pause between attempts.
+const CROWDED_FOR: Duration = Duration::from_secs(5);
+
+pub(super) type Inherited = Mutex<Arrivals>;
+
+#[derive(Default)]
+pub(super) struct Arrivals {
+    names: FxHashSet<DatabaseName>,
+    /// Until then, more of them are taken to be waiting for the bucket.
+    crowded_until: Instant,
+}
 
 /// A database's reads go ahead while this is kept, and then for as long as its backlog should take.
 pub(crate) struct Precedence {
@@ -30,7 +40,7 @@ impl Drop for Precedence {
         let (storage, name) = (self.storage.clone(), self.name.clone());
         self.storage.tasks.spawn(Runtime::Background, async move {
             storage.tasks.sleep(BACKLOG_TIME).await;
-            storage.inherited.lock().remove(&name);
+            storage.inherited.lock().names.remove(&name);
         });
     }
 }
@@ -38,26 +48,31 @@ impl Drop for Precedence {
 impl Storage {
     /// Only for a database whose owner has died, which no tenant can bring about.
     pub fn give_precedence(self: &Arc<Self>, name: &DatabaseName) -> Precedence {
-        self.inherited.lock().insert(name.clone());
+        let is_crowded =
+            self.store.reads.clients_waiting() + self.store.writes.clients_waiting() > 0;
+        let mut arrivals = self.inherited.lock();
+        arrivals.names.insert(name.clone());
+        if is_crowded {
+            arrivals.crowded_until = self.tasks.now() + CROWDED_FOR;
+        }
         Precedence { storage: self.clone(), name: name.clone() }
     }
 
     pub fn is_inheriting(&self) -> bool {
-        !self.inherited.lock().is_empty()
+        !self.inherited.lock().names.is_empty()
     }
 
     /// Returns once no failover has clients waiting here for the bucket. Work that can wait would
     /// otherwise take a fifth of their turns.
     pub async fn after_failovers(&self) {
-        let Store { reads, writes, .. } = &*self.store;
-        while self.is_inheriting() && reads.clients_waiting() + writes.clients_waiting() > 0 {
+        while self.tasks.now() < self.inherited.lock().crowded_until {
             self.tasks.sleep_about(BACKLOG_TIME).await;
         }
     }
 
     /// The purpose of a read that a client of `account` is waiting for.
     pub(super) fn for_client<'a>(&self, account: &'a Account) -> Purpose<'a> {
-        let is_inherited = self.inherited.lock().contains(&account.database);
+        let is_inherited = self.inherited.lock().names.contains(&account.database);
         if is_inherited { Purpose::Recovery(account) } else { Purpose::Client(account) }
     }
 
