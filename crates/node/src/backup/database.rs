@@ -10,7 +10,7 @@
 //! A fork gets its own copy of each layer that it has on loan, so no database here depends on another.
 
 use bytes::Bytes;
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use roost_format::{Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, keys};
 use roost_protocol::ownership;
 
@@ -40,6 +40,8 @@ pub(super) struct Outcome {
     /// The original's record was its whole state.
     pub is_asleep: bool,
     pub written_bytes: u64,
+    /// It is empty, and so in doubt until its record says that the marker is there.
+    pub rests_on_marker: bool,
 }
 
 /// What the target has of a database.
@@ -52,6 +54,8 @@ struct Held {
 /// What a database's tries have done so far.
 #[derive(Default)]
 struct Progress {
+    /// In the target. It is written after the record, which must not speak of it sooner.
+    has_marker: bool,
     sound: Vec<LayerRef>,
     outcome: Outcome,
 }
@@ -64,15 +68,19 @@ impl<'a> Copier<'a> {
     /// Even a database that cannot be read gets its marker, so that it never answers as an empty one.
     pub async fn copy(&self, name: &DatabaseName) -> Result<Outcome, Stopped> {
         let store = &self.backup.target.store;
-        let (has_marker, outcome) = join(is_marked(store, WHY, name), self.insist(name)).await;
+        let has_marker = is_marked(store, WHY, name).await;
+        let outcome = self.insist(name, has_marker).await;
         if !has_marker && matches!(outcome, Ok(_) | Err(Stopped::Unreadable(_))) {
             store.write(WHY, &keys::creation_marker(name), Bytes::new(), Condition::Absent).await;
+            if outcome.as_ref().is_ok_and(|it| it.rests_on_marker) {
+                self.insist(name, true).await?;
+            }
         }
         outcome
     }
 
-    async fn insist(&self, name: &DatabaseName) -> Result<Outcome, Stopped> {
-        let mut progress = Progress::default();
+    async fn insist(&self, name: &DatabaseName, has_marker: bool) -> Result<Outcome, Stopped> {
+        let mut progress = Progress { has_marker, ..Progress::default() };
         for _ in 0..TRIES {
             if self.attempt(name, &mut progress).await? {
                 return Ok(progress.outcome);
@@ -86,6 +94,8 @@ impl<'a> Copier<'a> {
         let (key, store) = (keys::database(name), &self.backup.target.store);
         let Held { mut objects, record: old, when } = self.held(name).await?;
         let (mut record, is_asleep) = self.released(name).await?;
+        record.has_marker = progress.has_marker;
+        progress.outcome.rests_on_marker = record.rests_on_marker();
         let exists = |it: &DatabaseRecord| it.exists_with(it.page_count);
         let (exists, existed) = (exists(&record), old.as_ref().is_some_and(exists));
         progress.outcome = Outcome { exists, existed, is_asleep, ..progress.outcome };
@@ -98,7 +108,8 @@ impl<'a> Copier<'a> {
             }
             let is_whole = self.survey(old, &objects, &mut progress.sound).await;
             let is_tidy = objects.iter().all(|key| old.names_key(key));
-            if is_whole && is_tidy && (old.txid, existed) == (record.txid, exists) {
+            let is_same = (old.txid, existed) == (record.txid, exists) && !old.rests_on_marker();
+            if is_whole && is_tidy && is_same {
                 return Ok(true);
             }
             record.revision = old.revision + 1;
@@ -147,8 +158,8 @@ impl<'a> Copier<'a> {
         }
         ownership::begin_epoch(&mut record);
         record.epoch = Epoch(record.epoch.0 + EPOCH_LEAD);
-        // The first two are held against terms' records, and the target has none.
-        (record.serial, record.wakes, record.has_marker) = (0, 0, true);
+        // These are held against terms' records, and the target has none.
+        (record.serial, record.wakes) = (0, 0);
         // Only the present is copied, and the target has no note that would bring a visitor.
         record
             .set_history(History { written_at: record.history().written_at, ..History::default() });

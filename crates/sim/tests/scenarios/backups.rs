@@ -169,6 +169,27 @@ fn no_node_starts_on_a_first_backup_that_was_interrupted() {
 }
 
 #[test]
+fn a_later_run_that_is_killed_between_a_record_and_its_marker_leaves_no_damage() {
+    play(1, sleepy(), async |stage| {
+        let backup = fill(&stage, 1).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        stage.write(1, ROW).await;
+        stage.run(2, &["SELECT 1"]).await;
+        let markers = roost_sim::world::Requests::WritesUnder(roost_format::keys::CREATION_MARKERS);
+        let stuck = backup.bucket.inject(None, BucketFault::Hang(markers));
+        assert!(stage.back_up(OPERATOR, &backup, false, seconds(10)).await.is_none());
+        for database in 0..3 {
+            sound_txid(&backup, database).await;
+        }
+        drop(stuck);
+        back_up(&stage, &backup, false).await.unwrap();
+        assert!(!backup.audit.record(&name(2)).unwrap().rests_on_marker());
+        serve(&stage, &backup).await;
+        assert_eq!(contents(&backup, 1).await, contents(&stage, 1).await);
+    });
+}
+
+#[test]
 fn a_backup_of_a_fleet_with_the_hash_first_is_resumed_kept_up_and_served_in_that_layout() {
     play(1, Config { format: Format::V4, ..sleepy() }, async |stage| {
         let backup = fill(&stage, 3).await;
