@@ -317,6 +317,7 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [waiting_repeats](waiting_repeats.md) | crash | 200 small repeats of one write took a node far past its memory |
 | [waiting_uploads](waiting_uploads.md) | crash | Imports that waited for a turn held their bodies uncharged |
 | [waiting_writers_called_slow](waiting_writers_called_slow.md) | false refusal (D12), brought by the fix of [slow_requests_livelock](slow_requests_livelock.md) | Small writes that had waited for their turn got 429 as slow requests |
+| [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
 | [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
 | [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance beside a flood of creations kept another tenant's databases waiting for over 20 s |
