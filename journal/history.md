@@ -38,6 +38,8 @@ So a client's last write could not be restored a moment after a bad `DELETE`. A 
 
 Of history's 15 deliberate breaks, eleven are caught within 61 seeds of format 4, and the other four by seeds 163, 508, 857 and 970.
 
+Of 720 seeds after that fix, one (438) expired a span with no GC intent published. By its trace, a fork's pin still kept the span's only layer, so nothing was garbage yet. Expiry now takes an intent then too.
+
 ## Under faults on real nodes
 
 `tests/repro/restored_states.py` holds each restore, fork and export against what a client read in the transaction that made that state. In its first run of 70 s, with a retention of 25 s,

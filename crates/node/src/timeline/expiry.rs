@@ -84,9 +84,10 @@ impl Expired {
         }
     }
 
-    /// Whether the swap to `record` needs a GC intent on its account.
+    /// Whether the swap to `record` needs a GC intent on its account. It does even if a fork's pin keeps the object.
     pub(super) fn leaves_garbage(&self, record: &DatabaseRecord) -> bool {
-        self.needs_search || self.garbage(record).next().is_some()
+        let is_its_own = |it: &ObjectRef| record.has_layer(it.id) || record.history().names(it.id);
+        self.needs_search || !self.objects.iter().all(is_its_own)
     }
 
     pub(super) fn garbage(&self, record: &DatabaseRecord) -> impl Iterator<Item = ObjectRef> {
