@@ -89,3 +89,6 @@ Our first test of this failed, by a wrong guess: a database that was filled with
 - Replies are still in layers, and in runs too, as parts of their commits. A large reply is therefore kept for the retention.
 - A record holds up to 256 KB of history, which a second wake within the retention reads and writes again. No workload has measured that.
 - The bytes of a history are not reported anywhere.
+
+A later seed found history that never expired. A node replaced a database, set the time of its visit, and died 30 ms later with the note still in memory.
+A sweep makes up for such notes from the dead log, but a replacement is in no log, and the next owner trusted the record. A replacement now writes its note before its swap.

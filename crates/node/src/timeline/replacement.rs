@@ -8,6 +8,7 @@ use roost_breaks::broken;
 use roost_engine::Cut;
 use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord};
 
+use super::deferred::defer_visits;
 use super::gc::GcIntent;
 use super::key_tables::{BLOCKS_PER_TURN, make_whole};
 use super::marker;
@@ -75,7 +76,8 @@ impl Timeline {
         let keeps_past = new.existed && !new.is_deletion && old.life.is_some();
         record.set_history(unsaved.replaced_by(&writer.backend, old, &record, keeps_past));
         if let Some(due) = writer.backend.plan_visit(&mut record) {
-            writer.gc.visit_at(&record.name, due);
+            // A replacement is in no log, so this term's sweep would not know that a note was owed.
+            defer_visits(&writer.backend, vec![record.name.clone()], due).await;
         }
         writer.backend.return_loans(&mut record).await;
         // A spill may flush the span that has just been closed, and so hide which layers that names.
