@@ -138,3 +138,4 @@ When you add a file, add its line here.
 - [testers](testers.md): What five testers of `c121529a` ran and found, and the leads that nobody has followed.
 - [bugs](bugs.md): The early bugs that tests found, and why earlier tests missed them.
 - [bugs/](bugs/README.md): One file for each bug since `b536d18`, mended or open, and [what the fixes cost together](cost-of-the-fixes.md).
+- [earlier-runs](earlier-runs.md): The workloads, 80 machines and the baseline, on builds before `d96828e8`.

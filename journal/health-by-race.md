@@ -1,6 +1,6 @@
 # One race in place of trials
 
-It is built (`e6739387`, on the branch `fleet-race`, with its manual), and **not merged**.
+It is built ([a patch](health-by-race.patch), also on the branch `fleet-race`, with its manual), and **not merged**.
 
 ## The problem
 

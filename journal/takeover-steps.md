@@ -131,3 +131,8 @@ Such a pause before a node with one thread may be enough for [a collapse](bugs/r
 - **A sealer reads every copy in the tail:** 82 MB for a pack of 14 in `hot-kill`.
 - **Step 3 is nearly half.** It was left at 1.4 s, so that a node may stop for 2 s without being sealed.
 - Claiming at *fenced* would hide step 10 in the wait for the read lease, but the record would have to pass that wait on to the next claimant, which needs a new format.
+
+## A tenth of `brownout`
+
+To see whether its 45.7 s came from the new budgets by range, three builds ran side by side at `--scale 0.1`, with a tenth of the bucket's limits, once each.
+The longest waits were 17.7 s for `d96828e8`, 18.2 for `c3d2a604` and 17.4 for `d5c6f027`. So the cause is in the full size, or in its having had only 16 cores.
