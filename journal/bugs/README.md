@@ -21,6 +21,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) |
 | [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) |
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) |
+| [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance beside a flood of creations kept another tenant's databases waiting for over 20 s |
 | [refused_segment_keeps_rows](refused_segment_keeps_rows.md) | deleted data that stays | Deleted rows stayed in a living node's log, after two refused heartbeats (fixed for short refusals; open for those of half a minute in each round, or that a burst of commits follows) |
 | [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s (made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin) |
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed for a backlog of up to about ten seconds of load, and open beyond that, and for clients that give an attempt about a second) |
@@ -321,7 +322,6 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
 | [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
-| [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance beside a flood of creations kept another tenant's databases waiting for over 20 s |
 
 ## Checks that were too weak
 

@@ -16,6 +16,7 @@ use super::handover::{QUIESCING, hand_over};
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::reclaim::reclaim;
 use super::{Term, foreign_keys};
+use crate::storage::store::Store;
 use crate::tenants::hoarding;
 use crate::timeline::Then;
 use crate::world::{Instant, Runtime};
@@ -159,11 +160,11 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
 /// own budget. In a large fleet that is less than one a round, so the fraction is drawn.
 fn moves_per_home(term: &Term, nodes: usize) -> usize {
     // A move would put a database that is being served into a line of claims, twice.
-    let store = &term.service.store;
-    if store.would_queue_a_claim() {
+    let Store { writes, reads, .. } = &*term.service.store;
+    if writes.is_throttled() || writes.clients_waiting() + reads.clients_waiting() > 0 {
         return 0;
     }
-    let by_all = store.writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
+    let by_all = writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
     let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
     (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize
 }

@@ -47,10 +47,6 @@ pub(super) async fn rebalance(term: Arc<Term>) {
             term.note_upheaval();
         }
         members = terms;
-        // A database's requests wait for its new home to read the record, even if the move itself is put off.
-        if service.store.would_queue_a_claim() {
-            term.note_upheaval();
-        }
 
         let (Some(outlook), reading) = (view.outlook(term.id), read(service)) else { continue };
         let is_due = balancer.lock().handle_reading(reading, outlook);

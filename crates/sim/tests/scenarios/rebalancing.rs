@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use futures::future::{Either, join_all, select};
 use roost_format::{PlacementRecord, Stored, keys};
-use roost_node::{Config, Request};
+use roost_node::Config;
 use roost_protocol::placement::Placement;
 use roost_sim::check::Moment;
-use roost_sim::world::{BucketFault, Cut, Machine};
+use roost_sim::world::{Cut, Machine};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
 
 const NODES: usize = 5;
 const FIRST: Machine = Machine(0);
@@ -92,29 +92,6 @@ fn nothing_moves_from_an_evenly_busy_fleet_nor_for_one_database_that_fills_a_nod
         stage.sim.sleep(seconds(5)).await;
         under_load(&stage, &hashed_to(FIRST, 1), 1.0, stage.sim.sleep(seconds(15))).await;
         assert_eq!(stage.times(Moment::Rebalanced), 0);
-    });
-}
-
-#[test]
-fn no_home_is_assigned_until_a_flood_of_creations_has_ceased_to_queue_for_the_bucket() {
-    play(NODES, Config { bucket_writes_per_s: 100.0, ..config() }, async |stage| {
-        let hot = hashed_to(FIRST, 3);
-        join_all(hot.iter().map(|&it| stage.write(it, ROW))).await;
-        let create = async |number: u32| {
-            stage.sim.sleep(seconds(1) * number / 60).await;
-            let body =
-                r#"{"requests":[{"type":"sequence","sql":"CREATE TABLE t (x)"},{"type":"close"}]}"#;
-            let request = pipeline(1000 + number as usize, body);
-            _ = stage.request(FIRST, Request { tenant: "flood".parse().unwrap(), ..request }).await;
-        };
-        let story = async {
-            let limited = stage.bucket.inject(None, BucketFault::Limited);
-            stage.sim.within(seconds(20), join_all((0..1200).map(&create))).await;
-            assert_eq!(stage.times(Moment::Rebalanced), 0);
-            drop(limited);
-            stage.until(|| stage.times(Moment::Rebalanced) > 0).await;
-        };
-        under_load(&stage, &hot, 0.4, story).await;
     });
 }
 

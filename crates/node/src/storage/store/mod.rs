@@ -167,11 +167,6 @@ impl Store {
         is_moving && (is_throttled || link.bytes_in_flight(Priority::Seal) >= enough)
     }
 
-    pub fn would_queue_a_claim(&self) -> bool {
-        self.writes.is_throttled()
-            || self.writes.clients_waiting() + self.reads.clients_waiting() > 0
-    }
-
     /// Whether a client's request of this account is queued for a token.
     pub fn is_holding_back(&self, account: &Account) -> bool {
         let is_waiting =
