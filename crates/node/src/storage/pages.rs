@@ -19,7 +19,8 @@ use super::store::Store;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 
-/// More are read at once only on a [wide](Store::is_wide) route.
+/// Reads keep their room on the link while nobody polls them. Many more would leave none for the
+/// write that their consumer is waiting for.
 const STRETCHES_AT_ONCE: usize = 4;
 const MAX_STRETCH_BYTES: usize = 2 << 20;
 /// Enough for about 100 MB/s, when the slowest read in a window takes 300 ms.
@@ -126,19 +127,12 @@ impl StoredPages {
         let stretch_bytes =
             (buffer_bytes / (STRETCHES_AT_ONCE + 1)).clamp(PAGE_BYTES, MAX_STRETCH_BYTES);
         let (mut numbers, mut reads) = (numbers.peekable(), FuturesOrdered::new());
-        // Until one of its own reads has ended, the route may have narrowed unnoticed.
-        let mut is_wide = false;
         stream::poll_fn(move |context| {
-            while numbers.peek().is_some()
-                && (reads.len() < STRETCHES_AT_ONCE
-                    || (reads.len() + 2) * stretch_bytes <= buffer_bytes && is_wide)
-            {
+            while numbers.peek().is_some() && reads.len() < STRETCHES_AT_ONCE {
                 let stretch = numbers.by_ref().take(stretch_bytes / PAGE_BYTES).collect();
                 reads.push_back(self.clone().stretch(stretch, shared.clone()));
             }
-            let next = std::task::ready!(reads.poll_next_unpin(context));
-            is_wide = self.store.is_wide();
-            next.into()
+            reads.poll_next_unpin(context)
         })
     }
 
