@@ -92,3 +92,8 @@ Our first test of this failed, by a wrong guess: a database that was filled with
 
 A later seed found history that never expired. A node replaced a database, set the time of its visit, and died 30 ms later with the note still in memory.
 A sweep makes up for such notes from the dead log, but a replacement is in no log, and the next owner trusted the record. A replacement now writes its note before its swap.
+
+## Wider reads hung a fork
+
+With more than four stretches read ahead, three of ten forks of 200 MB in format 3 got no answer in 40 s, on two cores. By reading, a fork does not poll its reads while it waits for a write, and those reads had all of the link's room.
+Reads are back at four, so the times of exports and forks that were measured with wider reads no longer hold. To widen them again, run each read as a task. `READ_AHEAD_BYTES` still charges for the wider window.
