@@ -103,4 +103,4 @@ The goal was three times the commits on five cores, which needs about 125 µs a 
 The ceiling is the cores and not a lock. On one database, the one thread spends 60% on SQL, 20% on compressing commits and their replies, and 10% on finding what changed.
 Compressing could move to other threads, if the log took a commit's bytes later than its place.
 
-Not run: twelve cores, and so whether the timers' and the term's own lists gain anything. Under a light load they do not.
+Twelve cores had [one rising load](main-job-measured.md#ceilings-on-the-same-machine). It does not show whether the timers' and the term's own lists gain anything. Under a light load they do not.

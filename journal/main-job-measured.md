@@ -149,6 +149,50 @@ In `large-nodes` the busiest databases were already going unanswered when the wa
 
 So it is not the size of the fleet. We had suspected the log's copies and the raced reads, but the profiles of the second pair show no one cause. Of 10% more samples, the kernel has 1.7, `node/runtime` 1.2, `alloc` 0.9, JSON 0.8 and the log's whole thread 0.6.
 
+### A second try
+
+On another machine of 32 cores, with 90 GB of its memory touched beforehand. Its CPUs waited for their host for at most 32 s in a run. One run each, with seed 81, and no violation.
+
+| | commits a second | commit p50; p99 | wake p50; p99 | µs a request | dollars for a million commits |
+|---|---|---|---|---|---|
+| `large-nodes`, whole, `bcd5cd8e` | 21,114 | 110.7; 179.0 | 316; 597 | 390 | **0.284** |
+| `peak`, whole, `bcd5cd8e` | **9,934,** and 4.4 million unanswered | | | | |
+| `peak`, 90 + 40 s, `d96828e8` | 40,364 | **174; 373** | 453; **820** | 482 | 0.318 |
+
+**`peak`'s collapse is a regression.** At 23,000 commits a second in the warm-up, the old nodes took 19.6 cores and the new 21.2. The old ones then just fitted, on 25.7. The new ones fell behind near 30,000 a second.
+
+`large-nodes` makes 1,103 writes a second, of which the logs have 245 and records 709. Claims and releases need 500, so about 200 are checkpoints, with 87 writes of layers beside them. Its 1,694 reads cost $0.032 of the $0.284.
+Either 145 fewer writes a second or fewer raced reads with them would meet the mark, and its p99 has 31 ms to give. That was not tried.
+
+### `steady`, shortened, on three builds
+
+Each had four cores of a machine whose others were busy, and the builds took turns, two runs at a time. So the CPU figures are not to be compared closely. `9353c57` had its own lab. Seeds 74, 75 and 76; a third run of `d06a1a0b` was stopped in its read-back for lack of time.
+
+| | `9353c57` | `d96828e8` | `d06a1a0b` |
+|---|---|---|---|
+| commit p50 | **140.7; 140.5** | **141.6; 142.3; 138.0** | 133.7; **135.3** |
+| commit p99 | **297; 300** | **295; 293; 290** | 242; 248 |
+| commit p99.9 | **524; 532** | **552; 535; 537** | 334; 362 |
+| read p99 | **223; 224** | **214; 211; 213** | 18; 26 |
+| wake p50 | **420; 422** | **418; 421; 415** | 350; 354 |
+| wake p99 | **771; 792** | **772; 778; 798** | 621; 643 |
+| create p50 | **409; 420** | **454; 442; 436** | 349; 359 |
+| dollars for a million commits | **0.357; 0.357** | **0.355; 0.356; 0.356** | 0.348; 0.348 |
+| CPU for a request, µs | 451; 441 | 612; 669; 513 | 589; 640 |
+
+Neither the whole of `steady` nor of `compact` has a result on `d06a1a0b`.
+
+### Ceilings on the same machine
+
+One run each, side by side on the machine of the second try. The new build is `bcd5cd8e`.
+
+| | `d96828e8` | new |
+|---|---|---|
+| one database, five cores | 4,000 a second at a p99 of 224 ms; 6,000 at 314 | 11,267 of 12,000, at 736 |
+| `real-sizes`, five cores | 6,000 at 267; 335 µs a request | overloaded: 11,140 of 14,000; 321 µs |
+| `real-sizes`, twelve cores, as the load rose | | 18,300 at 226; 25,000 at 256; beyond that it fell to about 21,000 |
+| `steady`, shortened, with routed clients and 12 cores | | p50 132, p99 245; 505 µs; every mark met |
+
 ## For comparison: `9353c57`, one run each
 
 The same 40,000 commits a second on 80 nodes and the `cloud` bucket, with databases of 1 to 50 MB:
