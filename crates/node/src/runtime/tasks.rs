@@ -73,6 +73,20 @@ impl Tasks {
         );
     }
 
+    /// Begins `work` at once, and goes on with it until the result is dropped. `None` if the group ends first.
+    pub fn start<W>(&self, runtime: Runtime, work: W) -> impl Future<Output = Option<W::Output>> + use<W>
+    where
+        W: Future<Output: Send> + Send + 'static,
+    {
+        let ((mut send, sent), work) = (futures::channel::oneshot::channel(), Box::pin(work));
+        self.spawn(runtime, async move {
+            if let Some(output) = unless(send.cancellation(), work).await {
+                let _ = send.send(output);
+            }
+        });
+        async { sent.await.ok() }
+    }
+
     pub fn end(&self) {
         self.end.announce();
     }

@@ -18,9 +18,9 @@ use rustc_hash::FxHashMap;
 use super::store::Store;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
+use crate::world::Runtime;
 
-/// Reads keep their room on the link while nobody polls them. Many more would leave none for the
-/// write that their consumer is waiting for.
+/// More are read at once only on a [wide](Store::is_wide) route.
 const STRETCHES_AT_ONCE: usize = 4;
 const MAX_STRETCH_BYTES: usize = 2 << 20;
 /// Enough for about 100 MB/s, when the slowest read in a window takes 300 ms.
@@ -127,12 +127,27 @@ impl StoredPages {
         let stretch_bytes =
             (buffer_bytes / (STRETCHES_AT_ONCE + 1)).clamp(PAGE_BYTES, MAX_STRETCH_BYTES);
         let (mut numbers, mut reads) = (numbers.peekable(), FuturesOrdered::new());
+        // Until one of its own reads has ended, the route may have narrowed unnoticed.
+        let mut is_wide = false;
         stream::poll_fn(move |context| {
-            while numbers.peek().is_some() && reads.len() < STRETCHES_AT_ONCE {
+            while numbers.peek().is_some()
+                && (reads.len() < STRETCHES_AT_ONCE
+                    || (reads.len() + 2) * stretch_bytes <= buffer_bytes && is_wide)
+            {
                 let stretch = numbers.by_ref().take(stretch_bytes / PAGE_BYTES).collect();
-                reads.push_back(self.clone().stretch(stretch, shared.clone()));
+                // A task of its own, or it would keep its room on the link while the reader waits for some.
+                let read = self.clone().stretch(stretch, shared.clone());
+                let read = self.store.tasks.start(Runtime::Background, read);
+                reads.push_back(async {
+                    match read.await {
+                        Some(stretch) => stretch,
+                        None => std::future::pending().await,
+                    }
+                });
             }
-            reads.poll_next_unpin(context)
+            let next = std::task::ready!(reads.poll_next_unpin(context));
+            is_wide = self.store.is_wide();
+            next.into()
         })
     }
 

@@ -17,7 +17,6 @@ mod stage;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
 use roost_engine::Caller;
 use roost_format::{DatabaseName, TxId};
 use roost_protocol::scheduler::Account;
@@ -198,11 +197,6 @@ async fn in_background<T: Send + 'static>(
     frontend: &Frontend,
     work: impl Future<Output = Result<T, Failure>> + Send + 'static,
 ) -> Result<T, Failure> {
-    let (mut send, sent) = oneshot::channel();
-    frontend.tasks.spawn(Runtime::Background, async move {
-        if let Some(output) = unless(send.cancellation(), Box::pin(work)).await {
-            let _ = send.send(output);
-        }
-    });
-    sent.await.unwrap_or_else(|_| Err(Failure::unknown("The node is stopping")))
+    let output = frontend.tasks.start(Runtime::Background, work).await;
+    output.unwrap_or_else(|| Err(Failure::unknown("The node is stopping")))
 }

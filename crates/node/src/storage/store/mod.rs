@@ -71,7 +71,7 @@ pub(crate) enum Written {
 /// Every operation is tried until it has an answer. A caller that cannot wait drops it.
 pub(crate) struct Store {
     bucket: LaidOut,
-    tasks: Tasks,
+    pub(super) tasks: Tasks,
     pub writes: Arc<RateQueue>,
     pub reads: Arc<RateQueue>,
     in_flight: Arc<LinkQueue>,
