@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{Format, parse, wrap, wrap_padded};
-use crate::summary::{MODULUS, Summary};
+use crate::summary::{Quiet, Summary};
 use crate::{
     Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, NewLayer, PART_BYTES,
     PackedPage, PageNo, Stored,
@@ -106,6 +106,7 @@ impl DatabaseRecord {
         const NEVER: Timestamp = Timestamp::UNKNOWN;
         static EMPTY: History = History {
             written_at: NEVER,
+            quiet_until: NEVER,
             visit_due: NEVER,
             closed: Vec::new(),
             open: None,
@@ -183,6 +184,7 @@ impl DatabaseRecord {
             is_void_if_empty,
             page_count,
             announces_deletion: self.life.as_ref().is_some_and(|life| life.announces_deletion),
+            quiet: self.history().quiet(),
         }
     }
 
@@ -249,11 +251,11 @@ impl Stored for DatabaseRecord {
         let Self { borrowed, life, owner, .. } = self;
         assert!(borrowed.is_empty() || owner.is_some(), "a release holds all of its commits");
         match life {
-            // The announcement comes first too, to be in the record's head.
+            // The announcement and the quiet come first, to be in the record's head.
             Some(life) => {
-                let remainder = Summary::remainder(self.head().summary());
-                let padding = |length| (remainder.wrapping_sub(length as u64) % MODULUS) as usize;
-                let body = &(life.announces_deletion, self, borrowed, life);
+                let head = self.head();
+                let padding = |length| Summary::padding(head.summary(), length);
+                let body = &((head.announces_deletion, head.quiet), self, borrowed, life);
                 wrap_padded(Self::KIND, Format::V4 as u8, body, padding)
             }
             None if borrowed.is_empty() => wrap(Self::KIND, Format::V2 as u8, self),
@@ -265,9 +267,13 @@ impl Stored for DatabaseRecord {
         let record = match Format::of(Self::KIND, bytes)? {
             (Format::V2, body) => parse(body),
             (Format::V3, body) => parse(body).map(|(rest, borrowed)| Self { borrowed, ..rest }),
-            (Format::V4, body) => parse(body).map(|(_, rest, borrowed, life): (bool, _, _, _)| {
-                Self { borrowed, life: Some(life), ..rest }
-            }),
+            (Format::V4, body) => {
+                parse(body).map(|(_, rest, borrowed, life): ((bool, Quiet), _, _, _)| Self {
+                    borrowed,
+                    life: Some(life),
+                    ..rest
+                })
+            }
         }?;
         let Self { borrowed, owner, txid, .. } = &record;
         let ends = std::iter::once(*txid).chain(borrowed.iter().map(|it| it.last));
@@ -344,6 +350,8 @@ pub struct RecordHead {
     pub page_count: u32,
     #[serde(skip)]
     announces_deletion: bool,
+    #[serde(skip)]
+    quiet: Quiet,
 }
 
 impl RecordHead {
@@ -352,13 +360,14 @@ impl RecordHead {
 
     pub fn of(record: &[u8]) -> Option<Self> {
         let (format, body) = crate::envelope::peek(DatabaseRecord::KIND, record)?;
-        let (announces_deletion, head) = if format >= Format::V4 {
+        let ((announces_deletion, quiet), head) = if format >= Format::V4 {
             parse(body).ok()?
         } else {
             let head: Self = parse(body).ok()?;
-            (head.revision > 0 && head.revision.is_multiple_of(ANNOUNCING_REVISIONS), head)
+            let announces = head.revision > 0 && head.revision.is_multiple_of(ANNOUNCING_REVISIONS);
+            ((announces, Quiet::default()), head)
         };
-        Some(Self { announces_deletion, ..head })
+        Some(Self { announces_deletion, quiet, ..head })
     }
 
     pub fn is_void(&self) -> bool {
@@ -373,8 +382,11 @@ impl RecordHead {
     pub fn summary(&self) -> Option<Summary> {
         let is_owned = self.owner.is_some();
         let is_in_doubt = is_owned && (self.announces_deletion || self.rests_on_marker());
-        (!self.is_void() && !is_in_doubt)
-            .then_some(Summary { is_owned, page_count: self.page_count })
+        (!self.is_void() && !is_in_doubt).then(|| self.summary_if_it_exists())
+    }
+
+    pub fn summary_if_it_exists(&self) -> Summary {
+        Summary { quiet: self.owner.is_none().then_some(self.quiet), page_count: self.page_count }
     }
 
     /// See [`DatabaseRecord::rests_on_marker`].

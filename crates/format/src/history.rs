@@ -16,6 +16,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::parse;
+use crate::summary::Quiet;
 use crate::{
     Damage, DatabaseRecord, LayerId, LayerRef, Moment, NewObject, NewSection, ObjectRef,
     PackedCommit, PackedPage, PageNo, Secret, SectionRef, Stamp, Timestamp, TxId,
@@ -28,6 +29,8 @@ const GROUP_ENTRIES: usize = 16;
 pub struct History {
     /// The time of the record's transaction. It is kept even if nothing else is.
     pub written_at: Timestamp,
+    /// No later than the store's date on the record. It lets a listing tell a visit from a write.
+    pub quiet_until: Timestamp,
     /// While this is in the future, a note will bring a visitor to expire the history.
     pub visit_due: Timestamp,
     /// Oldest first.
@@ -174,6 +177,10 @@ impl Closed {
 }
 
 impl History {
+    pub(crate) fn quiet(&self) -> Quiet {
+        Quiet::within(self.quiet_until.since(self.written_at_or(self.quiet_until)))
+    }
+
     /// `None` if it is empty.
     pub fn oldest(&self) -> Option<Moment> {
         self.closed.first().map(|it| it.first).or(self.open.as_ref().map(|span| span.first))

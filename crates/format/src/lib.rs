@@ -65,7 +65,7 @@ pub use policy::{EditIntent, OperatorReplies, OperatorReply, PolicyRecord, Quota
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};
 pub use search::{DeferredSearch, SearchId, Subject};
-pub use summary::Summary;
+pub use summary::{Quiet, Summary};
 pub use superseded::Superseded;
 pub use tenant::Tenant;
 pub use term::{FleetRecord, Loss, Member, PackId, PackRef, TermRecord, TermState};

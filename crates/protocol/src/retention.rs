@@ -17,6 +17,8 @@ const MAX_RUNS: usize = 128;
 const BYTES_WORTH_A_WRITE: f64 = (4 << 20) as f64;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const MINUTE: Duration = Duration::from_secs(60);
+/// The allowance for stamps that are too early.
+pub const MOST_STAMP_ERROR: Duration = MINUTE;
 
 /// How far back a database can be restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +47,7 @@ impl Retention {
 
     /// The retention, and an allowance for stamps that were too early.
     fn with_slack(self) -> Duration {
-        self.0.saturating_add(self.step().clamp(Duration::from_secs(5), MINUTE))
+        self.0.saturating_add(self.step().clamp(Duration::from_secs(5), MOST_STAMP_ERROR))
     }
 
     /// What ended up to this time may expire, once the store has shown this `date`.

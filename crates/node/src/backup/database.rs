@@ -161,8 +161,8 @@ impl<'a> Copier<'a> {
         // These are held against terms' records, and the target has none.
         (record.serial, record.wakes) = (0, 0);
         // Only the present is copied, and the target has no note that would bring a visitor.
-        record
-            .set_history(History { written_at: record.history().written_at, ..History::default() });
+        let History { written_at, quiet_until, .. } = *record.history();
+        record.set_history(History { written_at, quiet_until, ..History::default() });
         Ok((record, is_asleep))
     }
 

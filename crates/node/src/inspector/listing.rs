@@ -78,7 +78,7 @@ pub struct Details {
     pub name: DatabaseName,
     /// `None` if the record cannot be read.
     pub size_bytes: Option<u64>,
-    /// No write is later than this second, by the store's clock. It is when the record was last written.
+    /// No write is later than this second, by the store's clock.
     /// `None` while that names an owner, whose log may have later ones.
     pub written_ms: Option<u64>,
     /// Only of an idle database: its last transaction at that time, on which to make a deletion depend.
@@ -89,7 +89,7 @@ pub struct Details {
 impl Details {
     fn new(name: DatabaseName, summary: Option<Summary>, date: Option<Duration>) -> Self {
         let size_bytes = summary.map(|it| u64::from(it.page_count) * PAGE_BYTES as u64);
-        let written = date.filter(|_| summary.is_some_and(|it| !it.is_owned));
+        let written = summary.and_then(|it| it.written_by(date?));
         Self { name, size_bytes, written_ms: written.map(|it| it.as_millis() as u64), txid: None }
     }
 }
@@ -204,11 +204,10 @@ async fn look(
         return (Some(summary), listed.date, Ok(true));
     }
     let Some((head, date)) = read_head(store, listed).await else { return (None, None, Ok(true)) };
-    let summary = Summary { is_owned: head.owner.is_some(), page_count: head.page_count };
-    (Some(summary), date, Box::pin(exists(store, name, &head)).await)
+    (Some(head.summary_if_it_exists()), date, Box::pin(exists(store, name, &head)).await)
 }
 
-/// `None` unless the database is known to have slept since before the `horizon`, by the store's clock.
+/// `None` unless the database is asleep, and known to have had no write since before the `horizon`, by the store's clock.
 ///
 /// The date and the `txid` come from one reply, and a record is written after its transaction. So that
 /// transaction is older than the horizon, however stale the reply, and a deletion that the owner makes
@@ -219,13 +218,17 @@ async fn if_idle(
     listed: &Listed,
     horizon: Duration,
 ) -> Option<Details> {
-    let is_old = |date: &Duration| *date + ListingQuery::LEAST_IDLE <= horizon;
-    if !listed.date.as_ref().is_none_or(is_old) {
+    let is_old = |summary: Summary, date| {
+        summary.written_by(date).is_some_and(|it| it + ListingQuery::LEAST_IDLE <= horizon)
+    };
+    let as_listed = summary_by_length(store, listed).await.zip(listed.date);
+    if as_listed.is_some_and(|(summary, date)| !is_old(summary, date)) {
         return None;
     }
     let (head, date) = read_head(store, listed).await?;
-    let (summary, date) = (head.summary().filter(|it| !it.is_owned)?, date.filter(is_old)?);
-    Some(Details { txid: Some(head.txid), ..Details::new(name, Some(summary), Some(date)) })
+    let summary = head.summary()?;
+    is_old(summary, date?)
+        .then(|| Details { txid: Some(head.txid), ..Details::new(name, Some(summary), date) })
 }
 
 /// Only a fleet with the hash first has never had a record of an earlier format, whose length says nothing.

@@ -74,7 +74,11 @@ impl Tasks {
     }
 
     /// Begins `work` at once, and goes on with it until the result is dropped. `None` if the group ends first.
-    pub fn start<W>(&self, runtime: Runtime, work: W) -> impl Future<Output = Option<W::Output>> + use<W>
+    pub fn start<W>(
+        &self,
+        runtime: Runtime,
+        work: W,
+    ) -> impl Future<Output = Option<W::Output>> + use<W>
     where
         W: Future<Output: Send> + Send + 'static,
     {

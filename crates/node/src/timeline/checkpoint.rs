@@ -234,6 +234,7 @@ impl<'a> Checkpoint<'a> {
         {
             expired.garbage(&record).for_each(|object| gc_intent.delete(object));
         }
+        writer.backend.note_quiet(&mut record);
         if let Some(due) = writer.backend.plan_visit(&mut record) {
             writer.gc.visit_at(&record.name, due);
         }

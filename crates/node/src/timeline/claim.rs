@@ -207,6 +207,7 @@ pub(crate) async fn release_unowned(
     when: Condition,
 ) -> bool {
     record.owner = None;
+    backend.note_quiet(record);
     marker::make_sure(backend, record).await;
     backend.return_loans(record).await;
     matches!(swap(backend, Purpose::Cleanup, record, when).await, Written::Won(_))

@@ -5,7 +5,7 @@
 //! sleeper, a *visitor* does, whom a note under `searches/` brings.
 
 use roost_format::{DatabaseRecord, History, Manifest, ObjectRef, Point, Timestamp};
-use roost_protocol::retention::{first_end, garbage};
+use roost_protocol::retention::{MOST_STAMP_ERROR, first_end, garbage};
 
 use super::backend::Backend;
 use super::gc::GcIntent;
@@ -114,6 +114,13 @@ impl Expired {
 }
 
 impl Backend {
+    /// Has a record that is about to be swapped in say how long its database has had no write.
+    pub(super) fn note_quiet(&self, record: &mut DatabaseRecord) {
+        if let Some(history) = record.history_mut() {
+            history.quiet_until = history.quiet_until.max(self.clock.passed() - MOST_STAMP_ERROR);
+        }
+    }
+
     /// Sets the time of the record's next visit, unless one is coming or none is needed. If it returns
     /// that time, the caller must [leave a note](super::gc::GarbageCollector::visit_at) before its swap.
     pub fn plan_visit(&self, record: &mut DatabaseRecord) -> Option<Timestamp> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use roost_format::Format;
-use roost_node::{Account, Caller, Config, Details, Failure, ListingQuery, Node};
+use roost_node::{Account, Caller, Config, Details, Failure, ListingQuery, Node, Retention};
 use roost_sim::world::Machine;
 use serde_json::{Value, json};
 
@@ -15,7 +15,11 @@ const VIA: Machine = Machine(0);
 const FIRST_ROW: [&str; 1] = ["CREATE TABLE t AS SELECT 1 AS x"];
 
 async fn list_idle(stage: &Stage) -> Vec<Details> {
-    let query = ListingQuery { idle: Some(IDLE), ..ListingQuery::default() };
+    idle_for(stage, IDLE).await
+}
+
+async fn idle_for(stage: &Stage, time: Duration) -> Vec<Details> {
+    let query = ListingQuery { idle: Some(time), ..ListingQuery::default() };
     let list = async move |node: Node| node.list(&query, Caller::ANY_WRITER, None).await;
     stage.call(VIA, list).await.unwrap().details.unwrap()
 }
@@ -74,6 +78,26 @@ fn only_old_sleepers_are_idle_and_listing_them_wakes_none() {
             assert_eq!(list_idle(&stage).await, idle);
         });
     }
+}
+
+#[test]
+fn an_expiry_of_history_is_no_write_but_a_write_after_it_is() {
+    let retention = seconds(600);
+    let config = Config { format: Format::V4, retain: Retention(retention), ..sleepy() };
+    play(1, config, move |stage| async move {
+        join_all((0..2).map(|database| stage.run(database, &FIRST_ROW))).await;
+        stage.sim.sleep(retention - seconds(10)).await;
+        let written_ms = list_idle(&stage).await[0].written_ms.unwrap();
+        assert_eq!(idle_for(&stage, retention).await, []);
+        stage.sim.sleep(retention / 2).await;
+        let idle = idle_for(&stage, retention).await;
+        assert_eq!(idle.len(), 2);
+        // It has moved a little, so the visitor has come.
+        assert!((1..250_000).contains(&(idle[0].written_ms.unwrap() - written_ms)));
+        stage.run(0, &["INSERT INTO t VALUES (2)"]).await;
+        stage.sim.sleep(IDLE / 2).await;
+        assert_eq!(list_idle(&stage).await, idle[1..]);
+    });
 }
 
 #[test]

@@ -28,7 +28,6 @@ use super::{Frontend, router};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::cluster::messages::{Outcome, Work};
 use crate::request::Failure;
-use crate::runtime::tasks::unless;
 use crate::tenants::Ledgers;
 use crate::world::Runtime;
 
