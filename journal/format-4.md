@@ -1,6 +1,6 @@
 # Format 4: history, shared forks and cheaper wakes, designed together
 
-**Status:** built, [with these departures](#where-the-code-left-the-design). It is behind a switch, `ROOST_TEST_FORMAT=4`, and may change freely until `roost upgrade` offers it.
+**Status:** built, [with these departures](#where-the-code-left-the-design). New fleets have it, so its layouts no longer change.
 Two of its protocols are [modelled](#the-models). Every size and count of requests below is arithmetic, unless it is said to be [measured](#against-format-3-measured).
 
 ## The problem

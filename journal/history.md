@@ -1,6 +1,6 @@
 # History: what was built, and where it left the design
 
-**Status:** built for [format 4](format-4.md#history), behind its switch. [history-manual](history-manual.md) is the text for users.
+**Status:** built for [format 4](format-4.md#history). [docs/history.md](../docs/history.md) is the text for users.
 
 ## The problem
 
@@ -50,7 +50,7 @@ Trying it as a user found that an interactive transaction's own `txid` could not
 
 ## What it costs the main job
 
-[The manual](history-manual.md#what-it-costs) has the table, of one pair of runs at `aa097b6a`. The p99 (2.5% more) and the CPU (0.8%) are within their marks. Two figures are not.
+[The manual](../docs/history.md#what-it-costs) has the table, of one pair of runs at `aa097b6a`. The p99 (2.5% more) and the CPU (0.8%) are within their marks. Two figures are not.
 
 **Upkeep writes are 24% higher, where the mark is 15.** Of 6.5 more a second, 4.4 are records, and those were still rising at the end. A sleeper costs two swaps, and its visit a third.
 In `steady` no sleeper wakes twice, so a long run would have 8.75 visits a second at this scale, and about 40%. These options are arithmetic, and none is built:

@@ -5,13 +5,11 @@
 """
 
 import json
-import os
 import sys
 import time
 from pathlib import Path
 from urllib.request import urlopen
 
-os.environ.setdefault("ROOST_TEST_FORMAT", "4")
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "repro"))
 import layout
 from fleet import Fleet, each, rows

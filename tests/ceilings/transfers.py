@@ -49,7 +49,7 @@ def new_file(megabytes: float) -> bytes:
 
 
 def start() -> None:
-    fleet.start(0, *(["--test-format", args.format] if args.format > 3 else []), threads=4)
+    fleet.start(0, "--test-format", args.format, threads=4)
 
 
 def change_and_go_back(db: str, megabytes: float) -> None:

@@ -6,7 +6,7 @@ import { after, test } from "node:test";
 import { startFleet } from "../clients/fleet.js";
 import { HOSTILE, open, run, sees } from "./pages.js";
 
-const fleet = await startFleet({ flags: ["--test-format=4"] });
+const fleet = await startFleet();
 const [{ url }] = fleet.nodes;
 after(() => fleet.stop());
 

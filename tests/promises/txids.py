@@ -3,7 +3,7 @@ import json, os
 
 from load import CALM, HOT, LOOK, RETRY, Client, file_of, outcome, short
 
-HAS_HISTORY, WAIT_S = os.environ.get("ROOST_TEST_FORMAT") == "4", 1
+HAS_HISTORY, WAIT_S = os.environ.get("ROOST_TEST_FORMAT") != "3", 1
 SLOTS = "SELECT slot, body FROM t"
 
 

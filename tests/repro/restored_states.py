@@ -30,7 +30,7 @@ wrong: list[str] = []
 
 
 def start(i: int) -> None:
-    fleet.start(i, "--test-format", 4, "--retain", f"{RETAIN_S}s")
+    fleet.start(i, "--retain", f"{RETAIN_S}s")
 
 
 def ask(method: str, path: str, body: Any = None) -> tuple[int, bytes, int]:

@@ -34,7 +34,7 @@ for argument; do
 done
 if [ -z "$name" ] || mkdir {state}/"$name.old" 2>/dev/null; then exec {old}/roost "$@"; fi
 touch {state}/"$name.new"
-ROOST_TEST_FORMAT=4 exec {new}/roost "$@"
+exec {new}/roost "$@"
 """
 
 
@@ -63,7 +63,7 @@ def upgrade(lab: subprocess.Popen, state: Path, roost: Path) -> None:
     time.sleep(1)
     endpoint = (state / "endpoint").read_text().strip()
     bucket = f"{endpoint}/lab"
-    command = [roost, "upgrade", "--json", "--test-format=4", "--bucket=s3://lab", f"--endpoint={endpoint}"]
+    command = [roost, "upgrade", "--json", "--bucket=s3://lab", f"--endpoint={endpoint}"]
     early = subprocess.run(command, env=KEYS, capture_output=True, text=True)
     assert early.returncode and "earlier build" in early.stdout + early.stderr, "an old node did not hold the upgrade up"
     asleep = of_sleepers(versions(bucket))

@@ -22,7 +22,7 @@ def test_a_result_names_the_transaction_that_it_made_or_saw(db: roost.Database) 
 
 
 async def test_an_earlier_state_is_exported_forked_and_restored(tmp_path: Path) -> None:
-    with local_fleet("--nodes=1", "--test-format=4") as fleet:
+    with local_fleet("--nodes=1") as fleet:
         async with roost.AsyncClient(fleet.urls) as client:
             db = client.database("a")
             good = (await db.execute("CREATE TABLE t AS SELECT 7 AS n")).txid

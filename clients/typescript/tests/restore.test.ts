@@ -5,7 +5,7 @@ import { Client } from "../src/index.js";
 import { localFleet } from "../src/testing.js";
 
 test("an earlier state is exported, forked and restored", async () => {
-  const fleet = await localFleet("--nodes=1", "--test-format=4");
+  const fleet = await localFleet("--nodes=1");
   onTestFinished(() => fleet.stop());
   const client = new Client(fleet.urls);
   const rows = async (name: string) =>

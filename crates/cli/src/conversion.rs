@@ -55,7 +55,8 @@ pub async fn run(old: &Place, to: Location, args: &Args, output: Output) -> Resu
         Exit::Interrupted => Error::new(error.exit, "interrupted; run this again to finish"),
         _ => error,
     })?;
-    let result = json!({"format_version": Format::RELEASED as u8, "to": new.bucket.to_string(), "totals": totals});
+    let result =
+        json!({"format_version": Format::V3 as u8, "to": new.bucket.to_string(), "totals": totals});
     output.show(&result, || summary(totals, &old.bucket, &new.bucket))
 }
 

@@ -42,12 +42,9 @@ pub enum Command {
     Export(Args<files::export::Args>),
     /// Copy a database to a new name
     Fork(Args<files::Fork>),
-    // These two are hidden until `roost upgrade` offers format 4. See journal/history.md.
     /// Show how far back a database can be restored
-    #[command(hide = true)]
     History(Args<files::history::History>),
     /// Put an earlier state of a database back
-    #[command(hide = true)]
     Restore(Args<files::history::Restore>),
     /// Delete a database, or the idle ones under a prefix
     Delete(Args<delete::Args>),

@@ -24,7 +24,7 @@ pub enum Format {
 
 impl Format {
     /// The latest that users' fleets are given.
-    pub const RELEASED: Self = Self::V3;
+    pub const RELEASED: Self = Self::V4;
 
     /// Of an intact envelope of this kind.
     pub(crate) fn of(kind: [u8; 4], bytes: &[u8]) -> Result<(Self, &[u8]), Damage> {

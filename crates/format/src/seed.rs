@@ -8,16 +8,11 @@ use crate::{
 };
 use crate::{Format, Life, PART_BYTES, Secret, Stored, TxId, keys};
 
-/// The objects to write, in order, each with its key.
+/// The objects to write, in order, each with its key. `random` must be fit for keys.
 ///
 /// # Panics
 /// If the file is not a whole number of pages.
-pub fn objects(name: &DatabaseName, sqlite_file: &[u8]) -> Vec<(String, Bytes)> {
-    objects_in(Format::RELEASED, name, sqlite_file, || unreachable!("that format has no keys"))
-}
-
-/// The same in any format. `random` must be fit for keys.
-pub fn objects_in(
+pub fn objects(
     format: Format,
     name: &DatabaseName,
     sqlite_file: &[u8],

@@ -25,7 +25,7 @@ async fn main() -> Result<()> {
         tokio::spawn(async move {
             let name: DatabaseName = format!("agent-{number}").parse()?;
             let key = keys::database(&name);
-            let mut objects = seed::objects_in(format, &name, &[], rand::random).into_iter();
+            let mut objects = seed::objects(format, &name, &[], rand::random).into_iter();
             let (_, record) = objects.find(|(it, _)| *it == key).context("no record")?;
             let path = Layout::of_a_new_fleet(format).stored(&key).as_ref().into();
             store.put(&path, record.into()).await?;

@@ -65,7 +65,7 @@ fn nth_database(workload: &Workload, mut place: u64) -> Option<DatabaseId> {
     None
 }
 
-/// The nodes' hidden switch for a format that is not released. They inherit it, and what is seeded follows it.
+/// The nodes' hidden switch for an earlier format. They inherit it, and what is seeded follows it.
 const FORMAT_VARIABLE: &str = "ROOST_TEST_FORMAT";
 
 fn format() -> Result<roost_format::Format> {
@@ -82,7 +82,7 @@ async fn seed_one(
 ) -> Result<Seeded> {
     let file = database_file(&Recipe::new(workload, id))?;
     let seeded = Seeded { databases: 1, database_bytes: file.len() as u64 };
-    let objects = roost_format::seed::objects_in(format()?, &names.of(id), &file, rand::random);
+    let objects = roost_format::seed::objects(format()?, &names.of(id), &file, rand::random);
     drop(file);
     let layout = roost_format::keys::Layout::of_a_new_fleet(format()?);
     for (key, bytes) in objects {

@@ -115,3 +115,9 @@ pub fn unpacked(key: &str, stored: Bytes, secrets: &[Secret]) -> Vec<Bytes> {
         _ => vec![stored],
     }
 }
+
+/// The length of a database's record without the zeros, at most 1,023, that pad it for listings.
+pub fn unpadded_length(record: &[u8]) -> usize {
+    let before_checksum = record.iter().rev().skip(size_of::<u32>());
+    record.len() - before_checksum.take(1023).take_while(|&&byte| byte == 0).count()
+}

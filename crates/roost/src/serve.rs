@@ -112,14 +112,13 @@ pub struct Args {
     /// loses data. It is for getting databases out of such a bucket
     #[arg(long, env = "ROOST_ALLOW_EXPIRY", value_parser = BoolishValueParser::new())]
     allow_expiry: bool,
-    // At 4 it gains a deletion that erases at once, and wakes with fewer reads. It is 3 because the
-    // layouts of format 4 may still change, with no upgrade from them. Set it only for tests, on a
-    // bucket that you will throw away. See journal/format-4.md.
-    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "3", hide = true)]
+    // At 3 it gains a node that acts as the last release did, with no figure to measure. It is 4 because
+    // such a node keeps no history, and refuses a new fleet. Set it only to test fleets that have not
+    // been upgraded. See journal/format-4.md.
+    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "4", hide = true)]
     test_format: roost_format::Format,
-    // Hidden until `roost upgrade` offers format 4, without which it does nothing. See journal/history.md.
     /// How far back a database can be restored. 0 keeps nothing. Give every node the same
-    #[arg(long, env = "ROOST_RETAIN", value_name = "TIME", default_value = "24h", value_parser = humantime::parse_duration, hide = true)]
+    #[arg(long, env = "ROOST_RETAIN", value_name = "TIME", default_value = "24h", value_parser = humantime::parse_duration)]
     retain: Duration,
     #[command(flatten)]
     security: security::Args,

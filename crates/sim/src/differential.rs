@@ -66,7 +66,7 @@ impl Stream {
         let modes = [AutoVacuum::None, AutoVacuum::Full, AutoVacuum::Incremental];
         let mut stock = Stock::new(fleet.sim.dice().pick(&modes));
         let name = "sql".parse().expect("a valid name");
-        fleet.bucket.preload(seed::objects_in(fleet.config.format, &name, &stock.file(), || {
+        fleet.bucket.preload(seed::objects(fleet.config.format, &name, &stock.file(), || {
             fleet.sim.dice().bits()
         }));
         Self { fleet: fleet.clone(), clients: Clients::new(fleet), name, baton: Value::Null, stock }

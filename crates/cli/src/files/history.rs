@@ -16,15 +16,14 @@ use crate::output::Output;
 /// A proxy may lose a request while the nodes are well, so one that takes longer is sent again under its key.
 const LONGEST_RESTORE: Duration = Duration::from_secs(3600);
 
-// Hidden, as the two commands are, until `roost upgrade` offers format 4. See journal/history.md.
 #[derive(clap::Args, Clone, Copy)]
 #[group(id = "when", multiple = false)]
 pub struct When {
     /// The state after this transaction, as a reply's Roost-Txid header names it
-    #[arg(long, value_name = "N", hide = true)]
+    #[arg(long, value_name = "N")]
     txid: Option<u64>,
     /// The state at this time: 2030-01-31T09:30:00Z, or '10m ago'
-    #[arg(long, value_name = "TIME", value_parser = time, hide = true)]
+    #[arg(long, value_name = "TIME", value_parser = time)]
     at: Option<Timestamp>,
 }
 

@@ -57,8 +57,7 @@ impl Rig {
 
     /// The name is also the node's address.
     pub async fn start(&self, name: &str) -> Result<Node, Damaged> {
-        let is_first = self.bucket.objects().is_empty();
-        self.start_in(if is_first { Format::RELEASED } else { Format::V4 }, name).await
+        self.start_in(Format::RELEASED, name).await
     }
 
     /// The same for a node that serves up to `format`, and creates a fleet in that.

@@ -2,27 +2,23 @@
 
 use std::sync::Arc;
 
-use futures::channel::oneshot;
 use roost_breaks::broken;
 use roost_format::{DatabaseRecord, ForkId};
 use roost_protocol::maintenance::MIN_SWAP_GAP;
 
-use super::checkpoint::checkpoint;
+use super::on_demand::{change_pins, checkpoint_in_turn, moving, see_through};
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::replace::{check_target, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
-use super::{Service, Term, repeats};
+use super::{Service, Term, forks, repeats};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::messages::Call;
 use crate::repair::{Salvager, lost_keys};
 use crate::replies::{HeldKey, KeyUse, replacements};
 use crate::request::Failure;
-use crate::runtime::purpose::Purpose;
-use crate::runtime::tasks::unless;
 use crate::tenants::uploads;
-use crate::timeline::{PinChange, Then, Timeline, marker};
-use crate::world::Runtime;
+use crate::timeline::{PinChange, marker};
 
 pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Result<Answer, Absent> {
     let account = call.account();
@@ -84,8 +80,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
             let answer = settle(term, call, &database, replacement, swap_in).await?;
             if let (Answer::Refused(_), Some(fork)) = (&answer, contents.fork_to(&call.name)) {
                 database.timeline.pins().end_for(replacement.key);
-                database.end_soon(fork.epoch);
-                term.service.backend.note_refused(fork);
+                forks::unpin_refused(term, Arc::clone(&database), fork);
             }
             answer
         }
@@ -210,15 +205,6 @@ async fn snapshot(
     Ok(database.pin(None, term.tasks.now())?.record.clone())
 }
 
-async fn checkpoint_in_turn(term: &Term, lock: &MaintenanceLock) {
-    let bytes = lock.timeline.backlog().uncheckpointed_bytes;
-    let _turn = term.service.store.turn(Purpose::Checkpoint(&lock.account), bytes).await;
-    if checkpoint(term, lock, Then::Keep).await.is_err() {
-        // The term is ending, and nothing may write the record meanwhile.
-        std::future::pending::<()>().await;
-    }
-}
-
 /// The contents for a fork, with all that was committed, once their layers are pinned. `None` if it is better copied.
 async fn lend(
     term: &Arc<Term>,
@@ -230,47 +216,4 @@ async fn lend(
     }
     let (change, fork) = (PinChange::Add(fork.clone()), fork.clone());
     change_pins(term, database, change, move |timeline| timeline.lend(&fork)).await
-}
-
-/// Has a checkpoint hold all that was committed and make the change, and `then` looks at its result.
-pub(super) async fn change_pins<T>(
-    term: &Arc<Term>,
-    database: &Arc<OpenDatabase>,
-    change: PinChange,
-    then: impl FnOnce(&Timeline) -> T,
-) -> Result<T, Failure> {
-    let (txid, change) = (database.engine.txid(), database.timeline.wanted_pins.add(change));
-    let is_done = move |database: &OpenDatabase| {
-        let record = &database.timeline.image().record;
-        record.txid >= txid && change.is_in(record)
-    };
-    // Whoever has had their change made by another's checkpoint must not wait for the lock as well,
-    // since newcomers may take that again and again.
-    let is_made = is_done.clone();
-    let made = database.until_maintained(|| is_made(database));
-    let make = async move |term: Arc<Term>, lock: MaintenanceLock| {
-        if !is_done(&lock) {
-            let _memory = lock.memory_to_checkpoint()?;
-            checkpoint_in_turn(&term, &lock).await;
-        }
-        Ok::<_, Failure>(())
-    };
-    unless(made, see_through(term, database, make)).await.transpose()?.transpose()?;
-    Ok(then(&database.timeline))
-}
-
-/// Runs maintenance in a task of its own, because a swap must be seen through even if its client leaves.
-async fn see_through<T: Send + 'static, F: Future<Output = T> + Send>(
-    term: &Arc<Term>,
-    database: &Arc<OpenDatabase>,
-    work: impl FnOnce(Arc<Term>, MaintenanceLock) -> F + Send + 'static,
-) -> Result<T, Failure> {
-    let lock = MaintenanceLock::wait_for(database).await.ok_or_else(moving)?;
-    let ((send, sent), owner) = (oneshot::channel(), term.clone());
-    term.tasks.spawn(Runtime::Background, async move { drop(send.send(work(owner, lock).await)) });
-    sent.await.map_err(|_| Failure::unknown("The node lost its lease"))
-}
-
-fn moving() -> Failure {
-    Failure::retry("The database is moving")
 }

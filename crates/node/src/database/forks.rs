@@ -9,8 +9,9 @@ use roost_format::{DatabaseName, DatabaseRecord, ForkId, PinUse};
 use serde::de::DeserializeOwned;
 
 use super::abandoned::release;
-use super::admin::change_pins;
-use super::{Service, orphans};
+use super::on_demand::change_pins;
+use super::open::OpenDatabase;
+use super::{Service, Term, orphans};
 use crate::cluster::envelope;
 use crate::cluster::messages::Message;
 use crate::cluster::roster::Peer;
@@ -18,6 +19,7 @@ use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::record::read_record;
 use crate::timeline::PinChange;
+use crate::world::Runtime;
 
 const CHILDREN_AT_ONCE: usize = 32;
 /// Other nodes may be dropping other pins of the same parent.
@@ -41,6 +43,17 @@ pub(crate) async fn review(
         loans.extend(further.into_iter().flat_map(|(_, loans)| loans));
     }
     Some(kept)
+}
+
+/// Ends the epoch of a fork that `child` has refused, and then reviews its pin, sooner than its note would.
+pub(super) fn unpin_refused(term: &Term, child: Arc<OpenDatabase>, fork: ForkId) {
+    child.end_soon(fork.epoch);
+    let service = term.service.clone();
+    term.tasks.spawn(Runtime::Background, async move {
+        child.until_maintained(|| child.is_over()).await;
+        drop(child);
+        review(&service, &fork.parent, [fork.child].into()).await;
+    });
 }
 
 /// For the scrubber, in case a note was lost or a swap landed after the last one.

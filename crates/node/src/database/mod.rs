@@ -8,9 +8,9 @@
 //! ```text
 //! state       open, table, glanced, term
 //! coming      home, wake, enter, succession
-//! going       checkpoint, replace, handover, abandoned, orphans, visits
+//! going       checkpoint, on_demand, replace, handover, abandoned, orphans, visits, forks
 //! a request   commit, repeats, foreign_keys, execute, line, job, glance, serve, describe, admin, dispatch
-//! upkeep      forks, reclaim, rebalance, maintenance, start
+//! upkeep      reclaim, rebalance, maintenance, start
 //! ```
 //!
 //! Invariants:
@@ -37,6 +37,7 @@ mod home;
 mod job;
 mod line;
 mod maintenance;
+mod on_demand;
 mod open;
 pub(crate) mod orphans;
 mod rebalance;

@@ -14,7 +14,6 @@
 //! **None stays for ever.** Steps 2 and 4 first leave a note that brings someone to try step 5. A note only
 //! says where to look, so one that is early, late or needless does no harm.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -28,13 +27,11 @@ use super::marker;
 use super::state::Timeline;
 use crate::cluster::admin::{Contents, Origin};
 use crate::runtime::purpose::Purpose;
-use crate::world::Runtime;
 
 /// By then the name of a fork that was abandoned has gone to sleep.
 const NEW_FORK_REVIEWED: Duration = Duration::from_secs(120);
 /// Time enough for the swap that follows the note.
 const RETURN_REVIEWED: Duration = Duration::from_secs(15);
-const REFUSAL_REVIEWED: Duration = Duration::from_secs(4);
 /// Each generation of forks adds a few layers that are seldom merged. Past this many, and one for each 4 MB, a copy starts afresh.
 const MAX_LAYERS_ON_LOAN: usize = 16;
 /// A fork merges smaller layers into its own as usual. A larger one it takes in only once most of it is hidden.
@@ -80,14 +77,6 @@ impl Contents {
 }
 
 impl Backend {
-    /// Has the pin dropped sooner than its first note would. The fork's epoch is about to end.
-    pub fn note_refused(self: &Arc<Self>, fork: ForkId) {
-        let backend = self.clone();
-        let note =
-            async move { defer(&backend, Subject::ReturnedLoan(fork), REFUSAL_REVIEWED).await };
-        self.tasks.spawn(Runtime::Background, note);
-    }
-
     /// Must come shortly before `parent` is asked for a pin, and any node may do it. False if it must not be asked.
     pub async fn prepare_to_lend(&self, parent: &Account, child: &DatabaseName) -> bool {
         let subject = Subject::NewFork { parent: parent.database.clone(), child: child.clone() };

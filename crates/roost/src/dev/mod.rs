@@ -56,7 +56,7 @@ pub struct Args {
     #[command(flatten)]
     sites: Sites,
     // The same switch as that of `roost serve`, which says when to set it. See journal/format-4.md.
-    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "3", hide = true)]
+    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "4", hide = true)]
     test_format: roost_format::Format,
 }
 

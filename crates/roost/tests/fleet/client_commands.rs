@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::UNIX_EPOCH;
 
 use futures::{StreamExt, stream};
-use roost_format::{DatabaseRecord, Stored, keys};
+use roost_format::{DatabaseRecord, Life, Stored, keys};
 use roost_layout as layout;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy};
@@ -390,7 +390,8 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
     let objects = fleet.objects();
     let mut expected: Vec<_> = (0..1100).map(|number| format!("old-{number}")).collect();
     let store = async |name: &String| {
-        let record = DatabaseRecord::unused(name.parse().unwrap());
+        let life = Some(Life::drawn(|| 1));
+        let record = DatabaseRecord { life, ..DatabaseRecord::unused(name.parse().unwrap()) };
         objects.set(&keys::database(&record.name), Some(record.encode().into())).await;
     };
     stream::iter(&expected).for_each_concurrent(16, &store).await;

@@ -8,8 +8,6 @@ use serde_json::{Value, json};
 use crate::harness::{Call, Fleet, Issuer};
 use crate::whole_databases::notes_in;
 
-const FORMAT_4: &[&str] = &["--test-format", "4"];
-
 impl Fleet {
     fn post(&self, path: &str, body: Value) -> Call {
         Call::post(self.address(0), &format!("/db/a/{path}"), body.to_string())
@@ -32,7 +30,7 @@ fn now() -> String {
 
 #[tokio::test]
 async fn a_bad_delete_is_undone_by_a_restore_and_that_by_another() {
-    let fleet = Fleet::start_with_flags(2, FORMAT_4).await;
+    let fleet = Fleet::start(2).await;
     let db = fleet.db(1, "a");
     db.create_notes().await;
     let good = fleet.commit("INSERT INTO notes VALUES ('kept')").await;
@@ -64,7 +62,7 @@ async fn a_bad_delete_is_undone_by_a_restore_and_that_by_another() {
 
 #[tokio::test]
 async fn a_state_that_is_misnamed_or_not_kept_is_refused_and_nothing_changes() {
-    let fleet = Fleet::start_with_flags(1, FORMAT_4).await;
+    let fleet = Fleet::start(1).await;
     for call in [fleet.look("history"), fleet.post("restore", json!({"txid": 0}))] {
         assert_eq!(call.executed().await.refusal(), (404, "NO_SUCH_DATABASE".into()));
     }
@@ -100,7 +98,7 @@ async fn a_state_that_is_misnamed_or_not_kept_is_refused_and_nothing_changes() {
 #[tokio::test]
 async fn a_token_that_is_read_only_or_for_sql_alone_reaches_no_earlier_state() {
     let issuer = Issuer::new().await;
-    let fleet = Fleet::start_with_keys_and_flags(1, &issuer, FORMAT_4).await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
     let full = issuer.token("--db a").await;
     fleet.db(0, "a").call(&["CREATE TABLE notes (body)"]).token(&full).executed().await;
     let restore = || fleet.post("restore", json!({"txid": 0}));
@@ -133,7 +131,7 @@ async fn a_fleet_of_format_3_says_that_it_has_no_history() {
 
 #[tokio::test]
 async fn the_commands_reach_earlier_states_with_or_without_a_node() {
-    let mut fleet = Fleet::start_with_flags(1, FORMAT_4).await;
+    let mut fleet = Fleet::start(1).await;
     fleet.db(0, "a").create_notes().await;
     let good = fleet.commit("INSERT INTO notes VALUES ('kept')").await.to_string();
     fleet.commit("DELETE FROM notes").await;

@@ -227,7 +227,9 @@ async fn verify_finds_a_database_that_only_sqlite_can_tell_is_damaged() {
     fleet.kill_and_wipe(0).await;
     let mut file = file_of_notes("", 20);
     file[4096..8192].fill(0xff);
-    for (key, bytes) in roost_format::seed::objects(&"broken".parse().unwrap(), &file) {
+    for (key, bytes) in
+        roost_format::seed::objects(Format::V3, &"broken".parse().unwrap(), &file, || 1)
+    {
         fleet.objects().set(&key, Some(bytes.into())).await;
     }
     fleet.roost(&["verify", "--quick"]).await.ok();
@@ -341,16 +343,18 @@ async fn a_layer_in_parts_outlives_two_owners_and_is_verified_and_deleted_whole(
     let (owner, other) = fleet.owner_and_other("large").await;
     fleet.kill_and_wipe(owner).await;
     assert_eq!(fleet.db(other, "large").run(&[ENDS]).await, acknowledged);
+    let (objects, name) = (fleet.objects(), "large".parse().unwrap());
+    let layers = async || {
+        DatabaseRecord::decode(&objects.get(&keys::database(&name)).await.unwrap()).unwrap().layers
+    };
+    until("the successor to write the layer", async || !layers().await.is_empty()).await;
     fleet.start_node(owner).await;
     let (successor, last) = fleet.owner_and_other("large").await;
     fleet.kill_and_wipe(successor).await;
     assert_eq!(fleet.db(last, "large").run(&[ENDS]).await, acknowledged);
     fleet.roost(&["verify"]).await.ok();
 
-    let (objects, name) = (fleet.objects(), "large".parse().unwrap());
-    let record =
-        DatabaseRecord::decode(&objects.get(&keys::database(&name)).await.unwrap()).unwrap();
-    let parts: Vec<_> = record.layers[0].parts().map(|part| keys::part(&name, part)).collect();
+    let parts: Vec<_> = layers().await[0].parts().map(|part| keys::part(&name, part)).collect();
     assert_eq!(parts.len(), 9);
     let saved = objects.get(&parts[1]).await;
     objects.set(&parts[1], None).await;

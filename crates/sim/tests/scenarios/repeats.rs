@@ -19,6 +19,7 @@ use crate::damage::{FLIP_FIRST, replace_the_node};
 use crate::stage::{
     ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, play_seeds, seconds, sleepy,
 };
+use crate::upgrade::{of_format_3, of_format_4};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS t(x)";
 const INSERT: &str = "INSERT INTO t VALUES (1)";
@@ -201,9 +202,10 @@ fn no_copy_of_a_refused_fork_applies() {
     });
 }
 
+/// It is in format 3, where every fork is copied.
 #[test]
 fn nor_does_one_that_is_still_writing_its_layers_when_the_refusal_expires() {
-    play(1, Config { slice_bytes: 16 << 10, ..config() }, async |stage| {
+    play(1, of_format_3(Config { slice_bytes: 16 << 10, ..config() }), async |stage| {
         stage.must(&["CREATE TABLE t AS SELECT randomblob(3000000)"]).await;
         stage.export(0).await.unwrap();
         let meanwhile = async {
@@ -474,7 +476,7 @@ fn large_replies_do_not_stay_in_the_bucket_under_a_quota() {
         assert!(stage.send(&stash).await == first);
         stage.until_asleep(0).await;
         stage.until(|| stage.bucket.keys(layout::LAYERS).is_empty()).await;
-        assert!(stage.bucket.bytes(&keys::database(&name(0))).len() < 1000);
+        assert!(layout::unpadded_length(&stage.bucket.bytes(&keys::database(&name(0)))) < 1000);
     });
 }
 
@@ -494,9 +496,9 @@ fn expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database() {
             stage.sim.sleep(seconds(590)).await;
             stage.until_asleep(0).await;
             let stored_bytes = || -> usize {
-                let keys =
-                    stage.bucket.keys(layout::LAYERS).into_iter().chain([keys::database(&name(0))]);
-                keys.map(|key| stage.bucket.bytes(&key).len()).sum()
+                let layers = stage.bucket.keys(layout::LAYERS).into_iter();
+                layers.map(|key| stage.bucket.bytes(&key).len()).sum::<usize>()
+                    + layout::unpadded_length(&stage.bucket.bytes(&keys::database(&name(0))))
             };
             stage.until(|| stored_bytes() < 2 * rows_bytes + 1000).await;
         });
@@ -899,8 +901,17 @@ fn a_commit_whose_record_was_lost_with_damage_is_not_called_lost() {
 /// A known issue: one layer that is late throws the whole copy away.
 #[test]
 #[should_panic(expected = "too slow")]
+fn a_fork_that_is_copied_ends_on_a_narrow_link() {
+    fork_on_a_narrow_link(of_format_3(config()));
+}
+
+#[test]
 fn a_fork_ends_on_a_narrow_link() {
-    crate::stage::play_seeds(1, 1, config(), async |stage| {
+    fork_on_a_narrow_link(of_format_4(config()));
+}
+
+fn fork_on_a_narrow_link(config: Config) {
+    play_seeds(1, 1, config, async |stage| {
         stage.run(0, &["CREATE TABLE big AS SELECT randomblob(12000000) AS x"]).await;
         stage.sim.sleep(seconds(30)).await;
         let narrow = roost_sim::world::BucketFault::Narrow { bytes_per_s: 200_000.0 };

@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use futures::stream;
 use parking_lot::Mutex;
-use roost_format::{DatabaseName, PolicyRecord, Quota, Sender, Stored as _, Tenant, TokenId, keys};
+use roost_format::{
+    DatabaseName, Format, PolicyRecord, Quota, Sender, Stored as _, Tenant, TokenId, keys,
+};
 use roost_layout as layout;
 use roost_node::{Account, Admitted, Caller, Config, Edit, Failure, Node, Request, Signer, Stored};
 use roost_protocol::quota::charge;
@@ -1438,9 +1440,11 @@ fn few_of_one_tokens_listings_and_records_are_read_at_once_and_they_hold_up_noth
         };
         let meanwhile = async {
             let sent = stage.bucket.requests_during(stage.sim.sleep(ROUND_TRIP / 2)).await;
-            assert!(
-                sent.iter().filter(|it| layout::selects(layout::RECORDS, &it.key)).count() <= 4
-            );
+            let of_records = || sent.iter().filter(|it| layout::selects(layout::RECORDS, &it.key));
+            let lists = of_records().filter(|it| it.verb == Verb::List).count();
+            // One listing asks every shard.
+            let shards = if stage.config.format >= Format::V4 { keys::Shard::COUNT } else { 1 };
+            assert!(of_records().count() - lists + lists.div_ceil(shards.into()) <= 4);
             let others = join(inspect(2, true), stage.edit_as(1, via, revoke(3)));
             assert!(stage.timed(others).await.1 < seconds(2));
         };

@@ -109,14 +109,12 @@ impl Store {
 
     /// Whether a term's record is stored in this layout.
     pub async fn has_terms_in(&self, layout: Layout) -> bool {
-        let page = self.first_page_in(layout, Purpose::Lease, keys::TERMS).await;
-        page.iter().any(|listed| keys::term_of(&listed.key).is_some())
+        self.has_any_in(layout, keys::TERMS, |key| keys::term_of(key).is_some()).await
     }
 
     /// Whether a database's record is.
     pub async fn has_databases_in(&self, layout: Layout) -> bool {
-        let page = self.first_page_in(layout, Purpose::Lease, keys::DATABASES).await;
-        page.iter().any(|listed| keys::name_of(&listed.key).is_some())
+        self.has_any_in(layout, keys::DATABASES, |key| keys::name_of(key).is_some()).await
     }
 
     /// Boxed, since it makes requests itself.

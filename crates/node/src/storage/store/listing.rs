@@ -67,19 +67,36 @@ impl Store {
     }
 
     /// What one request gives, which may be nothing, and the `after` of the next unless this is the end.
+    ///
+    /// The request runs on from one shard into the next, through keys of every kind. So a small bucket
+    /// takes one step, and not one for each shard.
     pub async fn list_step(
         &self,
         why: Purpose<'_>,
         prefix: &str,
         after: Option<&str>,
     ) -> (Vec<String>, Option<String>) {
-        let layout = self.layout_under(prefix).await;
+        self.list_step_in(self.layout_under(prefix).await, why, prefix, after).await
+    }
+
+    async fn list_step_in(
+        &self,
+        layout: Layout,
+        why: Purpose<'_>,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> (Vec<String>, Option<String>) {
         let query = Query { why, layout, prefix, beginning: "", after, limit: PAGE_KEYS };
-        let mut directories = query.directories().into_iter();
-        let Some(first) = directories.next() else { return (Vec::new(), None) };
-        let page = Listed::keys(self.list_directory(query, &first).await);
-        let next = page.get(PAGE_KEYS - 1).cloned().or_else(|| Some(directories.next()?.stored));
-        (page, next)
+        let Some(Directory { stored, place }) = query.directories().into_iter().next() else {
+            return (Vec::new(), None);
+        };
+        let under = if layout.scatters(prefix) { "" } else { &stored };
+        let after = layout.stored(after.unwrap_or_default()).max(stored.as_str().into());
+        let after = Some(&*after).filter(|&after| after != under);
+        let page = Listed::keys(self.list_stored(why, place, under, after, PAGE_KEYS).await);
+        let keys = page.iter().map(|stored| Layout::key_of(stored));
+        let wanted = keys.filter(|(key, found)| *found == layout && key.starts_with(prefix));
+        (wanted.map(|(key, _)| key.into_owned()).collect(), page.get(PAGE_KEYS - 1).cloned())
     }
 
     /// A second opinion on an object that a read did not find.
@@ -99,14 +116,22 @@ impl Store {
         listed.iter().any(|listed| listed.key == key)
     }
 
-    pub(super) async fn first_page_in(
+    /// Whether this layout has a key under `root` that `is_wanted`.
+    pub(super) async fn has_any_in(
         &self,
         layout: Layout,
-        why: Purpose<'_>,
-        prefix: &str,
-    ) -> Vec<Listed> {
-        self.answer(Query { why, layout, prefix, beginning: "", after: None, limit: PAGE_KEYS })
-            .await
+        root: &str,
+        is_wanted: fn(&str) -> bool,
+    ) -> bool {
+        let mut after = None::<String>;
+        loop {
+            let page;
+            (page, after) = self.list_step_in(layout, Purpose::Lease, root, after.as_deref()).await;
+            let has_any = page.iter().any(|key| is_wanted(key));
+            if has_any || after.is_none() {
+                return has_any;
+            }
+        }
     }
 
     /// A node lists the members before it knows its layout.

@@ -177,7 +177,9 @@ impl world::Bucket for Port {
         limit: usize,
     ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
         let (from, under, after) = (self.machine, prefix.to_owned(), after.map(str::to_owned));
-        let prefix = &self.bucket.prefix_of(prefix);
+        // A listing of the whole bucket counts as one of the keys among which it begins.
+        let begins = after.as_deref().filter(|_| prefix.is_empty()).unwrap_or(prefix);
+        let prefix = &self.bucket.prefix_of(begins);
         let sent = self.send(Verb::List, prefix, 0, Progress::default(), move |bucket| {
             Ok((bucket.list_for(from, &under, after.as_deref(), limit), 0))
         });
