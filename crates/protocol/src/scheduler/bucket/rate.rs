@@ -241,7 +241,9 @@ impl<T: Waiter> Rate<T> {
         };
         let slowest_s = SLOWEST_GAP.as_secs_f64();
         if now < self.cautious_until {
-            let of_failover = self.claims_wait_s().min(FAILOVER_GAP_S);
+            let of_reserve = 1.0 / (self.share() * LOG_RESERVE_IN_A_FAILOVER);
+            let wait_s = self.claims_wait_s().min(of_reserve).max(self.restart_wait_s());
+            let of_failover = wait_s.min(FAILOVER_GAP_S);
             let of_restart = (self.restart_wait_s() * RESTART_GAP_OF_WAIT).min(slowest_s);
             self.failover_gap_s = self.failover_gap_s.max(of_failover).max(of_restart);
         }

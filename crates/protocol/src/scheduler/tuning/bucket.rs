@@ -75,6 +75,9 @@ pub const STEADY_USE: f64 = 0.76;
 pub const LOG_YIELDS_OVER_S: f64 = 30.0;
 /// Commits give up a tenth of a second each, so that databases that are down come back seconds sooner.
 pub const FAILOVER_GAP_S: f64 = 0.25;
+/// Unless the process has just started, the log keeps this part of its share even so. In a small fleet the rest
+/// would do little for the claims, and a log with few segments cannot make up for those that get a 503.
+pub const LOG_RESERVE_IN_A_FAILOVER: f64 = 0.08;
 /// In a restart the gap grows further, to this part of the claims' wait. So it is short again for the last of them.
 pub const RESTART_GAP_OF_WAIT: f64 = 0.2;
 

@@ -107,11 +107,11 @@ fn each_slow_range_goes_at_its_own_limit_and_holds_up_no_other() {
 
 #[test]
 fn the_log_gives_way_only_to_claims_in_its_own_range() {
-    let mut budget = budget_among(24);
+    let mut budget = budget_among(80);
     budget.take_for_log(Place(200), at(0));
     (0..1000).for_each(|n| enqueue(&mut budget, n % PLACES));
     [0, PLACES - 1].into_iter().for_each(|place| budget.handle_throttled(Place(place), at(0)));
-    assert!(budget.segment_gap(at(0)) < Duration::from_millis(10));
+    assert!(budget.segment_gap(at(0)) < Duration::from_millis(33));
     budget.handle_throttled(Place(200), at(0));
     assert_eq!(budget.segment_gap(at(0)), Duration::from_millis(250));
 }

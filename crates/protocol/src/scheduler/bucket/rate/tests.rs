@@ -136,14 +136,22 @@ fn the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_other
 
 #[test]
 fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
-    let mut rate = Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(24) };
-    enqueue(&mut rate, Priority::Failover, 'c', 100);
-    assert_eq!(rate.segment_gap(at(0)).as_millis(), 9, "the bucket does not mind yet");
+    let mut rate = Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(80) };
+    enqueue(&mut rate, Priority::Failover, 'c', 30);
+    assert_eq!(rate.segment_gap(at(0)).as_millis(), 30, "the bucket does not mind yet");
     rate.handle_throttled(at(0));
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(250));
     (0..1000).for_each(|ms| _ = let_go(&mut rate, ms));
     assert_eq!(rate.segment_gap(at(1000)), Duration::from_millis(125));
-    assert!(rate.segment_gap(at(2000)) < Duration::from_millis(10));
+    assert!(rate.segment_gap(at(2000)) < Duration::from_millis(33));
+}
+
+#[test]
+fn the_log_of_a_small_fleet_keeps_enough_segments_to_make_up_for_a_failovers_503s() {
+    let mut rate = Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(6) };
+    enqueue(&mut rate, Priority::Failover, 'c', 1000);
+    rate.handle_throttled(at(0));
+    assert_eq!(rate.segment_gap(at(0)).as_millis(), 25);
 }
 
 #[test]
