@@ -19,6 +19,9 @@ use crate::world::{Instant, Runtime};
 
 /// A failover's queue may empty for a moment while its clients pause between attempts.
 const CROWDED_FOR: Duration = Duration::from_secs(5);
+/// While reads are queued, a database that is back keeps its precedence for up to this long. A page that it
+/// misses would otherwise wait behind the records of all the others, and so would its writers.
+const LONGEST_PRECEDENCE: Duration = Duration::from_secs(20);
 
 pub(super) type Inherited = Mutex<Arrivals>;
 
@@ -29,7 +32,7 @@ pub(super) struct Arrivals {
     crowded_until: Instant,
 }
 
-/// A database's reads go ahead while this is kept, and then for as long as its backlog should take.
+/// A database's reads go ahead while this is kept, and then for at least as long as its backlog should take.
 pub(crate) struct Precedence {
     storage: Arc<Storage>,
     name: DatabaseName,
@@ -39,7 +42,12 @@ impl Drop for Precedence {
     fn drop(&mut self) {
         let (storage, name) = (self.storage.clone(), self.name.clone());
         self.storage.tasks.spawn(Runtime::Background, async move {
-            storage.tasks.sleep(BACKLOG_TIME).await;
+            let Storage { tasks, store, .. } = &*storage;
+            let end = tasks.now() + LONGEST_PRECEDENCE;
+            tasks.sleep(BACKLOG_TIME).await;
+            while tasks.now() < end && !store.wait_for_reads().is_zero() {
+                tasks.sleep(BACKLOG_TIME).await;
+            }
             storage.inherited.lock().names.remove(&name);
         });
     }

@@ -45,7 +45,7 @@ impl Backend {
             tasks: storage.tasks.clone(),
             store: storage.store.clone(),
             clock: StoreClock::new(storage.tasks.clone()),
-            pieces: Pieces::new(storage.clone(), memory.clone()),
+            pieces: Pieces::new(storage.clone(), memory.clone(), &cluster.config),
             storage,
             cluster,
             memory,

@@ -18,14 +18,17 @@ use roost_protocol::scheduler::memory::{Charge, Ledger, Use};
 use roost_protocol::shares::Share;
 use rustc_hash::FxHashMap;
 
+use crate::config::Config;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::Storage;
 use crate::storage::cache::BlockKey;
 use crate::world::Instant;
 
-/// A larger piece is read in parts of this size.
-const BLOCK_BYTES: u64 = 512 << 10;
+/// A larger piece is read in parts: the least and the most of one. All of a term's packs lie in one of the
+/// bucket's ranges, so they are as large as the cache can still keep [`BLOCKS_CACHED`] of.
+const BLOCK_BYTES: (u64, u64) = (512 << 10, 2 << 20);
+const BLOCKS_CACHED: u64 = 32;
 /// A forged index could name more blocks than there is memory to wait for.
 const BLOCKS_AT_ONCE: u64 = 64;
 /// A block has many databases, so if none has wanted it for this long the failover is over.
@@ -36,6 +39,7 @@ pub(crate) struct Pieces {
     storage: Arc<Storage>,
     memory: Arc<Ledger>,
     held: Mutex<Held>,
+    block_bytes: u64,
 }
 
 #[derive(Default)]
@@ -51,8 +55,10 @@ struct Block {
 }
 
 impl Pieces {
-    pub fn new(storage: Arc<Storage>, memory: Arc<Ledger>) -> Self {
-        Self { storage, memory, held: Mutex::default() }
+    pub fn new(storage: Arc<Storage>, memory: Arc<Ledger>, config: &Config) -> Self {
+        let (least, most) = BLOCK_BYTES;
+        let block_bytes = (config.block_cache_bytes() / BLOCKS_CACHED).clamp(least, most);
+        Self { storage, memory, held: Mutex::default(), block_bytes }
     }
 
     /// Call it now and then.
@@ -64,21 +70,21 @@ impl Pieces {
     }
 
     /// The bytes of a run, unchecked.
-    pub(super) async fn read(
+    pub async fn read(
         &self,
         account: &Account,
         pack: PackId,
         Share { place, piece, .. }: &Share<'_>,
     ) -> Result<Bytes, Damaged> {
         let part_of = async |block: u64| {
-            let start = piece.start + block * BLOCK_BYTES;
+            let start = piece.start + block * self.block_bytes;
             let bytes =
-                self.block(account, pack, start..piece.end.min(start + BLOCK_BYTES)).await?;
+                self.block(account, pack, start..piece.end.min(start + self.block_bytes)).await?;
             let within = |offset: u64| (offset.saturating_sub(start) as usize).min(bytes.len());
             Ok::<_, Damaged>(bytes.slice(within(place.start)..within(place.end)))
         };
-        let start = (place.start - piece.start) / BLOCK_BYTES;
-        let end = (place.end - piece.start).div_ceil(BLOCK_BYTES);
+        let start = (place.start - piece.start) / self.block_bytes;
+        let end = (place.end - piece.start).div_ceil(self.block_bytes);
         let mut parts = Vec::new();
         for first in (start..end).step_by(BLOCKS_AT_ONCE as usize) {
             let blocks = first..end.min(first + BLOCKS_AT_ONCE);
