@@ -91,6 +91,8 @@ breaks! {
     ADrainForgetsAPack,
     /// A sealer takes whatever it read from a cell before the seal began for the content of its slot.
     AnEarlyReadIsFinal,
+    /// A sealer that has drafted the last pack leaves out the commits that it has found since.
+    ADraftIsTheWholeTail,
     /// A read is answered from a record that names a sealed owner, with no claim.
     AGlanceTrustsASeal,
     /// A read passes over a commit whose sender has been told to look.

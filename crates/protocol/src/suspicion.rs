@@ -23,6 +23,8 @@ pub const RANK_STEP: Duration = Duration::from_secs(2);
 
 /// An idle log's heartbeats, on a bucket that is slow, are no further apart than this.
 const SILENCE: Duration = Duration::from_millis(1400);
+/// A peer that has just come back from a pause is spared for this long, in which a probe will find it well.
+const REPRIEVE: Duration = Duration::from_millis(600);
 /// How long a watcher goes by a pause that one of its peers came back from.
 const PAUSE_REMEMBERED: Duration = Duration::from_secs(600);
 const ISOLATION: Duration = Duration::from_millis(3500);
@@ -126,6 +128,7 @@ pub struct Suspicion {
     isolation: Duration,
     /// How long its log may be silent while it does not answer.
     silence: Duration,
+    first_late_answer: Option<Instant>,
 }
 
 impl Suspicion {
@@ -141,6 +144,7 @@ impl Suspicion {
             reported,
             isolation,
             silence: SILENCE,
+            first_late_answer: None,
         };
         new.handle_probe(probe, now, now);
         new
@@ -184,6 +188,7 @@ impl Suspicion {
     /// next is given longer, as TCP's timeout follows its round trips.
     pub fn handle_late_answer(&mut self, sent: Instant, now: Instant) {
         self.unreachable = self.unreachable.map(|_| (now, 0));
+        self.first_late_answer.get_or_insert(now);
         self.isolation = ((now - sent) * 3).clamp(self.isolation, LONGEST_ISOLATION);
     }
 
@@ -224,7 +229,8 @@ impl Suspicion {
 
     pub fn verdict(&self, now: Reading, lease: Duration) -> Option<Reason> {
         let silence = if self.probe.is_answer() { &self.reported } else { &self.seen };
-        let is_silent = silence.lasted >= self.silence_allowed(now, lease);
+        let is_spared = self.first_late_answer.is_some_and(|at| now.at - at < REPRIEVE);
+        let is_silent = silence.lasted >= self.silence_allowed(now, lease) && !is_spared;
         let isolated =
             |(since, counts)| now.at - since >= self.isolation && counts >= ISOLATION_COUNTS;
         match self.probe {

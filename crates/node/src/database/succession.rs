@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::{join, join_all, ready};
-use futures::{StreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, stream};
 use roost_format::{DatabaseName, DatabaseRecord, PackRef, TermId, keys};
 use roost_protocol::scheduler::Account;
 
@@ -64,7 +65,10 @@ pub(crate) async fn handle_ending(
     is_certain: bool,
 ) {
     let Some(ending) = service.cluster.roster.peer(ending) else { return };
-    let Some(term) = service.term().filter(|_| service.is_serving()) else { return };
+    // On a slow bucket no node has a fresh read lease, and that is when reading ahead saves the most.
+    let is_fit =
+        |term: &Arc<Term>| service.is_serving() || is_certain && !term.admission.is_closed();
+    let Some(term) = service.term().filter(is_fit) else { return };
     if term.id == ending.member.term
         || term.is_leaving.load(Ordering::Relaxed)
         || !is_certain && !is_new_alarm(&term, ending.member.term)
@@ -74,8 +78,10 @@ pub(crate) async fn handle_ending(
     let (done, ended) = oneshot::channel::<()>();
     term.tasks.clone().spawn(Runtime::Requests, async move {
         let heir = Heir { term: &term, ending: &ending, packs: &packs, is_certain };
-        term.tasks.within(RECORDS_KEPT, heir.get_ready()).await;
-        drop(done);
+        let get_ready = term.tasks.within(RECORDS_KEPT, heir.get_ready()).map(|_| drop(done));
+        let logs = &term.service.backend.recovery_logs;
+        let last_packs = logs.read_each_foretold(ending.member.term, |it| heir.read_last_pack(it));
+        join(get_ready, term.tasks.within(EXPECTED_WITHIN, last_packs)).await;
     });
     let _ = ended.await;
 }
@@ -116,14 +122,10 @@ impl Heir<'_> {
 
     /// The databases that would come here, each with its number of commits in the packs.
     async fn busiest_first(&self) -> Vec<(DatabaseName, u64)> {
-        let Service { backend, store, cluster, .. } = &*self.term.service;
+        let Service { backend, store, .. } = &*self.term.service;
         let index = |pack| backend.recovery_logs.index(store, Purpose::InTurn, pack);
         let mut commits = BTreeMap::<DatabaseName, u64>::new();
-        let (view, ending) = (cluster.roster.view(), self.ending.member.term);
-        let comes_here = |name: &DatabaseName| {
-            view.successor(name, ending)
-                .is_some_and(|it| view.peers[it].member.term == self.term.id)
-        };
+        let comes_here = self.comes_here();
         for index in join_all(self.packs.iter().map(index)).await.into_iter().flatten() {
             for run in index.runs().filter(|run| comes_here(&run.name)) {
                 let count = commits.entry(run.name.clone()).or_default();
@@ -135,6 +137,32 @@ impl Heir<'_> {
         let mut databases = Vec::from_iter(commits);
         databases.sort_by_key(|&(_, commits)| Reverse(commits));
         databases
+    }
+
+    fn comes_here(&self) -> impl Fn(&DatabaseName) -> bool {
+        let view = self.term.service.cluster.roster.view();
+        move |name| {
+            let successor = view.successor(name, self.ending.member.term);
+            successor.is_some_and(|it| view.peers[it].member.term == self.term.id)
+        }
+    }
+
+    /// Reads this node's pieces of a pack that a sealer has told of.
+    async fn read_last_pack(&self, pack: PackRef) {
+        let Service { backend, store, .. } = &*self.term.service;
+        let Ok(index) = backend.recovery_logs.index(store, Purpose::InTurn, &pack).await else {
+            return;
+        };
+        let (comes_here, reads) = (self.comes_here(), FuturesUnordered::new());
+        for run in index.runs().filter(|run| comes_here(&run.name)) {
+            for share in index.of(&run.name) {
+                let account = Account::own(&run.name);
+                reads.push(
+                    async move { drop(backend.pieces.read(&account, pack.id, &share).await) },
+                );
+            }
+        }
+        reads.count().await;
     }
 
     /// Whatever is wrong is left for the claim to find.

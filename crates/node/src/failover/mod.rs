@@ -4,6 +4,7 @@
 mod count;
 mod erase;
 pub(crate) mod health;
+mod last_pack;
 mod rehearsal;
 mod rescue;
 mod scrub;

@@ -17,6 +17,7 @@ use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::suspicion::Reason;
 
 use super::Failover;
+use super::rehearsal::Rehearsed;
 use super::rescue::SEAL_TIME;
 use super::slots::fence;
 use crate::cluster::news::{announce, say_still_sealing};
@@ -25,7 +26,6 @@ use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::{unless, until};
 use crate::storage::store::Written;
-use crate::wal::taker::EarlyReads;
 use crate::wal::{Look, Remembered, look};
 use crate::world::{Condition, Runtime, Version};
 
@@ -33,9 +33,9 @@ use crate::world::{Condition, Runtime, Version};
 const HEAD_START: Duration = Duration::from_millis(200);
 /// How long a term that resigns waits for the requests that it has admitted.
 const DRAIN: Duration = Duration::from_millis(600);
-/// The most that a drain gives its successors to get ready.
-const WARNING: Duration = Duration::from_secs(5);
-/// It gives them less if it would otherwise have under this many slow round trips left for its seal.
+/// How long a drain waits for its successors to get ready. The least lets the warning reach them.
+const WARNING: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(5));
+/// It waits less than the most if it would otherwise have under this many slow round trips left for its seal.
 const DRAIN_ROUND_TRIPS: u32 = 10;
 const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
 
@@ -48,7 +48,7 @@ pub(crate) struct Leads {
     pub is_frozen: bool,
     pub look: Option<Look>,
     pub remembered: Remembered,
-    pub segments: EarlyReads,
+    pub rehearsed: Rehearsed,
 }
 
 pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason, leads: Leads) {
@@ -66,7 +66,7 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
             Some((open, version)) if leads.is_frozen && known.state == TermState::Open => {
                 Some((declare_sealing(failover, open, reason), version))
             }
-            record => swap_to_sealing(failover, term, reason, record, &leads.segments).await,
+            record => swap_to_sealing(failover, term, reason, record, &leads.rehearsed).await,
         }
     };
     let (look, sealing) = join(sight, freeze).await;
@@ -82,7 +82,7 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
                 record,
                 look,
                 leads.remembered,
-                leads.segments,
+                leads.rehearsed,
                 reason == Reason::Refusing,
             ),
         );
@@ -176,7 +176,7 @@ async fn swap_to_sealing(
     term: TermId,
     reason: Reason,
     known: Option<(TermRecord, Version)>,
-    segments: &EarlyReads,
+    rehearsed: &Rehearsed,
 ) -> Option<(TermRecord, Version)> {
     let mut latest = known.filter(|(record, _)| record.state == TermState::Open);
     if latest.is_none() {
@@ -196,7 +196,7 @@ async fn swap_to_sealing(
         }
         // Once successors have the news, the seal has only its share of the route.
         let landed_to = failover.cluster.roster.peer(term).and_then(|it| *it.landed_to.lock());
-        landed_to.inspect(|&end| segments.begin(&failover.cluster, &record, end));
+        landed_to.inspect(|&end| rehearsed.segments.begin(&failover.cluster, &record, end));
         let sealing = as_sealing(failover, record.revised(), reason);
         match swap(failover, sealing.clone(), version).await {
             Ok(version) => {
@@ -274,7 +274,8 @@ pub(crate) async fn drain(failover: &Arc<Failover>, term: &Term, limit: Duration
     let (Term { tasks, wal, .. }, round_trip) = (term, failover.store.link().round_trip);
     let get_ready = async {
         let spare = limit.saturating_sub(round_trip * DRAIN_ROUND_TRIPS);
-        tasks.within(spare.min(WARNING), succession::warn_successors(term)).await;
+        let (least, most) = WARNING;
+        tasks.within(spare.clamp(least, most), succession::warn_successors(term)).await;
         tasks.within(DRAIN + round_trip, wal.lease.stop_renewing()).await;
         // Some stores would refuse the seal's swap, which is about a round trip away, so soon after a renewal.
         tasks.sleep((wal.lease.rested_at() - tasks.now()).saturating_sub(round_trip)).await;

@@ -4,23 +4,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join3;
-use roost_format::{LogRecord, PackRef, Slot, TermId, TermRecord};
+use roost_format::{Slot, TermRecord};
 use roost_protocol::seal::Tail;
 
 use super::Failover;
-use crate::cluster::messages::Message;
-use crate::cluster::news::tell_all;
+use super::last_pack::pack_tail;
+use super::rehearsal::Rehearsed;
 use crate::request::Damaged;
 use crate::runtime::tasks::unless;
-use crate::wal::taker::{EarlyReads, Found, Taker, too_new};
-use crate::wal::{self, Look, Remembered, pack_for_another};
+use crate::wal::taker::{Found, Taker, too_new};
+use crate::wal::{self, Look, Remembered};
 use crate::world::Instant;
-
-/// To all peers together. More would hold up the news of the seal itself.
-const MOST_FORETOLD_BYTES: usize = 4 << 20;
 
 /// Returns the record that names all of the log, and when the holder's last read lease will have run out.
 ///
@@ -30,7 +26,7 @@ pub(super) async fn fence(
     sealing: TermRecord,
     look: Look,
     remembered: Remembered,
-    early: EarlyReads,
+    rehearsed: Rehearsed,
     has_just_died: bool,
 ) -> Result<(TermRecord, Instant), Damaged> {
     let Look { sighting, free } = look;
@@ -43,6 +39,7 @@ pub(super) async fn fence(
     let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
     let newest_seen = if is_sighted { sighting.at } else { failover.tasks.now() };
     let mut found = Found { tail, newest_seen, versions: BTreeMap::new() };
+    let (early, draft) = (rehearsed.segments, rehearsed.draft.lock().take());
     let taker = Taker { cluster: &failover.cluster, sealing: &sealing, sighted, free, early };
 
     let (read, to_pack) = oneshot::channel();
@@ -50,7 +47,7 @@ pub(super) async fn fence(
     let known = knows_all_records.then(|| Vec::from_iter(found.tail.records().cloned()));
     let pack_early = async {
         let records = if let Some(all) = known { all } else { to_pack.await.unwrap_or_default() };
-        (pack_for_successors(failover, term, &records).await, records.len())
+        (pack_tail(failover, term, &records, draft).await, records.len())
     };
     // A seal that loses to such a segment sees it only once all of it has been read back. Its label comes sooner.
     let mut second_sight = None;
@@ -73,8 +70,7 @@ pub(super) async fn fence(
     }
     // The sweep deletes a pack that no record names with the others.
     if tail.records().count() > packed {
-        last_pack =
-            pack_for_successors(failover, term, &tail.records().cloned().collect::<Vec<_>>()).await;
+        last_pack = pack_tail(failover, term, &Vec::from_iter(tail.records().cloned()), None).await;
     }
     let (seals, losses) = (tail.seals(), tail.losses());
     let mut record = TermRecord { seals, losses, needless: Vec::new(), ..sealing };
@@ -88,23 +84,4 @@ pub(super) async fn fence(
     }
     record.packs.splice(..0, last_pack);
     Ok((record, newest_seen + tail.read_lease_outlasted()))
-}
-
-async fn pack_for_successors(
-    failover: &Arc<Failover>,
-    term: TermId,
-    records: &[LogRecord],
-) -> Vec<PackRef> {
-    let packs = pack_for_another(&failover.cluster, term, records).await;
-    packs.iter().for_each(|(pack, head)| foretell(failover, *pack, head));
-    packs.into_iter().map(|(pack, _)| pack).collect()
-}
-
-/// Lets successors read a term's last pack while the seal that will name it is finished. With its head
-/// they need one round trip for that, and otherwise two.
-fn foretell(failover: &Arc<Failover>, pack: PackRef, head: &Bytes) {
-    failover.service.backend.recovery_logs.expect(pack, head);
-    let is_small = head.len() * failover.cluster.roster.view().ring.len() <= MOST_FORETOLD_BYTES;
-    let head = if is_small { head.clone() } else { Bytes::new() };
-    tell_all(&failover.cluster, Message::LastPack(pack, head), None);
 }

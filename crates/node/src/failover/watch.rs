@@ -19,7 +19,7 @@ use roost_protocol::suspicion::{
 
 use super::Failover;
 use super::count::{Counts, Sides};
-use super::rehearsal::rehearse;
+use super::rehearsal::{Rehearsed, rehearse};
 use super::rescue::see_seals_through;
 use super::seal::{Leads, seal};
 use crate::cluster::envelope::ask;
@@ -28,7 +28,6 @@ use crate::cluster::probe::{HEAD_START, padded_ping, padded_probe, padding_for, 
 use crate::cluster::roster::{Peer, View};
 use crate::runtime::scheduler::CpuLoad;
 use crate::runtime::tasks::{Tasks, unless};
-use crate::wal::taker::EarlyReads;
 use crate::wal::{Look, Wal, look};
 use crate::world::{Instant, Runtime};
 
@@ -229,10 +228,11 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let tiebreak = Tiebreak::new(watcher.id, subject, began);
     let is_padded = padding_for(&failover.cluster, peer) > 0;
     let tiebreak = Mutex::new(if is_padded { tiebreak.found_late() } else { tiebreak });
-    let (segments, (tell_newest, newest)) = (EarlyReads::default(), oneshot::channel());
+    let (rehearsed, (tell_newest, newest)) = (Rehearsed::default(), oneshot::channel());
     let rehearsal = async {
         if let (Probe::Unreachable, Ok(Some(newest))) = (first, newest.await) {
-            Box::pin(rehearse(failover, subject, newest, &segments)).await;
+            let saw_a_later = |found| _ = suspicion.lock().handle_look(found, start, progress());
+            Box::pin(rehearse(failover, subject, newest, &rehearsed, saw_a_later)).await;
         }
     };
     // Whoever answers at its address now, or was asked to take over, is the first in line.
@@ -305,7 +305,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
                     }
                     // With any other verdict the log has moved on since the last look.
                     Some(reason @ (Reason::Silent | Reason::Unleased)) => {
-                        return Some((reason, Leads { segments: segments.clone(), ..leads }));
+                        return Some((reason, Leads { rehearsed: rehearsed.clone(), ..leads }));
                     }
                     Some(reason) => return Some((reason, Leads::default())),
                     None => {}

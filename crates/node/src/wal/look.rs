@@ -37,11 +37,15 @@ pub(crate) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<S
     look
 }
 
-/// Whether a segment has landed in `slot`, or in the next, since any one may be slow.
-pub(crate) async fn has_landed(cluster: &Cluster, record: &TermRecord, slot: Slot) -> bool {
+/// A look at only these slots' cells.
+pub(crate) async fn newest_among(
+    cluster: &Cluster,
+    record: &TermRecord,
+    slots: impl Iterator<Item = u64>,
+) -> Sighting {
     let mut look = Look::begin(cluster);
-    look.read(cluster, record, slot.0..=slot.0.saturating_add(1), |_| false).await;
-    look.sighting.newest >= Some(slot)
+    look.read(cluster, record, slots, |_| false).await;
+    look.sighting
 }
 
 /// `landed_to` is a peer's word, and a whole window must fit after the result.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{join, try_join, try_join_all};
+use futures::stream::FuturesUnordered;
 use quick_cache::{UnitWeighter, Weighter};
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
@@ -19,7 +21,7 @@ use super::pieces::Pieces;
 use crate::cluster::Cluster;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
-use crate::runtime::tasks::until;
+use crate::runtime::tasks::{unless, until};
 use crate::storage::cache;
 use crate::storage::store::Store;
 
@@ -28,12 +30,14 @@ use crate::storage::store::Store;
 const RUNS_KEPT: u64 = 3 << 20;
 /// However small they are.
 const INDEXES_KEPT: usize = 2048;
+/// Enough for the largest tail.
+const EXPECTED_OF_A_TERM: usize = 16;
 
 pub(crate) struct RecoveryLogs {
     /// Of the packs that have been read lately. Each is fetched once however many want it.
     indexes: cache::Memory<PackId, Arc<Shares>, ByRuns>,
     /// The last packs that sealers have told of.
-    expected: cache::Memory<TermId, PackRef, UnitWeighter>,
+    expected: cache::Memory<TermId, Vec<PackRef>, UnitWeighter>,
     foretold: Notify,
     pub mending: Attempts,
 }
@@ -72,11 +76,30 @@ impl RecoveryLogs {
         {
             self.indexes.insert(last_pack.id, Arc::new(Shares::new(runs)));
         }
-        self.expected.insert(last_pack.id.term, last_pack);
+        let mut expected = self.expected.get(&last_pack.id.term).unwrap_or_default();
+        expected.insert(0, last_pack);
+        expected.truncate(EXPECTED_OF_A_TERM);
+        self.expected.insert(last_pack.id.term, expected);
         self.foretold.notify_waiters();
     }
 
-    /// Brings into the cache what [`Self::commits`] will want once `sealing` is fenced.
+    /// Begins a `read` of each last pack of `term` that a sealer has told of, or comes to. It never ends.
+    pub async fn read_each_foretold<F: Future>(&self, term: TermId, read: impl Fn(PackRef) -> F) {
+        let (mut begun, mut reads) = (Vec::new(), FuturesUnordered::new());
+        loop {
+            let new = || self.expected.get(&term)?.into_iter().find(|it| !begun.contains(it));
+            let go_on = async {
+                while reads.next().await.is_some() {}
+                std::future::pending::<()>().await;
+            };
+            let pack =
+                unless(go_on, until(&self.foretold, new)).await.expect("going on never ends");
+            begun.push(pack);
+            reads.push(read(pack));
+        }
+    }
+
+    /// Brings into the cache what [`Self::commits`] will want once `sealing` is fenced. It never ends.
     pub async fn read_ahead(
         &self,
         cluster: &Cluster,
@@ -87,10 +110,9 @@ impl RecoveryLogs {
     ) {
         let (store, pieces) = (&cluster.store, Some(pieces));
         let frozen = self.packed(store, pieces, why, sealing, database);
-        let last = async {
-            let pack = until(&self.foretold, || self.expected.get(&sealing.member.term)).await;
-            self.records(store, pieces, why, &pack, database).await
-        };
+        let read =
+            |pack| async move { drop(self.records(store, pieces, why, &pack, database).await) };
+        let last = self.read_each_foretold(sealing.member.term, read);
         let _ = join(frozen, last).await;
     }
 

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use futures::future::{RemoteHandle, join, join_all, select};
+use futures::future::{RemoteHandle, Shared, join, join_all, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -49,7 +49,9 @@ impl Found {
 /// Only one that passes its checksums and bears its own slot's label is kept. That is what the slot holds
 /// for good, since the cell is not written again until the watermark has passed it, and then no seal wants it.
 #[derive(Clone, Default)]
-pub(crate) struct EarlyReads(Arc<Mutex<BTreeMap<Slot, RemoteHandle<Option<Object>>>>>);
+pub(crate) struct EarlyReads(Arc<Mutex<BTreeMap<Slot, EarlyRead>>>);
+
+type EarlyRead = Shared<RemoteHandle<Option<Object>>>;
 
 impl EarlyReads {
     /// Sends for those from the watermark until `end`. The reads stop when the last copy of this is dropped.
@@ -66,9 +68,19 @@ impl EarlyReads {
                 let read = async move { store.get(Purpose::Seal, &key, None).await.filter(is_it) };
                 let (read, segment) = read.remote_handle();
                 cluster.tasks.spawn(Runtime::Log, read);
-                segment
+                segment.shared()
             });
         }
+    }
+
+    /// One copy of each commit in the segments that have been sent for, in a tail's order.
+    pub async fn records(&self, record: &TermRecord) -> Arc<[LogRecord]> {
+        let mut tail = Tail::new(record.member.term, record.ring, record.watermark, None);
+        let reads = self.0.lock().clone();
+        for (slot, read) in reads {
+            read.await.inspect(|segment| tail.handle_content(slot, &segment.bytes));
+        }
+        tail.records().cloned().collect()
     }
 
     async fn take(&self, slot: Slot) -> Option<Object> {
@@ -137,19 +149,24 @@ impl Taker<'_> {
     }
 
     /// A slot that was free, and to which a segment may be on its way, is read and sealed at once. Either
-    /// alone would lose a round trip if it guessed wrong.
+    /// alone would lose a round trip if it guessed wrong. The segment may land between the two, so a
+    /// second read follows soon.
     async fn take(&self, slot: Slot) -> Object {
-        let landed = async {
-            if self.is_used(slot)
-                && self.free.contains_key(&slot)
-                && let Held::Content(content) = self.read(slot, &self.sealing.key_of(slot)).await
+        if !self.is_used(slot) || !self.free.contains_key(&slot) {
+            return self.seal_unless_full(slot).await;
+        }
+        let landed = || async {
+            if let Held::Content(content) = self.read(slot, &self.sealing.key_of(slot)).await
                 && self.shows_that_it_is_full(&content)
             {
                 return content;
             }
             std::future::pending().await
         };
-        select(pin!(self.seal_unless_full(slot)), pin!(landed)).await.factor_first().0
+        let soon = self.cluster.tasks.sleep(self.cluster.store.link().round_trip / 4);
+        let landed = select(landed().boxed(), soon.then(|()| landed()).boxed());
+        let landed = landed.map(|either| either.factor_first().0);
+        select(pin!(self.seal_unless_full(slot)), landed).await.factor_first().0
     }
 
     async fn seal_unless_full(&self, slot: Slot) -> Object {

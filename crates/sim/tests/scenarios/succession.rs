@@ -2,12 +2,13 @@
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
+use roost_format::Format;
 use roost_layout as layout;
 use roost_node::Config;
 use roost_sim::Process;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, BucketRequest, Machine, Verb};
+use roost_sim::world::{BucketFault, BucketRequest, Cut, Machine, Verb};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, play_seeds, seconds};
 
@@ -89,6 +90,62 @@ fn the_successors_of_a_silent_node_have_only_its_last_pack_left_to_read() {
         let rest = stage.bucket.requests_during(stage.write_all(DATABASES, manner)).await;
         assert_eq!(reads_of(layout::RECORDS, &rest), [""; 0]);
         assert!(reads_of(layout::PACKS, &rest).iter().all(|key| !frozen.contains(key)));
+        stage.read_back(DATABASES).await;
+    });
+}
+
+fn drafting() -> Config {
+    Config { format: Format::V4, ..drowsy() }
+}
+
+/// The packs that a node has written of another's log.
+fn last_packs(stage: &Stage) -> Vec<String> {
+    let is_its_holders = |key: &String| {
+        let term = layout::term_of(key).unwrap();
+        key.rsplit('/').next().unwrap().starts_with(&term.to_string())
+    };
+    stage.bucket.keys(layout::PACKS).into_iter().filter(|key| !is_its_holders(key)).collect()
+}
+
+#[test]
+fn the_last_pack_of_a_silent_node_is_written_and_read_before_its_seal_begins() {
+    play(4, drafting(), async |stage| {
+        let (victim, manner) = in_use(&stage).await;
+        let _silence = stage.host(victim).unwrap().freeze(None);
+        stage.audit.next(Moment::SealBegun).await;
+        let drafts = last_packs(&stage);
+        let rest = stage.bucket.requests_during(stage.write_all(DATABASES, manner)).await;
+        assert_eq!(reads_of(layout::PACKS, &rest), [""; 0]);
+        assert!(drafts.len() == 1 && last_packs(&stage) == drafts);
+        stage.read_back(DATABASES).await;
+    });
+}
+
+#[test]
+fn the_last_pack_that_was_drafted_for_a_false_alarm_is_deleted() {
+    play(4, drafting(), async |stage| {
+        let (suspect, _) = in_use(&stage).await;
+        let pause = stage.host(suspect).unwrap().freeze(None);
+        stage.sim.sleep(ROUND_TRIP * 16).await;
+        assert_eq!(last_packs(&stage).len(), 1);
+        drop(pause);
+        stage.sim.sleep(seconds(2)).await;
+        assert_eq!((last_packs(&stage).len(), stage.times(Moment::SealBegun)), (0, 0));
+    });
+}
+
+#[test]
+fn commits_that_follow_the_draft_of_the_last_pack_are_kept() {
+    play(4, drafting(), async |stage| {
+        let (victim, manner) = in_use(&stage).await;
+        let _cut = stage.network.split(&[victim], &stage.running(), Cut::Silent);
+        let pause = stage.host(victim).unwrap().freeze(None);
+        stage.sim.sleep(ROUND_TRIP * 15).await;
+        drop(pause);
+        stage.clients.write(&name(0), ROW, Manner::once_via(victim)).await.unwrap();
+        let _silence = stage.host(victim).unwrap().freeze(None);
+        stage.write_all(DATABASES, manner).await;
+        assert_eq!(last_packs(&stage).len(), 2);
         stage.read_back(DATABASES).await;
     });
 }
