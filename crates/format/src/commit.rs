@@ -106,6 +106,20 @@ impl PackedCommit {
                 .is_ok_and(|(commit, _)| crate::Changes::from_bytes(commit.changes).is_empty())
     }
 
+    /// For a history, which needs no replies. A large one would let a tenant store what no quota counts.
+    pub(crate) fn without_a_large_reply(self) -> Self {
+        const LARGE_BYTES: usize = 8 << 10;
+        match (self.stored_bytes() > LARGE_BYTES).then(|| self.unpack()) {
+            Some(Ok((mut commit, stamp)))
+                if commit.idempotency_record.reply.len() > LARGE_BYTES =>
+            {
+                commit.idempotency_record.reply.clear();
+                commit.pack(stamp)
+            }
+            _ => self,
+        }
+    }
+
     /// How large it is before compression, if it is intact.
     pub fn plain_bytes(&self) -> usize {
         stated_len(&self.0).map_or(0, |bytes| bytes.min(MAX_PLAIN_BYTES))

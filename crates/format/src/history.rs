@@ -235,7 +235,7 @@ impl History {
             let unchanged =
                 Some((changed, after(commits.len()))).filter(|(since, until)| since.txid < *until);
             let open = self.open_at(record, first.before());
-            commits.into_iter().for_each(|(_, commit)| open.push(commit));
+            commits.into_iter().for_each(|(_, commit)| open.push(commit.without_a_large_reply()));
             self.unchanged = unchanged;
         } else {
             self.clear();

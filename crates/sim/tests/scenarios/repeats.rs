@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use futures::stream;
 use roost_format::{DatabaseName, Quota, keys};
 use roost_layout as layout;
-use roost_node::{Account, Caller, Config, Edit, Failure, KeyStamp, Node, Request};
+use roost_node::{Account, Caller, Config, Edit, Failure, KeyStamp, Node, Request, Retention};
 use roost_protocol::scheduler::memory::Use;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use roost_sim::Unanswered;
@@ -466,123 +466,153 @@ fn a_crowd_of_repeats_is_charged_before_their_reply_is_unpacked_off_the_request_
     });
 }
 
-#[test]
-fn large_replies_do_not_stay_in_the_bucket_under_a_quota() {
-    play(1, forgetful(sleepy()), async |stage| {
-        stage.allow_bytes(100_000).await;
-        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
-        let first = stage.send(&stash).await;
-        stage.sim.sleep(seconds(590)).await;
-        assert!(stage.send(&stash).await == first);
-        stage.until_asleep(0).await;
-        stage.until(|| stage.bucket.keys(layout::LAYERS).is_empty()).await;
-        assert!(layout::unpadded_length(&stage.bucket.bytes(&keys::database(&name(0)))) < 1000);
-    });
+fn with_history_and_without(config: Config, retain: Retention) -> [Config; 2] {
+    [Config { retain, ..config.clone() }, forgetful(config)]
 }
 
 #[test]
-fn expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database() {
-    for (bytes, write) in [(100_000, "DELETE FROM missing"), (2_000_000, "DELETE FROM t WHERE 0")] {
-        play(1, forgetful(sleepy()), move |stage| async move {
-            stage.allow_bytes(1_000_000).await;
-            let rows_bytes = if write.contains("missing") { 0 } else { 120_000 };
-            if rows_bytes > 0 {
-                stage.must(&[CREATE, "INSERT INTO t VALUES (randomblob(120000))"]).await;
-            }
-            let stash = batch(Some("k"), NEW, &[&format!("SELECT randomblob({bytes})"), write]);
-            stage.send(&stash).await.unwrap();
-            // It makes a checkpoint, if there is a database.
-            let _ = stage.ask(async |node| node.export(&account(0)).await.map(drop)).await;
+fn large_replies_do_not_stay_in_the_bucket_under_a_quota() {
+    for config in with_history_and_without(sleepy(), Retention::DEFAULT) {
+        play(1, config, async |stage| {
+            stage.allow_bytes(100_000).await;
+            let stash =
+                batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+            let first = stage.send(&stash).await;
             stage.sim.sleep(seconds(590)).await;
+            assert!(stage.send(&stash).await == first);
             stage.until_asleep(0).await;
-            let stored_bytes = || -> usize {
-                let layers = stage.bucket.keys(layout::LAYERS).into_iter();
-                layers.map(|key| stage.bucket.bytes(&key).len()).sum::<usize>()
-                    + layout::unpadded_length(&stage.bucket.bytes(&keys::database(&name(0))))
-            };
-            stage.until(|| stored_bytes() < 2 * rows_bytes + 1000).await;
+            stage.until(|| stage.bucket.keys(layout::LAYERS).is_empty()).await;
+            assert!(layout::unpadded_length(&stage.bucket.bytes(&keys::database(&name(0)))) < 1000);
         });
     }
 }
 
 #[test]
+fn expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database() {
+    for config in with_history_and_without(sleepy(), Retention(seconds(60))) {
+        for (bytes, write) in
+            [(100_000, "DELETE FROM missing"), (2_000_000, "DELETE FROM t WHERE 0")]
+        {
+            play(1, config.clone(), move |stage| async move {
+                stage.allow_bytes(1_000_000).await;
+                let rows_bytes = if write.contains("missing") { 0 } else { 120_000 };
+                if rows_bytes > 0 {
+                    stage.must(&[CREATE, "INSERT INTO t VALUES (randomblob(120000))"]).await;
+                }
+                let stash = batch(Some("k"), NEW, &[&format!("SELECT randomblob({bytes})"), write]);
+                stage.send(&stash).await.unwrap();
+                // It makes a checkpoint, if there is a database.
+                let _ = stage.ask(async |node| node.export(&account(0)).await.map(drop)).await;
+                stage.sim.sleep(seconds(590)).await;
+                stage.until_asleep(0).await;
+                let stored_bytes = || -> usize {
+                    let layers = stage.bucket.keys(layout::LAYERS).into_iter();
+                    layers.map(|key| stage.bucket.bytes(&key).len()).sum::<usize>()
+                        + layout::unpadded_length(&stage.bucket.bytes(&keys::database(&name(0))))
+                };
+                stage.until(|| stored_bytes() < 2 * rows_bytes + 1000).await;
+            });
+        }
+    }
+}
+
+#[test]
 fn large_replies_do_not_stay_under_a_quota_when_their_owner_dies() {
-    play(3, forgetful(sleepy()), async |stage| {
-        stage.allow_bytes(100_000).await;
-        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
-        stage.send(&stash).await.unwrap();
-        stage.replace_the_owner(0).await;
-        stage.sim.sleep(seconds(900)).await;
-        let keys = stage.bucket.keys("").into_iter();
-        let stored_bytes: usize = keys.map(|key| stage.bucket.bytes(&key).len()).sum();
-        assert!(stored_bytes < 400_000, "expired replies are still in the bucket");
-    });
+    for config in with_history_and_without(sleepy(), Retention::DEFAULT) {
+        play(3, config, async |stage| {
+            stage.allow_bytes(100_000).await;
+            let stash =
+                batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+            stage.send(&stash).await.unwrap();
+            stage.replace_the_owner(0).await;
+            stage.sim.sleep(seconds(900)).await;
+            let keys = stage.bucket.keys("").into_iter();
+            let stored_bytes: usize = keys.map(|key| stage.bucket.bytes(&key).len()).sum();
+            assert!(stored_bytes < 400_000, "expired replies are still in the bucket");
+        });
+    }
 }
 
 #[test]
 fn checkpointed_replies_do_not_stay_under_a_quota_when_one_owner_after_another_dies() {
-    play(3, forgetful(sleepy()), async |stage| {
-        stage.allow_bytes(100_000).await;
-        stage.must(&[CREATE]).await;
-        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
-        stage.send(&stash).await.unwrap();
-        stage.export(0).await.unwrap();
-        for _owner in 0..2 {
-            stage.sim.sleep(seconds(200)).await;
-            stage.replace_the_owner(0).await;
-        }
-        stage.sim.sleep(seconds(900)).await;
-        assert_eq!(stage.bucket.keys(layout::LAYERS), [""; 0]);
-    });
+    for config in with_history_and_without(sleepy(), Retention(seconds(60))) {
+        play(3, config, async |stage| {
+            stage.allow_bytes(100_000).await;
+            stage.must(&[CREATE]).await;
+            let stash =
+                batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+            stage.send(&stash).await.unwrap();
+            stage.export(0).await.unwrap();
+            for _owner in 0..2 {
+                stage.sim.sleep(seconds(200)).await;
+                stage.replace_the_owner(0).await;
+            }
+            stage.sim.sleep(seconds(900)).await;
+            assert_eq!(stage.bucket.keys(layout::LAYERS), [""; 0]);
+        });
+    }
 }
 
 #[test]
 fn expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge() {
-    play_seeds(1, 1, forgetful(Config { memory_bytes: 4 << 30, ..sleepy() }), async |stage| {
-        stage.allow_bytes(20_000_000).await;
-        let fill = "INSERT INTO t VALUES (randomblob(9e6))";
-        let stash = [CREATE, fill, "SELECT randomblob(9e6), randomblob(9e6)"];
-        stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
-        stage.sim.sleep(seconds(630)).await;
-        stage.until_asleep(0).await;
-        stage.sim.sleep(seconds(30)).await;
-        let layers = stage.bucket.keys(layout::LAYERS).into_iter();
-        let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
-        assert!(stored_bytes < 10_000_000, "{stored_bytes}");
-    });
+    for config in with_history_and_without(
+        Config { memory_bytes: 4 << 30, ..sleepy() },
+        Retention(seconds(60)),
+    ) {
+        play_seeds(1, 1, config, async |stage| {
+            stage.allow_bytes(20_000_000).await;
+            let fill = "INSERT INTO t VALUES (randomblob(9e6))";
+            let stash = [CREATE, fill, "SELECT randomblob(9e6), randomblob(9e6)"];
+            stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
+            stage.sim.sleep(seconds(630)).await;
+            stage.until_asleep(0).await;
+            stage.sim.sleep(seconds(30)).await;
+            let layers = stage.bucket.keys(layout::LAYERS).into_iter();
+            let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+            assert!(stored_bytes < 10_000_000, "{stored_bytes}");
+        });
+    }
 }
 
 #[test]
 fn expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages() {
-    play(1, forgetful(sleepy()), async |stage| {
-        stage.allow_bytes(20_000_000).await;
-        let stash = [CREATE, "INSERT INTO t VALUES (randomblob(4e6))", "SELECT randomblob(1e6)"];
-        stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
-        stage.export(0).await.unwrap();
-        stage.sim.sleep(seconds(700)).await;
-        let layers = stage.bucket.keys(layout::LAYERS).into_iter();
-        let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
-        assert!(stored_bytes < 4_500_000, "{stored_bytes}");
-    });
+    for config in with_history_and_without(sleepy(), Retention(seconds(60))) {
+        play(1, config, async |stage| {
+            stage.allow_bytes(20_000_000).await;
+            let stash =
+                [CREATE, "INSERT INTO t VALUES (randomblob(4e6))", "SELECT randomblob(1e6)"];
+            stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
+            stage.export(0).await.unwrap();
+            stage.sim.sleep(seconds(700)).await;
+            let layers = stage.bucket.keys(layout::LAYERS).into_iter();
+            let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+            assert!(stored_bytes < 4_500_000, "{stored_bytes}");
+        });
+    }
 }
 
 #[test]
 fn expired_replies_do_not_stay_beside_more_pages_than_a_checkpoint_may_merge() {
-    play_seeds(1, 1, forgetful(Config { memory_bytes: 8 << 30, ..sleepy() }), async |stage| {
-        stage.allow_bytes(200_000_000).await;
-        let fill = "INSERT INTO t VALUES (randomblob(9e6))";
-        let stash = [CREATE, fill, fill, fill, fill, "SELECT randomblob(9e6)"];
-        for keys in [&["k", "l"][..], &["m"], &["n"]] {
-            for key in keys {
-                stage.send(&batch(Some(key), NEW, &stash)).await.unwrap();
+    for config in with_history_and_without(
+        Config { memory_bytes: 8 << 30, ..sleepy() },
+        Retention(seconds(60)),
+    ) {
+        play_seeds(1, 1, config, async |stage| {
+            stage.allow_bytes(200_000_000).await;
+            let fill = "INSERT INTO t VALUES (randomblob(9e6))";
+            let stash = [CREATE, fill, fill, fill, fill, "SELECT randomblob(9e6)"];
+            for keys in [&["k", "l"][..], &["m"], &["n"]] {
+                for key in keys {
+                    stage.send(&batch(Some(key), NEW, &stash)).await.unwrap();
+                }
+                stage.sim.sleep(seconds(20)).await;
             }
-            stage.sim.sleep(seconds(20)).await;
-        }
-        let layers = stage.audit.record(&name(0)).unwrap().layers;
-        assert!(layers.iter().any(|layer| layer.parts().count() > 20), "{layers:?}");
-        stage.sim.sleep(seconds(700)).await;
-        assert!(stage.stored_bytes() < 150_000_000, "{}", stage.stored_bytes());
-    });
+            let layers = stage.audit.record(&name(0)).unwrap().layers;
+            assert!(layers.iter().any(|layer| layer.parts().count() > 20), "{layers:?}");
+            stage.sim.sleep(seconds(700)).await;
+            assert!(stage.stored_bytes() < 150_000_000, "{}", stage.stored_bytes());
+        });
+    }
 }
 
 /// Memory is short from before a database's replies expire, for so many seconds.
@@ -606,11 +636,16 @@ async fn expire_replies_while_memory_is_short(stage: &Stage, short_s: u32) {
 
 #[test]
 fn expired_replies_do_not_stay_although_memory_was_short_when_they_expired() {
-    play_seeds(1, 1, forgetful(Config { memory_bytes: 4 << 30, ..sleepy() }), async |stage| {
-        expire_replies_while_memory_is_short(&stage, 200).await;
-        stage.sim.sleep(seconds(900)).await;
-        assert!(stage.stored_bytes() < 15_000_000, "expired replies are still in the bucket");
-    });
+    for config in with_history_and_without(
+        Config { memory_bytes: 4 << 30, ..sleepy() },
+        Retention(seconds(60)),
+    ) {
+        play_seeds(1, 1, config, async |stage| {
+            expire_replies_while_memory_is_short(&stage, 200).await;
+            stage.sim.sleep(seconds(900)).await;
+            assert!(stage.stored_bytes() < 15_000_000, "expired replies are still in the bucket");
+        });
+    }
 }
 
 #[test]
@@ -627,34 +662,41 @@ fn a_database_that_cannot_shed_its_replies_is_woken_ever_less_often() {
 
 #[test]
 fn large_replies_do_not_stay_under_a_name_outside_every_quota_when_their_owner_dies() {
-    play(2, forgetful(sleepy()), async |stage| {
-        stage.allow_bytes(100_000).await;
-        let (name, tenant) = ("outside".parse::<DatabaseName>().unwrap(), "acme".parse().unwrap());
-        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
-        stage.send(&Request { name: name.clone(), tenant, ..stash }).await.unwrap();
-        stage.sim.sleep(seconds(2)).await;
-        stage.crash(stage.audit.owner(&name).unwrap());
-        stage.sim.sleep(seconds(1200)).await;
-        assert!(stage.stored_bytes() < 400_000, "expired replies are still in the bucket");
-    });
+    for config in with_history_and_without(sleepy(), Retention::DEFAULT) {
+        play(2, config, async |stage| {
+            stage.allow_bytes(100_000).await;
+            let (name, tenant) =
+                ("outside".parse::<DatabaseName>().unwrap(), "acme".parse().unwrap());
+            let stash =
+                batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+            stage.send(&Request { name: name.clone(), tenant, ..stash }).await.unwrap();
+            stage.sim.sleep(seconds(2)).await;
+            stage.crash(stage.audit.owner(&name).unwrap());
+            stage.sim.sleep(seconds(1200)).await;
+            assert!(stage.stored_bytes() < 400_000, "expired replies are still in the bucket");
+        });
+    }
 }
 
 #[test]
 fn large_replies_do_not_stay_although_the_sweep_could_not_wake_their_database() {
-    play(2, forgetful(sleepy()), async |stage| {
-        stage.allow_bytes(100_000).await;
-        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
-        stage.send(&stash).await.unwrap();
-        let swept = keys::database(&name(0));
-        stage.crash(stage.owner(0));
-        stage.audit.next(Moment::Settled).await;
-        stage.sim.expect_damage();
-        let denied = stage.bucket.inject(None, BucketFault::DeniesKeys(swept.leak()));
-        stage.sim.sleep(seconds(10)).await;
-        drop(denied);
-        stage.sim.sleep(seconds(1200)).await;
-        assert!(stage.stored_bytes() < 400_000, "expired replies are still in the bucket");
-    });
+    for config in with_history_and_without(sleepy(), Retention::DEFAULT) {
+        play(2, config, async |stage| {
+            stage.allow_bytes(100_000).await;
+            let stash =
+                batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+            stage.send(&stash).await.unwrap();
+            let swept = keys::database(&name(0));
+            stage.crash(stage.owner(0));
+            stage.audit.next(Moment::Settled).await;
+            stage.sim.expect_damage();
+            let denied = stage.bucket.inject(None, BucketFault::DeniesKeys(swept.leak()));
+            stage.sim.sleep(seconds(10)).await;
+            drop(denied);
+            stage.sim.sleep(seconds(1200)).await;
+            assert!(stage.stored_bytes() < 400_000, "expired replies are still in the bucket");
+        });
+    }
 }
 
 #[test]
