@@ -86,7 +86,7 @@ Our first test of this failed, by a wrong guess: a database that was filled with
 - A search for orphans lists all of a database's objects and reads all its manifests. That is about five reads for most databases, but 260,000 for a month of one that writes 1.6 MB a second.
 - A stamp is wrong by as long as the last reading of the store's clock took, if the node's own clock is wrong by less than that. It is also early by any pause that was hidden from both of the node's clocks, until the next reading.
   Expiry allows a minute for this.
-- Replies are still in layers, and in runs too, as parts of their commits. A large reply is therefore kept for the retention.
+- Replies are still in layers, and in runs too, as parts of their commits. One of over 8 KB is left out, since a tenant could otherwise store a day of them under any quota.
 - A record holds up to 256 KB of history, which a second wake within the retention reads and writes again. No workload has measured that.
 - The bytes of a history are not reported anywhere.
 
@@ -96,4 +96,4 @@ A sweep makes up for such notes from the dead log, but a replacement is in no lo
 ## Wider reads hung a fork
 
 With more than four stretches read ahead, three of ten forks of 200 MB in format 3 got no answer in 40 s, on two cores. By reading, a fork does not poll its reads while it waits for a write, and those reads had all of the link's room.
-Reads are back at four, so the times of exports and forks that were measured with wider reads no longer hold. To widen them again, run each read as a task. `READ_AHEAD_BYTES` still charges for the wider window.
+Each read is now a task of its own, which gives its room back when it ends. Twenty such forks in twenty then took 0.4 to 2.0 s.

@@ -31,7 +31,8 @@ The price of the merge is that a small page in format 4 costs 64 listings too, e
 | 3, 400,000 | `list --long`, stopped at 75 s | 125-150 | 9,558 names |
 
 Extrapolated, three million take about 113 s in format 4 under that load. They are about 52 rounds, each as slow as the slowest of 64 listings, and a page is parsed, sent and printed before the next is asked for.
-Asking for the next page sooner is the next thing to try. In format 3 the limit at this size is the window of reads, which are taken in order, and so wait for their slowest.
+That extrapolation was wrong. `tests/ceilings/listing.py` later listed three million in 37.4, 41.7 and 40.6 s, with the same scan (`6b23fa79`), on the same shared cores. So nothing was built to ask for pages sooner.
+In format 3 the limit at this size is the window of reads, which are taken in order, and so wait for their slowest.
 
 ## Deleting by idleness
 
@@ -41,4 +42,16 @@ This needs no new message and no new field, so it works in format 3. The scenari
 
 **Option: `DELETE /db/NAME/idle/30d`.** A refusal must bind its key, which wakes the database, and in format 3 that erases the only evidence of its age.
 
-**What is left.** Format 4 has the exact `written_at`, but not where a listing or a read of the head finds it. So the visit that expires a sleeper's history moves its listed time, by about one retention, and delays its deletion by as much.
+## The time of the last write
+
+The visit that expires a sleeper's history rewrites its record. So every sleeper seemed to have been written to one retention later than it was, and with `--retain 30d`, `--idle 30d` would have taken 60 days.
+
+| option | why not |
+|---|---|
+| Read each record's exact `written_at` | Nine minutes for three million |
+| One bit for "visited", and subtract the lister's retention | Wrong after a change of retention, and no help after a wake for a read |
+| Four more bits in every length | 8 KB more in every checkpoint |
+| **Those bits only in a sleeper that had been quiet for ten minutes** | Built. Such a record is 8 KB longer on average, and a database of over 64 GB must be read |
+
+A swap notes a date that the store has already shown, less the minute that expiry allows for early stamps, so encoding needs no clock. The steps are the likely retentions, which makes the rounding small after a visit.
+After a wake for a read it can lose up to five sixths. A pause that is hidden from both of a node's clocks makes a stamp early, and so this time too.
