@@ -5,54 +5,41 @@
 //! such faults is complete, so the node asks two questions that cover them all:
 //!
 //! 1. *Is work overdue?* That is a [`Wait`] for the bucket which has made no progress.
-//! 2. *Would a peer do better?* The node makes a harmless request like the overdue one, a *trial*.
-//!    If that fails, it asks a peer to make the same. That is one [`Round`].
+//! 2. *Would a peer do better?* They *race*. The node runs a *sprint* of harmless requests like the
+//!    overdue one. Once that is overdue too, a peer runs the same sprint.
 //!
-//! Overload and slow SQL pass the node's own trial, and a fault of the whole bucket fails the
-//! peer's too, so neither counts against the node. One round may be luck, so [`Health`] adds them up
-//! in a cumulative sum (Page's CUSUM test). If each request of either node fails independently, with
-//! any one probability, the sum reaches its limit from zero about three times in a million.
+//! Both send a request again until it lands, so errors, losses, throttling and a slow route all come
+//! down to time, and the node is judged by [its time beside the peer's](Rules::time_allowed). Trouble
+//! that both share slows both, and so neither convicts the node nor hides a fault of its own.
+//! Overload and slow SQL do not slow a sprint at all.
 //!
-//! A bucket that is slow or lossy for everyone fails the peer's trial too, and must not hide a node
-//! that gets nothing through at all. So a round in which both failed is decided by progress, in a
-//! *race*: the node sends several tiny requests of the trial's kind at once, and the peer two in a
-//! row. The peer does better if both of its own land before any of the node's.
-//!
-//! Nor does a bucket that throttles everyone explain a request that hangs or is forbidden. So unless
-//! the node's own [`Attempt`] was throttled, a peer that is throttled tries again for as long as the
-//! trial allows.
+//! One race may be luck, so [`Health`] adds them up in a cumulative sum (Page's CUSUM test).
 
 use roost_breaks::broken;
 use std::time::Duration;
 
 use crate::Instant;
 
-/// A request that takes longer than this and the time of its bytes is overdue, and a trial that does
-/// has failed. A wake is three round trips, so on a slower route its client gives up before it ends.
-/// A bucket that is this slow for everyone convicts nobody, since the peer's trial then fails too.
-pub const ALLOWED: Duration = Duration::from_secs(1);
-/// A request of the peer's in a race is given up after this. On a slower bucket a failover takes too long to help.
-pub const ALLOWED_IN_A_RACE: Duration = Duration::from_secs(3);
-/// A node that wants to join is held to less (hysteresis). One whose route only just passed would
-/// take databases, and at the first change for the worse cost them a failover.
-pub const ALLOWED_TO_JOIN: Duration = Duration::from_millis(500);
+/// A request that takes longer than this and the time of its bytes is overdue. A wake is three round
+/// trips, so on a slower route its client gives up before it ends. That starts a race, and decides none.
+const ALLOWED: Duration = Duration::from_secs(1);
 /// A process that does not run for longer than this has been paused. It is less than a read lease.
 pub const PAUSE: Duration = Duration::from_millis(1500);
 /// Where a single answer decides, as it does on a join or a pause, this many peers are asked. Faults
 /// come together, and a peer that is sick too would say that nothing is wrong.
 pub const PEERS_FOR_A_DECISION: usize = 3;
-/// A request may fail for its size, so its trial is as large. At first it is cut to this, since a
-/// link that is merely narrow must not be filled with trials.
-pub const CUT_TRIAL_BYTES: u64 = 2 << 20;
-/// A write that is still overdue when its cut trial has passed is tried at its full size, up to this.
-pub const MAX_TRIAL_BYTES: u64 = 40 << 20;
-/// A route that loses every second request passes every second trial, yet a wake is several requests
-/// in a row. So a trial that has passed is followed by this many small ones, and fails if any does.
-/// The peer makes as many, so a loss that both share still convicts nobody.
-pub const TRIAL_REPEATS: usize = 4;
-
-/// A link that is merely full fails a trial too, so a peer does better only if it can also move
-/// what this node has in flight, up to this much.
+/// A request may fail for its size, so a sprint's first is as large. At first it is cut to this, since a
+/// link that is merely narrow must not be filled with sprints.
+pub const CUT_SPRINT_BYTES: u64 = 2 << 20;
+/// A write that is still overdue after a cut sprint was on time is raced at its full size, up to this.
+pub const MAX_SPRINT_BYTES: u64 = 40 << 20;
+/// A wake is several requests in a row, so a route that loses every second one is of little use. A sprint
+/// shows that by following its first request with this many small ones.
+pub const SPRINT_REPEATS: usize = 4;
+/// The peer gives up after so many more tries of one request. On a worse bucket a failover would not help.
+pub const PEERS_RETRIES: u32 = 3;
+/// A link that is merely full slows a sprint too, so the peer must also move what this node has in
+/// flight, up to this much.
 pub const MAX_BACKLOG_BYTES: u64 = 1 << 20;
 /// Threads that have run nothing for this long are taken to be stuck. Those of the background run at a low
 /// priority, in long steps.
@@ -62,15 +49,13 @@ pub const THREADS_STUCK: Duration = Duration::from_secs(8);
 pub const ROUND: Duration = Duration::from_millis(250);
 /// The same when the sum is at either of its ends, which it may be for hours.
 const SETTLED_ROUND: Duration = Duration::from_secs(1);
-/// While its peers share its trouble, a node waits this long for each of them, up to the second figure. So a slow
-/// bucket gets no more trials from 300 nodes than from 80.
-const SHARED_ROUND: (Duration, Duration) = (Duration::from_millis(12), Duration::from_secs(4));
+/// And no more than this many races are then under way, so a bucket that hardly answers gets few.
+const SETTLED_RACES: usize = 4;
 const LIMIT: u32 = 10;
 /// A pause counts as the rounds that it has cost, but one alone never reaches the limit.
 const PAUSE_WEIGHT: u32 = 6;
-/// How long a round's outcome still describes the node. When a shared fault ends, a request that it
-/// swallowed may take ten seconds to be sent again.
-const ROUND_COUNTS_FOR: Duration = Duration::from_secs(13);
+/// When a shared fault ends, a request that it swallowed may take ten seconds to be sent again.
+const SHARED_FOR: Duration = Duration::from_secs(13);
 
 /// A request to the bucket that has made no progress for a while.
 #[derive(Clone, Copy, Debug)]
@@ -88,40 +73,47 @@ impl Wait {
     }
 }
 
-/// How one attempt at a trial ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Attempt {
-    Passed,
-    /// The bucket asked the node to slow down.
-    Throttled,
-    /// With any other error, or with no answer in time.
-    Failed,
+/// How a race is judged.
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    /// For each of the node's requests, besides the time of its bytes. The peer starts when one has taken longer.
+    pub head_start: Duration,
+    /// The node may take this many times as long as the peer.
+    margin: f64,
+}
+
+impl Rules {
+    pub const TO_STAY: Self = Self { head_start: ALLOWED, margin: 2.0 };
+    /// Stricter (hysteresis). A node whose route only just kept up would take databases, and at the first
+    /// change for the worse cost them a failover.
+    pub const TO_JOIN: Self = Self { head_start: Duration::from_millis(500), margin: 1.5 };
+
+    /// The node tries again twice as often as the peer. Otherwise, on a bucket that fails nearly every
+    /// request, luck would let the peer win nearly every second race.
+    pub fn retry_gap(self) -> Duration {
+        self.head_start / 2
+    }
+
+    /// How long the node's sprint may take, once the peer has finished its own. It has no more time if
+    /// not even its first request `has_landed` by then.
+    pub fn time_allowed(self, peer_took: Duration, has_landed: bool) -> Duration {
+        if has_landed { peer_took.mul_f64(self.margin) } else { Duration::ZERO }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Round {
-    /// This node's trial passed, or it had nothing overdue and was running.
+    /// This node's sprint was on time, or it had nothing overdue and was running.
     Passed,
-    /// It failed, and so did the peer's, but the bucket does answer this node.
-    BothFailed,
-    /// Both failed, and neither finished the race. That says nothing about this node, so the evidence from
-    /// between stalls of the whole bucket adds up.
-    NeitherLanded,
-    /// It failed, and no peer answered.
+    /// It was overdue, and no peer did clearly better.
+    Level,
+    /// It was overdue, and no peer answered.
     NoPeer,
-    /// Or no peer could be asked, because this node alone cannot dial.
-    OnlyPeerPassed,
-    /// Both failed, and the peer won the race. Luck does that far more seldom, so it counts double.
-    OnlyPeerLanded,
+    /// A peer did clearly better. Or none could be asked, because this node alone cannot dial.
+    Outpaced,
     /// The process did not run for longer than a [`PAUSE`], or its background threads are stuck,
     /// and a peer says that it is well. Or its request threads are stuck, and it has a peer.
     Paused,
-}
-
-impl Round {
-    pub fn shows_a_better_route(self) -> bool {
-        matches!(self, Self::OnlyPeerPassed | Self::OnlyPeerLanded)
-    }
 }
 
 #[derive(Debug, Default)]
@@ -129,26 +121,20 @@ pub struct Health {
     /// The evidence against this node, from zero to the limit.
     sum: u32,
     is_unwell: bool,
-    both_failed_at: Option<Instant>,
-    /// When a peer last did better.
-    outdone_at: Instant,
+    level_at: Option<Instant>,
 }
 
 impl Health {
     pub fn handle_round(&mut self, round: Round, now: Instant) {
         self.sum = match round {
             Round::Passed => self.sum.saturating_sub(2),
-            Round::NeitherLanded if now - self.outdone_at < ROUND_COUNTS_FOR => self.sum,
-            Round::BothFailed | Round::NeitherLanded | Round::NoPeer => self.sum.saturating_sub(1),
-            Round::OnlyPeerPassed => LIMIT.min(self.sum + 1),
-            Round::OnlyPeerLanded => LIMIT.min(self.sum + 2),
+            Round::Level | Round::NoPeer => self.sum.saturating_sub(1),
+            Round::Outpaced => LIMIT.min(self.sum + 1),
             Round::Paused => LIMIT.min(self.sum + PAUSE_WEIGHT),
         };
         self.is_unwell = self.sum == LIMIT || self.is_unwell && self.sum > 0;
-        match round {
-            Round::BothFailed | Round::NeitherLanded => self.both_failed_at = Some(now),
-            Round::OnlyPeerPassed | Round::OnlyPeerLanded => self.outdone_at = now,
-            Round::Passed | Round::NoPeer | Round::Paused => {}
+        if round == Round::Level {
+            self.level_at = Some(now);
         }
     }
 
@@ -162,81 +148,87 @@ impl Health {
         self.sum == 0
     }
 
-    /// Whether what ails this node has just been shown to ail a peer too, so that a seal would not help.
-    pub fn is_excused(&self, now: Instant) -> bool {
-        self.is_clear() && self.both_failed_at.is_some_and(|at| now - at < ROUND_COUNTS_FOR)
+    /// Whether what holds this node up has just held up a peer too, so that a seal would not help.
+    pub fn is_trouble_shared(&self, now: Instant) -> bool {
+        self.is_clear() && self.level_at.is_some_and(|at| now - at < SHARED_FOR)
     }
 
-    pub fn gap_in_a_fleet_of(&self, nodes: usize, now: Instant) -> Duration {
-        let (for_each, most) = SHARED_ROUND;
-        if self.is_excused(now) { most.min(for_each * nodes as u32) } else { Duration::ZERO }
-    }
-
-    /// The time from a round to the next, given its trial's size and the time that those bytes take.
+    /// The time from the start of a race to the next, given its sprint's size and the time that those bytes take.
+    /// `None` if too many are `under_way`.
     ///
-    /// With no evidence against this node, trials do not overlap for their size. On a link that is
-    /// full for everyone they would pile up, and starve the very requests that they were made for.
-    pub fn gap(&self, trial_bytes: u64, transfer_time: Duration) -> Duration {
-        let gap = if (1..LIMIT).contains(&self.sum) { ROUND } else { SETTLED_ROUND };
-        let gap = gap.mul_f64(1.0 + (trial_bytes as f64 / CUT_TRIAL_BYTES as f64).min(1.0));
-        if self.is_clear() { gap.max(transfer_time) } else { gap }
+    /// With no evidence against this node, sprints do not overlap for their size. On a link that is
+    /// full for everyone they would pile up, and starve the very requests that they were run for.
+    pub fn gap(&self, under_way: usize, bytes: u64, transfer_time: Duration) -> Option<Duration> {
+        let (gap, most) = if (1..LIMIT).contains(&self.sum) {
+            (ROUND, usize::MAX)
+        } else {
+            (SETTLED_ROUND, SETTLED_RACES)
+        };
+        let gap = gap.mul_f64(1.0 + (bytes as f64 / CUT_SPRINT_BYTES as f64).min(1.0));
+        (under_way < most).then_some(if self.is_clear() { gap.max(transfer_time) } else { gap })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
 
     #[test]
-    fn slow_trials_overlap_only_while_there_is_evidence_against_the_node() {
+    fn slow_sprints_overlap_only_while_there_is_evidence_against_the_node() {
         let (mut health, transfer_time) = (Health::default(), Duration::from_secs(10));
-        assert_eq!(health.gap(MAX_TRIAL_BYTES, transfer_time), transfer_time);
+        assert_eq!(health.gap(0, MAX_SPRINT_BYTES, transfer_time), Some(transfer_time));
+        assert_eq!(health.gap(2, 0, Duration::ZERO), None);
         health.sum = 1;
-        assert_eq!(health.gap(MAX_TRIAL_BYTES, transfer_time), 2 * ROUND);
+        assert_eq!(health.gap(2, MAX_SPRINT_BYTES, transfer_time), Some(2 * ROUND));
     }
 
-    /// The first of `rounds` after which the node is unwell, if so many in a hundred requests fail.
-    fn convicted_at(own_failures: u64, peer_failures: u64, rounds: u64) -> Option<u64> {
-        let fails = |draw: u64, percent| xxh3_64(&draw.to_le_bytes()) % 100 < percent;
-        let mut health = Health::default();
-        (1..=rounds).find(|&n| {
-            let round = match (fails(2 * n, own_failures), fails(2 * n + 1, peer_failures)) {
-                (false, _) => Round::Passed,
-                (true, true) => Round::BothFailed,
-                (true, false) => Round::OnlyPeerPassed,
+    /// The first of `races` after which the node is unwell, if so many in a hundred requests are lost.
+    fn convicted_at(own_losses: u64, peers_losses: u64, races: u64) -> Option<u64> {
+        const TRIP: Duration = Duration::from_millis(100);
+        let (rules, draws) = (Rules::TO_STAY, Cell::new(0u64));
+        let is_lost =
+            |percent| xxh3_64(&draws.replace(draws.get() + 1).to_le_bytes()) % 100 < percent;
+        let losses = |percent| (0..50).take_while(|_| is_lost(percent)).count() as u32;
+        // Of a sprint's first request, and of the unluckiest of the others.
+        let sprint =
+            |percent| [1, SPRINT_REPEATS].map(|n| (0..n).map(|_| losses(percent)).max().unwrap());
+        let race = || {
+            let (ours, theirs) = (sprint(own_losses), sprint(peers_losses));
+            let delay = |lost: u32| {
+                rules.head_start * lost.min(1) + rules.retry_gap() * lost.saturating_sub(1)
             };
-            health.handle_round(round, Instant::default());
+            let [first, rest] = ours.map(|lost| TRIP + delay(lost));
+            let peer_took = 2 * TRIP + rules.head_start * (theirs[0] + theirs[1]);
+            let allowed = rules.time_allowed(peer_took, first < rules.head_start + peer_took);
+            let has_finished = theirs.iter().all(|&lost| lost <= PEERS_RETRIES);
+            match ours {
+                [0, 0] => Round::Passed,
+                _ if has_finished && first + rest > allowed => Round::Outpaced,
+                _ => Round::Level,
+            }
+        };
+        let mut health = Health::default();
+        (1..=races).find(|_| {
+            health.handle_round(race(), Instant::default());
             health.is_unwell()
         })
     }
 
     #[test]
-    fn a_node_whose_requests_mostly_fail_where_a_peers_pass_is_soon_unwell() {
+    fn a_node_that_loses_far_more_requests_than_its_peer_is_soon_unwell() {
         assert_eq!(convicted_at(100, 0, 100), Some(u64::from(LIMIT)));
-        assert!(convicted_at(85, 2, 40).is_some());
+        assert!(convicted_at(50, 2, 40).is_some() && convicted_at(100, 30, 20).is_some());
     }
 
     #[test]
-    fn failures_that_peers_share_convict_nobody_in_hours() {
+    fn losses_that_peers_share_convict_nobody_in_hours() {
         for percent in [10, 30, 50, 70, 90, 100] {
             assert_eq!(convicted_at(percent, percent, 20_000), None, "{percent}%");
         }
-    }
-
-    #[test]
-    fn evidence_outlasts_a_short_stall_of_the_whole_bucket_and_not_a_long_one() {
-        let sum_after = |stall_s| {
-            let mut health = Health::default();
-            health.handle_round(Round::OnlyPeerPassed, Instant::default());
-            health.handle_round(
-                Round::NeitherLanded,
-                Instant::from_origin(Duration::from_secs(stall_s)),
-            );
-            health.sum
-        };
-        assert_eq!([5, 20].map(sum_after), [1, 0]);
     }
 
     #[test]

@@ -19,18 +19,29 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::admin::{AdminOp, Answer};
 use super::policy::revoking::Revocation;
 use crate::request::{Description, Failure};
-use crate::storage::store::{Excerpt, Parcel, TimeLimit, Trial};
+use crate::storage::store::{Excerpt, Parcel, Sprint, TimeLimit};
 use crate::storage::warm::Wanted;
 use crate::world::{Instant, Version};
 
 /// What a node that doubts its own health asks a peer to do.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Comparison {
-    pub trials: Vec<Trial>,
-    /// For each trial.
+    pub sprints: Vec<Sprint>,
     pub limit: TimeLimit,
-    /// The node's own trial got a 503, so the peer's may not try again after one either.
+    /// Only earlier builds read this.
     pub was_throttled: bool,
+    /// How often a request that is overdue may be sent again.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub retries: u32,
+}
+
+/// The answer to a [`Comparison`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Finish {
+    /// The peer is well, and has finished every sprint.
+    pub has_finished: bool,
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub took: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,8 +54,8 @@ pub(crate) enum Message {
     LastPack(PackRef, #[serde(deserialize_with = "roost_format::appended")] Bytes),
     /// The record of this database of yours does not name these layers. Answered with whether you hold it.
     Strays { name: DatabaseName, parts: Vec<PartId> },
-    /// Answered with whether you are well, and pass each of its trials.
-    SecondOpinion(Comparison),
+    /// Answered with a [`Finish`].
+    Race(Comparison),
     /// My seal of this term is slow for the bytes that it moves. A second sealer would slow it more.
     StillSealing(TermId),
     /// What I read here failed its checksum. Answered with the fingerprint of what you read, if you can.
@@ -132,9 +143,9 @@ pub(crate) struct Pong {
     pub landed_to: Slot,
     /// Only watchers of earlier builds read this.
     pub throttled: bool,
-    /// Its log may send nothing, because its ring is full, and a peer has just failed the same trial as this
-    /// node. The watcher's own segments prove nothing about the pack or renewal that it waits for.
-    pub excused: bool,
+    /// Its log may send nothing, because its ring is full, and what holds it up has just held up a peer too.
+    /// The watcher's own segments prove nothing about the pack or renewal that it waits for.
+    pub waits_for_room: bool,
     /// The term that this node last gave up for its health, having shut its output gate.
     pub gave_up: Option<TermId>,
     pub placement_revision: u64,

@@ -117,7 +117,7 @@ fn read_pong(peer: &Peer, pong: &Result<Pong, CallError>) -> Probe {
     match pong {
         Ok(pong) if pong.gave_up == Some(peer.member.term) => Probe::GivenUp,
         Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,
-        Ok(pong) if pong.has_read_lease || pong.excused => Probe::Healthy,
+        Ok(pong) if pong.has_read_lease || pong.waits_for_room => Probe::Healthy,
         Ok(pong) => Probe::Unleased(pong.landed_to),
         Err(CallError::Replaced) => Probe::Gone,
         Err(CallError::Refused) => Probe::Refused,

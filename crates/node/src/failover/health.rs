@@ -6,17 +6,18 @@
 //! will not wait for the read lease to run out.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::{join, join_all};
+use futures::future::{join_all, pending};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Cell, Member, Reason, TermId, keys};
 use roost_protocol::health::{
-    ALLOWED, ALLOWED_IN_A_RACE, ALLOWED_TO_JOIN, Attempt, Health, MAX_BACKLOG_BYTES, PAUSE,
-    PEERS_FOR_A_DECISION, ROUND, Round, THREADS_STUCK,
+    Health, MAX_BACKLOG_BYTES, PAUSE, PEERS_FOR_A_DECISION, PEERS_RETRIES, ROUND, Round, Rules,
+    THREADS_STUCK,
 };
 use tokio::sync::Notify;
 
@@ -25,14 +26,12 @@ use super::seal::Leads;
 use super::seal::seal;
 use crate::cluster::envelope::ask;
 use crate::cluster::joining::{Joiner, wait_until_reachable};
-use crate::cluster::messages::{Comparison, Message};
+use crate::cluster::messages::{Comparison, Finish, Message};
 use crate::cluster::roster::Peer;
 use crate::runtime::tasks::{unless, until};
-use crate::storage::store::{TimeLimit, Trial};
+use crate::storage::store::{Sprint, Sprinter, TimeLimit};
 use crate::world::{Instant, Runtime};
 
-/// A peer that is throttled tries at most this many times in the time that a trial allows.
-const TRIES_IF_THROTTLED: u32 = 16;
 /// One attempt to join may fail by chance. Each takes about a second.
 const JOIN_ATTEMPTS_PER_WARNING: u64 = 10;
 
@@ -45,15 +44,16 @@ pub(crate) struct Monitor {
 #[derive(Default)]
 struct State {
     health: Health,
-    /// The last trial that only the peer passed. It is repeated for as long as that goes on, so
+    /// The last sprint in which a peer did better. It is repeated for as long as that goes on, so
     /// that a request which fails for everyone, or a peer that is ill too, hides nothing.
-    trial: Option<Trial>,
+    sprint: Option<Sprint>,
+    races_under_way: usize,
     /// The peers that did better when they were last asked. Each is taken out while it is being asked
     /// again, so one that falls silent holds up a single round and not all that follow.
     better_peers: Vec<Arc<Peer>>,
-    /// The term that this node last gave up, and the trial over which it did.
+    /// The term that this node last gave up, and the sprint over which it did.
     gave_up: Option<TermId>,
-    gave_up_over: Option<Trial>,
+    gave_up_over: Option<Sprint>,
     /// When a task was given to the background threads that they have not run yet.
     background_asked: Option<Instant>,
 }
@@ -72,8 +72,8 @@ impl Monitor {
         self.state.lock().gave_up
     }
 
-    pub fn is_excused(&self, now: Instant) -> bool {
-        self.state.lock().health.is_excused(now)
+    pub fn is_trouble_shared(&self, now: Instant) -> bool {
+        self.state.lock().health.is_trouble_shared(now)
     }
 }
 
@@ -82,17 +82,17 @@ impl Monitor {
 /// would take databases, and lose them again.
 ///
 /// Each wait may last for minutes, in which another fault can begin. So they come in turn, with the
-/// trials last, and all are repeated until they pass in one go.
+/// sprints last, and all are repeated until they pass in one go.
 pub(crate) async fn until_fit_to_join(failover: &Arc<Failover>, us: &Member, joiner: Joiner) {
     let Monitor { state, changed } = &failover.health;
     for attempt in 1.. {
         until(changed, || failover.health.is_clear().then_some(())).await;
         wait_until_reachable(&failover.cluster, us, joiner).await;
-        let mut trials = Trial::of_every_commit(us.term);
-        trials.extend(state.lock().gave_up_over.clone());
-        let play = |trial| play_round(failover, trial, ALLOWED_TO_JOIN, PEERS_FOR_A_DECISION);
-        let rounds = join_all(trials.into_iter().map(play)).await;
-        if !rounds.into_iter().any(Round::shows_a_better_route) && failover.health.is_clear() {
+        let mut sprints = Sprint::of_every_commit(us.term);
+        sprints.extend(state.lock().gave_up_over.clone());
+        let run = |sprint| race(failover, sprint, Rules::TO_JOIN, PEERS_FOR_A_DECISION);
+        let rounds = join_all(sprints.into_iter().map(run)).await;
+        if !rounds.contains(&Round::Outpaced) && failover.health.is_clear() {
             return;
         }
         if attempt % JOIN_ATTEMPTS_PER_WARNING == 0 {
@@ -126,26 +126,27 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
             }
             continue;
         }
-        let telling = failover.health.state.lock().trial.clone();
-        let Some(trial) = telling.or_else(|| choose_trial(&failover)) else {
+        let telling = failover.health.state.lock().sprint.clone();
+        let Some(sprint) = telling.or_else(|| choose_sprint(&failover)) else {
             record(&failover, Round::Passed, None, None);
             continue;
         };
-        let bytes = trial.upload_bytes();
+        let bytes = sprint.upload_bytes();
         let transfer_time = failover.store.transfer_time(bytes);
-        let nodes = failover.cluster.roster.view().ring.len();
-        let gap = {
-            let health = &failover.health.state.lock().health;
-            health.gap(bytes, transfer_time).max(health.gap_in_a_fleet_of(nodes, now))
-        };
-        // Sent faster than the link carries them, trials would fail each other, and convict a sound node.
-        if since_last_round >= gap.max(failover.store.measured_time(bytes)) {
+        let mut state = failover.health.state.lock();
+        let gap = state.health.gap(state.races_under_way, bytes, transfer_time);
+        // With over half of the link, sprints would slow each other, and convict a sound node.
+        let least_gap = 2 * failover.store.measured_time(bytes);
+        if gap.is_some_and(|gap| since_last_round >= gap.max(least_gap)) {
+            state.races_under_way += 1;
+            drop(state);
             last_round = now;
-            let player = failover.clone();
+            let racer = failover.clone();
             failover.tasks.spawn(Runtime::Log, async move {
-                if play_round(&player, trial, ALLOWED, 1).await == Round::Passed {
-                    record(&player, Round::Passed, None, None);
+                if race(&racer, sprint, Rules::TO_STAY, 1).await == Round::Passed {
+                    record(&racer, Round::Passed, None, None);
                 }
+                racer.health.state.lock().races_under_way -= 1;
             });
         }
     }
@@ -174,16 +175,16 @@ fn background_lag(failover: &Arc<Failover>) -> Duration {
 
 /// On a slow bucket every request is overdue, and the one that has waited longest is the likeliest to be
 /// stuck. The choice is still random, or a request that fails for everyone would hide the others.
-fn choose_trial(failover: &Failover) -> Option<Trial> {
+fn choose_sprint(failover: &Failover) -> Option<Sprint> {
     let of_log = failover.service.term().and_then(|term| {
         let wait = term.wal.log.oldest_wait()?;
-        Some((wait.since, failover.store.trial_of_log(&keys::cell(term.id, Cell(0)), wait)?))
+        Some((wait.since, failover.store.sprint_of_log(&keys::cell(term.id, Cell(0)), wait)?))
     });
     let now = failover.tasks.now();
-    let draw = |(since, _): &(Instant, Trial)| {
+    let draw = |(since, _): &(Instant, Sprint)| {
         (now - *since).min(failover.config.patience) * (failover.tasks.random() % 1024) as u32
     };
-    failover.store.trials().into_iter().chain(of_log).max_by_key(draw).map(|(_, trial)| trial)
+    failover.store.sprints().into_iter().chain(of_log).max_by_key(draw).map(|(_, sprint)| sprint)
 }
 
 fn take_any<T>(failover: &Failover, items: &mut Vec<T>) -> Option<T> {
@@ -191,106 +192,78 @@ fn take_any<T>(failover: &Failover, items: &mut Vec<T>) -> Option<T> {
     (count > 0).then(|| items.swap_remove(failover.tasks.random() as usize % count))
 }
 
-/// Makes the trial. If it fails, asks so many `peers`, and records the round.
-async fn play_round(
-    failover: &Arc<Failover>,
-    mut trial: Trial,
-    for_a_round_trip: Duration,
-    peers: usize,
-) -> Round {
-    let limit = failover.store.time_limit(&trial, for_a_round_trip);
-    let was_throttled = match failover.store.make_trial(&trial, limit).await {
-        Attempt::Passed => return Round::Passed,
-        failed => failed == Attempt::Throttled,
-    };
-    let (round, peer) = if failover.cluster.outbound.is_blocked() {
-        (Round::OnlyPeerPassed, None)
-    } else {
-        let backlog = backlog_bytes(failover);
-        let mut trials = vec![trial.clone()];
-        trials.extend((backlog > trial.upload_bytes()).then(|| trial.with_upload(backlog)));
-        // On a bucket that throttles everyone, one of several would get through by luck.
-        let peers = if was_throttled { 1 } else { peers };
-        match ask_peers(failover, peers, Comparison { trials, limit, was_throttled }).await {
-            // A bucket that throttles this node does answer it, and has asked for fewer requests.
-            (Round::BothFailed, _) if !was_throttled => {
-                trial = trial.smallest();
-                race(failover, &trial, peers).await
-            }
-            decided => decided,
-        }
-    };
-    tracing::debug!(?round, ?trial, ?limit, was_throttled, "a trial failed");
-    record(failover, round, Some(trial).filter(|_| round.shows_a_better_route()), peer);
-    round
-}
-
-fn backlog_bytes(failover: &Failover) -> u64 {
-    failover.store.bytes_in_flight().min(MAX_BACKLOG_BYTES)
-}
-
-/// Decides a round in which both trials failed. [`roost_protocol::health`] has the rule.
-async fn race(failover: &Arc<Failover>, trial: &Trial, peers: usize) -> (Round, Option<Arc<Peer>>) {
-    let store = &failover.store;
-    // If even its segments are late, this node's link may merely be full.
-    let second = if failover.service.is_serving() {
-        trial.clone()
-    } else {
-        trial.with_upload(backlog_bytes(failover))
-    };
-    let ask_for = |trial: Trial| {
-        let limit = store.time_limit(&trial, ALLOWED_IN_A_RACE);
-        ask_peers(failover, peers, Comparison { trials: vec![trial], limit, was_throttled: false })
-    };
-    let theirs = async {
-        match ask_for(trial.clone()).await {
-            (Round::OnlyPeerPassed, _) => ask_for(second).await,
-            failed => failed,
-        }
-    };
-    let ours = store.until_any_passes(trial, store.time_limit(trial, ALLOWED_IN_A_RACE * 2));
-    match unless(ours, join(theirs, failover.tasks.sleep(ALLOWED))).await.map(|(round, ())| round) {
-        None => (Round::BothFailed, None),
-        Some((Round::OnlyPeerPassed, peer)) => (Round::OnlyPeerLanded, peer),
-        Some((Round::BothFailed, _)) => (Round::NeitherLanded, None),
-        Some(no_peer) => no_peer,
+/// Runs the sprint. If that is overdue, it has so many `peers` run it too, and records the round.
+async fn race(failover: &Arc<Failover>, sprint: Sprint, rules: Rules, peers: usize) -> Round {
+    let Failover { store, tasks, .. } = &**failover;
+    let (began, limit) = (tasks.now(), store.time_limit(&sprint, rules.head_start));
+    let sprinter = Sprinter::new(limit, (u32::MAX, rules.retry_gap()));
+    let ours = store.run_sprint(&sprint, &sprinter).boxed().shared();
+    unless(sprinter.is_overdue.cancelled(), ours.clone()).await;
+    if !sprinter.is_overdue.is_cancelled() {
+        return Round::Passed;
     }
+    let judge = async {
+        if failover.cluster.outbound.is_blocked() {
+            return (Round::Outpaced, None);
+        }
+        let backlog = store.bytes_in_flight().min(MAX_BACKLOG_BYTES);
+        let mut sprints = vec![sprint.clone()];
+        sprints.extend((backlog > sprint.upload_bytes()).then(|| sprint.with_upload(backlog)));
+        let (peer, peer_took) = match ask_peers(failover, peers, sprints, limit).await {
+            Ok(first) => first,
+            Err(round) => return (round, None),
+        };
+        let allowed = rules.time_allowed(peer_took, sprinter.has_landed.load(Ordering::Relaxed));
+        tasks.within(began + allowed - tasks.now(), ours.clone()).await;
+        match ours.peek() {
+            Some(&Some(took)) if took <= allowed => (Round::Level, None),
+            _ => (Round::Outpaced, Some(peer)),
+        }
+    };
+    let keep_running = ours.clone().then(|_| pending::<()>());
+    let (round, peer) = unless(keep_running, judge).await.expect("running never ends");
+    tracing::debug!(?round, ?sprint, ?limit, took = ?ours.peek(), "a sprint was overdue");
+    record(failover, round, (round == Round::Outpaced).then(|| sprint.clone()), peer);
+    round
 }
 
 async fn report_pause(failover: Arc<Failover>) {
     let limit = TimeLimit { round_trip: PAUSE, transfer: Duration::ZERO };
-    let is_it_well = Comparison { trials: Vec::new(), limit, was_throttled: false };
-    if let (_, Some(peer)) = ask_peers(&failover, PEERS_FOR_A_DECISION, is_it_well).await {
+    if let Ok((peer, _)) = ask_peers(&failover, PEERS_FOR_A_DECISION, Vec::new(), limit).await {
         record(&failover, Round::Paused, None, Some(peer));
     }
 }
 
-/// Asks up to `count` peers at once for a [`second_opinion`]. Also returns the first that does better.
+/// Has up to `count` peers run the sprints at once. Returns the first to finish and its time, or else the round's outcome.
 async fn ask_peers(
     failover: &Arc<Failover>,
     count: usize,
-    comparison: Comparison,
-) -> (Round, Option<Arc<Peer>>) {
+    sprints: Vec<Sprint>,
+    limit: TimeLimit,
+) -> Result<(Arc<Peer>, Duration), Round> {
     // The peer keeps its own time, so this process may be paused again before it hears.
-    let limit = 2 * (comparison.limit.total() + PAUSE);
-    let message = Message::SecondOpinion(comparison);
-    let opinion_of = async |peer: Arc<Peer>| {
+    let longest = longest_run(limit);
+    let message =
+        Message::Race(Comparison { sprints, limit, was_throttled: true, retries: PEERS_RETRIES });
+    let finish_of = async |peer: Arc<Peer>| {
         let route = peer.route();
-        let opinion = ask(&failover.cluster, &peer.member, route.relay.as_deref(), &message);
-        let does_better: bool = failover.tasks.within(limit, opinion).await?.ok()?;
-        Some((peer, does_better))
+        let finish = ask(&failover.cluster, &peer.member, route.relay.as_deref(), &message);
+        let finish: Finish = failover.tasks.within(longest + PAUSE, finish).await?.ok()?;
+        Some((peer, finish))
     };
-    let mut opinions: FuturesUnordered<_> =
-        choose_peers(failover, count).into_iter().map(&opinion_of).collect();
+    let mut finishes: FuturesUnordered<_> =
+        choose_peers(failover, count).into_iter().map(&finish_of).collect();
     let mut round = Round::NoPeer;
-    while let Some(opinion) = opinions.next().await {
-        match opinion {
-            Some((peer, true)) => return (Round::OnlyPeerPassed, Some(peer)),
-            Some((_, false)) => round = Round::BothFailed,
+    while let Some(finish) = finishes.next().await {
+        match finish {
+            Some((peer, Finish { has_finished: true, took })) => {
+                return Ok((peer, took.min(longest)));
+            }
+            Some(_) => round = Round::Level,
             None => {}
         }
     }
-    (round, None)
+    Err(round)
 }
 
 /// One that has done better, if there is one, and then others at random.
@@ -304,20 +277,20 @@ fn choose_peers(failover: &Failover, count: usize) -> Vec<Arc<Peer>> {
     chosen
 }
 
-fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Option<Arc<Peer>>) {
+fn record(failover: &Arc<Failover>, round: Round, sprint: Option<Sprint>, peer: Option<Arc<Peer>>) {
     let mut state = failover.health.state.lock();
     let was_unwell = state.health.is_unwell();
     state.health.handle_round(round, failover.tasks.now());
     failover.store.set_route_in_doubt(!state.health.is_clear());
-    // While any evidence stands, only its own trial can clear it.
-    if trial.is_some() || state.health.is_clear() {
-        state.trial = trial;
+    // While any evidence stands, only its own sprint can clear it.
+    if sprint.is_some() || state.health.is_clear() {
+        state.sprint = sprint;
     }
     if let Some(peer) = &peer {
         state.better_peers.retain(|other| !Arc::ptr_eq(other, peer) && !other.over.is_cancelled());
         state.better_peers.push(peer.clone());
     }
-    let (is_unwell, trial) = (state.health.is_unwell(), state.trial.clone());
+    let (is_unwell, sprint) = (state.health.is_unwell(), state.sprint.clone());
     drop(state);
     failover.health.changed.notify_waiters();
     failover.cluster.metrics.unwell.set(is_unwell.into());
@@ -325,11 +298,13 @@ fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Op
         tracing::info!("this node does as well as its peers again");
     }
     if is_unwell
-        && (round.shows_a_better_route() || round == Round::Paused)
+        && matches!(round, Round::Outpaced | Round::Paused)
         && let Some(term) = failover.service.term().filter(|term| !term.tasks.has_ended())
     {
-        let fault = match &trial {
-            Some(trial) => format!("only the peer gets through to the bucket with {trial:?}"),
+        let fault = match &sprint {
+            Some(sprint) => {
+                format!("the peer gets through to the bucket far sooner with {sprint:?}")
+            }
             None => "this process keeps being paused, or some of its threads are stuck".into(),
         };
         tracing::warn!(
@@ -342,7 +317,7 @@ fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Op
             term.tasks.end();
         }
         let mut state = failover.health.state.lock();
-        (state.gave_up, state.gave_up_over) = (Some(term.id), trial);
+        (state.gave_up, state.gave_up_over) = (Some(term.id), sprint);
         if let Some(peer) = peer {
             failover.tasks.spawn(Runtime::Log, ask_to_seal(failover.clone(), peer, term.id));
         }
@@ -356,33 +331,28 @@ async fn ask_to_seal(failover: Arc<Failover>, peer: Arc<Peer>, term: TermId) {
     failover.tasks.within(failover.config.patience, asked).await;
 }
 
-/// Whether this node would do better than a peer that has failed some trials, or has been paused.
-pub(crate) async fn second_opinion(failover: &Arc<Failover>, comparison: Comparison) -> bool {
-    if !failover.health.is_clear()
-        || !failover.service.is_serving()
-        || background_lag(failover) >= PAUSE
-    {
-        return false;
+/// The peer's side of a race. With no sprints, the question is only whether this node is well.
+pub(crate) async fn run_for_a_peer(failover: &Arc<Failover>, comparison: Comparison) -> Finish {
+    let Comparison { mut sprints, limit, retries, .. } = comparison;
+    let (began, most) = (failover.tasks.now(), failover.config.patience);
+    let limit =
+        TimeLimit { round_trip: limit.round_trip.min(most), transfer: limit.transfer.min(most) };
+    if broken!(ASecondOpinionTriesNothing) {
+        sprints.clear();
     }
-    let Comparison { trials, limit, was_throttled } = comparison;
-    let (tasks, longest) = (&failover.tasks, failover.config.patience);
-    let limit = TimeLimit {
-        round_trip: limit.round_trip.min(longest),
-        transfer: limit.transfer.min(longest),
-    };
-    for trial in trials.iter().filter(|_| !broken!(ASecondOpinionTriesNothing)) {
-        let last_try = tasks.now() + limit.round_trip;
-        loop {
-            match failover.store.make_trial(trial, limit).await {
-                Attempt::Passed => break,
-                Attempt::Throttled if !was_throttled && tasks.now() < last_try => {
-                    tasks.sleep(limit.round_trip / TRIES_IF_THROTTLED).await;
-                }
-                Attempt::Throttled | Attempt::Failed => return false,
-            }
-        }
-    }
-    true
+    let sprinter = Sprinter::new(limit, (retries.min(PEERS_RETRIES), limit.round_trip));
+    // Side by side, as the asker's sprint shares its link with its backlog.
+    let run = join_all(sprints.iter().map(|sprint| failover.store.run_sprint(sprint, &sprinter)));
+    let has_finished = failover.health.is_clear()
+        && failover.service.is_serving()
+        && background_lag(failover) < PAUSE
+        && (failover.tasks.within(longest_run(limit), run).await)
+            .is_some_and(|times| !times.contains(&None));
+    Finish { has_finished, took: failover.tasks.now() - began }
+}
+
+fn longest_run(limit: TimeLimit) -> Duration {
+    2 * limit.total() + limit.round_trip * PEERS_RETRIES
 }
 
 /// For a term whose holder has given it up, and shut its output gate.

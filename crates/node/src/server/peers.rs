@@ -55,8 +55,8 @@ impl Node {
                     &server.tasks.within(server.config.patience, removed).await.unwrap_or(false),
                 )
             }
-            Message::SecondOpinion(comparison) => {
-                Reply::of(&Box::pin(health::second_opinion(&server.failover, comparison)).await)
+            Message::Race(comparison) => {
+                Reply::of(&Box::pin(health::run_for_a_peer(&server.failover, comparison)).await)
             }
             Message::StillSealing(term) => {
                 Reply::of(&server.cluster.roster.note_sealer(term, server.tasks.now()))
@@ -80,7 +80,7 @@ impl Node {
                     offer: (term.as_ref()).and_then(|term| term.offer(placement_revision)),
                     term: term.as_ref().map(|term| term.id),
                     landed_to: term.as_ref().map_or(Slot(0), |term| term.wal.log.landed_to()),
-                    excused: server.failover.health.is_excused(server.tasks.now())
+                    waits_for_room: server.failover.health.is_trouble_shared(server.tasks.now())
                         && term.as_ref().is_some_and(|term| term.wal.log.room() == 0),
                     has_read_lease: term.is_some_and(|term| term.wal.log.has_read_lease()),
                     throttled: server.store.writes.is_throttled(),

@@ -8,7 +8,7 @@ use futures::future::{Either, join_all, select};
 use parking_lot::Mutex;
 use roost_node::world::Runtime;
 use roost_sim::check::Moment;
-use roost_sim::clients::Manner;
+use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Climate, InForce, Machine, Refuser, Requests};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, play_seeds, seconds};
@@ -189,6 +189,34 @@ fn a_node_that_lands_nothing_of_one_kind_hands_over_though_the_bucket_troubles_e
             });
         }
     }
+}
+
+/// Any fixed limit on a request's time would lie between some such pair of routes.
+#[test]
+fn a_node_that_is_only_a_little_slower_than_its_peers_keeps_its_term() {
+    play(3, config(), async |stage| {
+        let slower = |machine, by_ms| {
+            let (by, over) = (Duration::from_millis(by_ms), seconds(1));
+            stage.bucket.inject(Some(Machine(machine)), BucketFault::SlowRoute { by, over })
+        };
+        let _faults = [slower(0, 1000), slower(1, 750), slower(2, 750)];
+        stage.keep_writing(12, seconds(60), Manner::DOGGED).await;
+        assert!(stage.sim.times_reached("node: a request to the bucket is overdue") > 0);
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+    });
+}
+
+/// Its small writes land, and no node's request is on time.
+#[test]
+fn a_slow_bucket_does_not_hide_a_node_whose_large_writes_hang() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let hang = BucketFault::Hang(Requests::WritesOver { bytes: 20_000 });
+        let _fault = stage.bucket.inject(Some(stage.owner(0)), hang);
+        let commit = stage.sim.within(seconds(25), stage.write(0, Effect::Blob { bytes: 30_000 }));
+        assert!(Weather::Slower(1.0).during(&stage, commit).await.is_some());
+        assert_eq!(stage.times(Moment::SealBegun), 1);
+    });
 }
 
 #[test]

@@ -21,7 +21,7 @@ use roost_protocol::health::Wait;
 use serde::{Deserialize, Serialize};
 
 use super::retry::{FIRST_PAUSE, LONGEST_PAUSE};
-use super::trial::{Entry, Expected};
+use super::sprint::{Entry, Expected};
 use super::{Store, Written};
 use crate::request::Damaged;
 use crate::runtime::metrics::Verb;

@@ -1,8 +1,8 @@
 //! Sending one copy of a large write by way of a peer.
 //!
-//! An upload shows no progress, so on a narrow link it takes most of a minute to [prove](super::trial) that a
+//! An upload shows no progress, so on a narrow link it takes most of a minute to [prove](super::sprint) that a
 //! route swallows large writes. A client cannot wait for that, and need not: any copy of a conditional write
-//! is as good as another, whoever sends it. So one trial that only a peer has passed is reason enough. With
+//! is as good as another, whoever sends it. So one race that a peer has won is reason enough. With
 //! less than that the bucket may be narrow for all, and one more copy would slow the others.
 //!
 //! The peer's word stands in for nothing. The write counts as won only once this node has read from the

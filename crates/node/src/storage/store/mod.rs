@@ -10,7 +10,7 @@ mod race;
 mod rationing;
 mod retry;
 mod scan;
-mod trial;
+mod sprint;
 
 use std::ops::Range;
 use std::pin::pin;
@@ -42,8 +42,8 @@ use self::queues::{LinkQueue, Permit, RateQueue, Turn};
 use self::race::Races;
 use self::rationing::Rationing;
 use self::retry::Cost;
-use self::trial::Overdue;
-pub(crate) use self::trial::{TimeLimit, Trial};
+use self::sprint::Overdue;
+pub(crate) use self::sprint::{Sprint, Sprinter, TimeLimit};
 use crate::config::Config;
 use crate::request::Damaged;
 use crate::runtime::metrics::{Metrics, Trip, Verb};
@@ -80,7 +80,7 @@ pub(crate) struct Store {
     metrics: Arc<Metrics>,
     overdue: Overdue,
     seals: Mutex<SealProgress>,
-    /// Of any object. A trial needs one that the store takes for well formed.
+    /// Of any object. A sprint needs one that the store takes for well formed.
     some_version: OnceLock<Version>,
     witness: OnceLock<Witness>,
     carrier: OnceLock<Carrier>,

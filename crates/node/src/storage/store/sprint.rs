@@ -2,18 +2,24 @@
 //! with a peer. [`roost_protocol::health`] says why.
 
 use std::collections::BTreeMap;
+use std::iter::{once, repeat_n};
 use std::ops::Range;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{join_all, pending, ready};
-use futures::stream::FuturesUnordered;
+use futures::future::{join_all, ready};
+use futures::stream::{self, FuturesUnordered};
 use parking_lot::Mutex;
 use roost_format::{Cell, DatabaseName, TermId, bundle, keys};
-use roost_protocol::health::{Attempt, CUT_TRIAL_BYTES, MAX_TRIAL_BYTES, TRIAL_REPEATS, Wait};
+use roost_protocol::health::{
+    CUT_SPRINT_BYTES, MAX_BACKLOG_BYTES, MAX_SPRINT_BYTES, SPRINT_REPEATS, Wait,
+};
 use roost_protocol::scheduler::bucket::Priority;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 use super::retry::Cost;
 use super::{Fingerprint, Store};
@@ -25,24 +31,26 @@ use crate::world::{BucketError, Condition, Instant, Progress, Put, Runtime};
 const LOGGED_EVERY: Duration = Duration::from_secs(10);
 /// Of a record, or a segment. The size of a whole object is not known until it has been read.
 const USUAL_BYTES: u64 = 16 << 10;
+/// A larger upload is sent again only once it has failed.
+const COPIED_BYTES: u64 = 64 << 10;
 
 /// A request that changes nothing, and travels as an overdue one does: same verb, prefix and size.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Trial {
+pub(crate) struct Sprint {
     is_write: bool,
     key: String,
     bytes: u64,
-    /// For a read whose replies were garbled. It is not enough that the trial gets one.
+    /// For a read whose replies were garbled. It is not enough that the sprint gets one.
     expected: Option<Expected>,
-    /// Whether it must also pass [`TRIAL_REPEATS`] more times. That of an overdue request must.
+    /// Whether [`SPRINT_REPEATS`] small requests follow it.
     is_repeated: bool,
 }
 
-/// How long a trial may take, for the node and for its peer alike.
+/// After how long one of a sprint's requests is overdue, for the node and for its peer alike.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct TimeLimit {
     pub round_trip: Duration,
-    /// For all of the trial's bytes.
+    /// For all of the sprint's bytes.
     pub transfer: Duration,
 }
 
@@ -55,6 +63,22 @@ impl TimeLimit {
     fn for_part(self, moved: u64, of: u64) -> Duration {
         let share = (moved as f64 / of.max(1) as f64).min(1.0);
         Self { transfer: self.transfer.mul_f64(share), ..self }.total()
+    }
+}
+
+/// One side of a race.
+pub(crate) struct Sprinter {
+    limit: TimeLimit,
+    /// How often a request that is overdue is sent again, and how far apart.
+    retries: (u32, Duration),
+    /// Cancelled when a request is first overdue.
+    pub is_overdue: CancellationToken,
+    pub has_landed: AtomicBool,
+}
+
+impl Sprinter {
+    pub fn new(limit: TimeLimit, retries: (u32, Duration)) -> Self {
+        Self { limit, retries, is_overdue: CancellationToken::new(), has_landed: false.into() }
     }
 }
 
@@ -75,13 +99,13 @@ impl Expected {
     }
 }
 
-impl Trial {
+impl Sprint {
     fn once(is_write: bool, key: &str, bytes: u64) -> Self {
         Self { is_write, key: key.to_owned(), bytes, expected: None, is_repeated: false }
     }
 
     fn of_write(key: &str, wait: Wait) -> Self {
-        Self { is_repeated: true, ..Self::once(true, key, wait.bytes.min(CUT_TRIAL_BYTES)) }
+        Self { is_repeated: true, ..Self::once(true, key, wait.bytes.min(CUT_SPRINT_BYTES)) }
     }
 
     /// Like a wake's read, its claim, and a segment of `term`'s log.
@@ -92,7 +116,8 @@ impl Trial {
     }
 
     fn of_read(key: &str, wait: Wait) -> Self {
-        let bytes = if wait.bytes == 0 { CUT_TRIAL_BYTES } else { wait.bytes.min(CUT_TRIAL_BYTES) };
+        let bytes =
+            if wait.bytes == 0 { CUT_SPRINT_BYTES } else { wait.bytes.min(CUT_SPRINT_BYTES) };
         Self { is_repeated: true, ..Self::once(false, key, bytes) }
     }
 
@@ -105,11 +130,6 @@ impl Trial {
         Self::once(true, &self.key, bytes)
     }
 
-    /// One request of the same verb and key, so small that no link is too narrow for it.
-    pub fn smallest(&self) -> Self {
-        Self::once(self.is_write, &self.key, 1)
-    }
-
     fn range(&self) -> Option<Range<u64>> {
         match &self.expected {
             None => Some(0..self.bytes),
@@ -120,7 +140,7 @@ impl Trial {
 
     fn is_valid(&self) -> bool {
         let is_plain = |part: &str| DatabaseName::try_from(part.to_owned()).is_ok();
-        self.bytes <= MAX_TRIAL_BYTES && self.key.split('/').all(is_plain)
+        self.bytes <= MAX_SPRINT_BYTES && self.key.split('/').all(is_plain)
     }
 }
 
@@ -130,10 +150,10 @@ pub(super) struct Overdue(Mutex<Entries>);
 #[derive(Default)]
 struct Entries {
     next_id: u64,
-    /// With no trial for a request that no database is waiting for.
-    requests: BTreeMap<u64, (Verb, Wait, Option<Trial>)>,
-    /// When the latest upload of [`CUT_TRIAL_BYTES`] passed. It has measured the link's speed.
-    cut_trial_passed: Option<Instant>,
+    /// With no sprint for a request that no database is waiting for.
+    requests: BTreeMap<u64, (Verb, Wait, Option<Sprint>)>,
+    /// When the latest upload of [`CUT_SPRINT_BYTES`] passed. It has measured the link's speed.
+    cut_sprint_landed: Option<Instant>,
     logged: BTreeMap<Verb, Instant>,
     /// The log sends a new segment where others would retry, so its latest error is kept here.
     segment_error: Option<BucketError>,
@@ -144,8 +164,8 @@ pub(super) struct Entry<'a>(&'a Overdue, u64);
 
 impl Entry<'_> {
     pub fn expect(&self, expected: Expected) {
-        if let Some((_, _, Some(trial))) = self.0.0.lock().requests.get_mut(&self.1) {
-            trial.expected = Some(expected);
+        if let Some((_, _, Some(sprint))) = self.0.0.lock().requests.get_mut(&self.1) {
+            sprint.expected = Some(expected);
         }
     }
 }
@@ -169,16 +189,16 @@ impl Overdue {
         error: Option<&BucketError>,
         now: Instant,
     ) -> Entry<'_> {
-        let trial = match verb {
+        let sprint = match verb {
             _ if why == Purpose::Cleanup => None,
-            Verb::Get => Some(Trial::of_read(key, wait)),
-            Verb::Put => Some(Trial::of_write(key, wait)),
+            Verb::Get => Some(Sprint::of_read(key, wait)),
+            Verb::Put => Some(Sprint::of_write(key, wait)),
             Verb::List | Verb::Delete => None,
         };
         self.log((verb, key), wait, error, now);
         let entries = &mut *self.0.lock();
         entries.next_id += 1;
-        entries.requests.insert(entries.next_id, (verb, wait, trial));
+        entries.requests.insert(entries.next_id, (verb, wait, sprint));
         Entry(self, entries.next_id)
     }
 
@@ -209,30 +229,30 @@ impl Overdue {
 
 impl Store {
     /// One for each overdue request that a database may be waiting for, with the start of its wait.
-    pub fn trials(&self) -> Vec<(Instant, Trial)> {
+    pub fn sprints(&self) -> Vec<(Instant, Sprint)> {
         let entries = self.overdue.0.lock();
-        let trials = entries.requests.values().filter_map(|(_, wait, trial)| {
-            Some((wait.since, self.sized_for(*wait, trial.clone()?, entries.cut_trial_passed)))
+        let sprints = entries.requests.values().filter_map(|(_, wait, sprint)| {
+            Some((wait.since, self.sized_for(*wait, sprint.clone()?, entries.cut_sprint_landed)))
         });
-        trials.collect()
+        sprints.collect()
     }
 
-    /// Gives a write's trial its full size, if a cut one has passed since the write began, and the write
+    /// Gives a write's sprint its full size, if a cut one has passed since the write began, and the write
     /// is overdue even at the speed that this showed.
-    fn sized_for(&self, wait: Wait, trial: Trial, cut_trial_passed: Option<Instant>) -> Trial {
-        if trial.is_write && cut_trial_passed > Some(wait.since) && self.is_overdue(wait) {
-            return Trial { bytes: wait.bytes.min(MAX_TRIAL_BYTES), ..trial };
+    fn sized_for(&self, wait: Wait, sprint: Sprint, cut_sprint_landed: Option<Instant>) -> Sprint {
+        if sprint.is_write && cut_sprint_landed > Some(wait.since) && self.is_overdue(wait) {
+            return Sprint { bytes: wait.bytes.min(MAX_SPRINT_BYTES), ..sprint };
         }
-        trial
+        sprint
     }
 
-    /// The trial for the log's oldest wait, if that is overdue. It is logged as any other request is.
-    pub fn trial_of_log(&self, key: &str, wait: Wait) -> Option<Trial> {
+    /// The sprint for the log's oldest wait, if that is overdue. It is logged as any other request is.
+    pub fn sprint_of_log(&self, key: &str, wait: Wait) -> Option<Sprint> {
         self.is_overdue(wait).then(|| {
             let error = self.overdue.0.lock().segment_error.clone().filter(|_| wait.has_failed);
             self.overdue.log((Verb::Put, key), wait, error.as_ref(), self.tasks.now());
-            let cut_trial_passed = self.overdue.0.lock().cut_trial_passed;
-            self.sized_for(wait, Trial::of_write(key, wait), cut_trial_passed)
+            let cut_sprint_landed = self.overdue.0.lock().cut_sprint_landed;
+            self.sized_for(wait, Sprint::of_write(key, wait), cut_sprint_landed)
         })
     }
 
@@ -257,47 +277,83 @@ impl Store {
         self.in_flight.link.lock().measured_time(bytes)
     }
 
-    pub fn time_limit(&self, trial: &Trial, round_trip: Duration) -> TimeLimit {
-        TimeLimit { round_trip, transfer: self.transfer_time(trial.bytes) }
+    pub fn time_limit(&self, sprint: &Sprint, round_trip: Duration) -> TimeLimit {
+        TimeLimit { round_trip, transfer: self.transfer_time(sprint.bytes) }
     }
 
-    /// It passes if the store itself answers each of its requests within the `limit`.
-    pub async fn make_trial(&self, trial: &Trial, limit: TimeLimit) -> Attempt {
-        let first = self.try_once(trial, limit).await;
-        if first == Attempt::Passed && trial.upload_bytes() == CUT_TRIAL_BYTES {
-            self.overdue.0.lock().cut_trial_passed = Some(self.tasks.now());
+    /// Returns how long the store took to answer all of its requests, or `None` if the sprinter gave up.
+    pub async fn run_sprint(&self, sprint: &Sprint, sprinter: &Sprinter) -> Option<Duration> {
+        let began = self.tasks.now();
+        self.land(sprint, sprinter, Result::ok).await?;
+        sprinter.has_landed.store(true, Ordering::Relaxed);
+        if sprint.upload_bytes() == CUT_SPRINT_BYTES {
+            self.overdue.0.lock().cut_sprint_landed = Some(self.tasks.now());
         }
-        if first != Attempt::Passed || !trial.is_repeated {
-            return first;
-        }
-        let small = Trial::once(trial.is_write, &trial.key, trial.bytes.min(USUAL_BYTES));
-        let repeats = join_all((0..TRIAL_REPEATS).map(|_| self.try_once(&small, limit))).await;
-        // They look for requests that are lost. One that is throttled was not.
-        if repeats.contains(&Attempt::Failed) { Attempt::Failed } else { Attempt::Passed }
-    }
-
-    /// Sends [`TRIAL_REPEATS`] copies of a trial at once. Returns when one passes, and otherwise never.
-    pub async fn until_any_passes(&self, trial: &Trial, limit: TimeLimit) {
-        let copies: FuturesUnordered<_> =
-            (0..TRIAL_REPEATS).map(|_| self.try_once(trial, limit)).collect();
-        if !copies.any(|attempt| ready(attempt == Attempt::Passed)).await {
-            pending::<()>().await;
-        }
-    }
-
-    /// On the log's runtime, which no load on the node can hold up.
-    async fn try_once(&self, trial: &Trial, limit: TimeLimit) -> Attempt {
-        let Some(version) = self.some_version.get().filter(|_| trial.is_valid()) else {
-            return Attempt::Failed;
+        let small = Sprint::once(sprint.is_write, &sprint.key, sprint.bytes.min(USUAL_BYTES));
+        // These look for requests that are lost. One that is throttled was not.
+        let is_answer = |answer| match answer {
+            Err(BucketError::Throttled | BucketError::KeyThrottled) => Some(0),
+            other => other.ok(),
         };
-        let progress = Progress::default();
-        // Ends with the number of bytes that were moved.
+        let repeats = if sprint.is_repeated { SPRINT_REPEATS } else { 0 };
+        let repeats = join_all((0..repeats).map(|_| self.land(&small, sprinter, is_answer))).await;
+        repeats.iter().all(Option::is_some).then(|| self.tasks.now() - began)
+    }
+
+    /// Sends the sprint's first request until an answer `counts`.
+    async fn land(
+        &self,
+        sprint: &Sprint,
+        sprinter: &Sprinter,
+        counts: fn(Result<u64, BucketError>) -> Option<u64>,
+    ) -> Option<()> {
+        let (began, progress) = (self.tasks.now(), Progress::default());
+        let ((retries, gap), upload) = (sprinter.retries, sprint.upload_bytes());
+        // On a bucket that is narrow for all, megabytes that ran on would starve the write that they stand for.
+        let retries = if upload > MAX_BACKLOG_BYTES { 0 } else { retries };
+        let mut copies = FuturesUnordered::new();
+        for wait in once(sprinter.limit.total()).chain(repeat_n(gap, retries as usize)) {
+            // A copy of a request whose bytes may be crawling would only slow it.
+            let is_light = upload <= COPIED_BYTES && self.transfer_time(upload) < gap;
+            if copies.is_empty() || is_light && progress.bytes() == 0 {
+                copies.push(self.send_once(sprint, &progress, sprinter.limit));
+            }
+            let mut landings =
+                copies.by_ref().filter_map(|answer| ready(counts(answer))).chain(stream::pending());
+            let moved = self.tasks.within(wait, landings.next()).await.flatten();
+            // After a pause of the process, the answer and the timer are ready together.
+            if moved.is_none_or(|it| {
+                self.tasks.now() - began > sprinter.limit.for_part(it, sprint.bytes)
+            }) {
+                sprinter.is_overdue.cancel();
+            }
+            if moved.is_some() {
+                return Some(());
+            }
+        }
+        None
+    }
+
+    /// Returns the number of bytes that were moved. It runs on the log's runtime, which no load can hold up.
+    async fn send_once(
+        &self,
+        sprint: &Sprint,
+        progress: &Progress,
+        limit: TimeLimit,
+    ) -> Result<u64, BucketError> {
+        let Some(version) = self.some_version.get().filter(|_| sprint.is_valid()) else {
+            return Err(BucketError::Failed("the sprint cannot be run".into()));
+        };
         let request = async {
-            if !trial.is_write {
-                let read =
-                    self.bucket.download(Runtime::Log, &trial.key, trial.range(), progress.clone());
+            if !sprint.is_write {
+                let read = self.bucket.download(
+                    Runtime::Log,
+                    &sprint.key,
+                    sprint.range(),
+                    progress.clone(),
+                );
                 let found = read.await?;
-                return match found.as_ref().zip(trial.expected.as_ref()) {
+                return match found.as_ref().zip(sprint.expected.as_ref()) {
                     Some((found, expected)) if !expected.is_met_by(&found.bytes) => {
                         Err(BucketError::Failed("the reply is garbled".into()))
                     }
@@ -305,39 +361,33 @@ impl Store {
                 };
             }
             // A swap of an object that does not exist: the store takes the bytes, and then refuses.
-            let (key, when) = (format!("{}~trial", trial.key), Condition::Matches(version.clone()));
+            let (key, when) =
+                (format!("{}~trial", sprint.key), Condition::Matches(version.clone()));
             match self
                 .bucket
-                .put(Runtime::Log, &key, vec![0; trial.bytes as usize].into(), when)
+                .put(Runtime::Log, &key, vec![0; sprint.bytes as usize].into(), when)
                 .await
             {
-                Put::Lost | Put::Won(_) => Ok(trial.bytes),
+                Put::Lost | Put::Won(_) => Ok(sprint.bytes),
                 Put::TryAgain(error) | Put::Unknown(error) => Err(error),
             }
         };
-        let verb = if trial.is_write { Verb::Put } else { Verb::Get };
+        let verb = if sprint.is_write { Verb::Put } else { Verb::Get };
         // A read's range may be far larger than its object.
         let cost = Cost::new(
             Trip::For(Purpose::Lease, verb),
-            self.place(&trial.key),
+            self.place(&sprint.key),
             1,
-            if trial.is_write { trial.bytes } else { 0 },
+            if sprint.is_write { sprint.bytes } else { 0 },
         );
         self.rate_of(cost).take_on_credit(cost.place, Priority::Vital, 1);
         let permit = self.permit(Purpose::Lease, cost.bytes).await;
-        let began = self.tasks.now();
-        let attempt = self.attempt(permit, cost, &progress, request);
-        let answer = self.tasks.within(limit.total(), attempt).await;
-        // After a pause of the process, the answer and the timer are ready together.
-        let is_in_time = |moved| self.tasks.now() - began <= limit.for_part(moved, trial.bytes);
-        match answer {
-            Some(Ok(moved)) if is_in_time(moved) => Attempt::Passed,
-            Some(Err(BucketError::Throttled | BucketError::KeyThrottled))
-                if is_in_time(trial.bytes) =>
-            {
-                Attempt::Throttled
-            }
-            _ => Attempt::Failed,
+        // One that ends late may have been stalled, and its time must not pass for the link's speed.
+        let mut request = pin!(request);
+        let attempt = self.attempt(permit, cost, progress, request.as_mut());
+        match self.tasks.within(limit.total(), attempt).await {
+            Some(answer) => answer,
+            None => request.await,
         }
     }
 }
