@@ -51,11 +51,17 @@ pub const ROUND: Duration = Duration::from_millis(250);
 const SETTLED_ROUND: Duration = Duration::from_secs(1);
 /// And no more than this many races are then under way, so a bucket that hardly answers gets few.
 const SETTLED_RACES: usize = 4;
+/// With no evidence against it, a node whose trouble may be everyone's waits this long for each node of the
+/// fleet, up to the second figure. So a slow bucket gets no more sprints from 300 nodes than from 80.
+const SHARED_ROUND: (Duration, Duration) = (Duration::from_millis(12), Duration::from_secs(4));
+/// Luck seldom loses so many tries of a node's while it lets a whole sprint of the peer's through.
+const TRIES_OF_A_SHUTOUT: u32 = 4;
 const LIMIT: u32 = 10;
 /// A pause counts as the rounds that it has cost, but one alone never reaches the limit.
 const PAUSE_WEIGHT: u32 = 6;
-/// When a shared fault ends, a request that it swallowed may take ten seconds to be sent again.
-const SHARED_FOR: Duration = Duration::from_secs(13);
+/// How long a round's outcome still describes the node. When a shared fault ends, a request that it
+/// swallowed may take ten seconds to be sent again.
+const ROUND_COUNTS_FOR: Duration = Duration::from_secs(13);
 
 /// A request to the bucket that has made no progress for a while.
 #[derive(Clone, Copy, Debug)]
@@ -105,15 +111,32 @@ impl Rules {
 pub enum Round {
     /// This node's sprint was on time, or it had nothing overdue and was running.
     Passed,
-    /// It was overdue, and no peer did clearly better.
+    /// It was overdue, but it landed something, and no peer did clearly better.
     Level,
+    /// It landed nothing, and no peer finished. That says nothing about this node, so the evidence from
+    /// between stalls of the whole bucket adds up.
+    Void,
     /// It was overdue, and no peer answered.
     NoPeer,
     /// A peer did clearly better. Or none could be asked, because this node alone cannot dial.
     Outpaced,
+    /// A peer finished while try after try of this node's came to nothing. That counts double, since on a
+    /// troubled bucket each race takes seconds.
+    ShutOut,
     /// The process did not run for longer than a [`PAUSE`], or its background threads are stuck,
     /// and a peer says that it is well. Or its request threads are stuck, and it has a peer.
     Paused,
+}
+
+impl Round {
+    /// For a race that the peer has won, after so many `tries` of the node's.
+    pub fn lost(has_landed: bool, tries: u32) -> Self {
+        if has_landed || tries < TRIES_OF_A_SHUTOUT { Self::Outpaced } else { Self::ShutOut }
+    }
+
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Outpaced | Self::ShutOut)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -121,20 +144,25 @@ pub struct Health {
     /// The evidence against this node, from zero to the limit.
     sum: u32,
     is_unwell: bool,
-    level_at: Option<Instant>,
+    shared_at: Option<Instant>,
+    lost_at: Option<Instant>,
 }
 
 impl Health {
     pub fn handle_round(&mut self, round: Round, now: Instant) {
         self.sum = match round {
             Round::Passed => self.sum.saturating_sub(2),
-            Round::Level | Round::NoPeer => self.sum.saturating_sub(1),
+            Round::Void if self.lost_at.is_some_and(|at| now - at < ROUND_COUNTS_FOR) => self.sum,
+            Round::Level | Round::Void | Round::NoPeer => self.sum.saturating_sub(1),
             Round::Outpaced => LIMIT.min(self.sum + 1),
+            Round::ShutOut => LIMIT.min(self.sum + 2),
             Round::Paused => LIMIT.min(self.sum + PAUSE_WEIGHT),
         };
         self.is_unwell = self.sum == LIMIT || self.is_unwell && self.sum > 0;
-        if round == Round::Level {
-            self.level_at = Some(now);
+        match round {
+            Round::Level | Round::Void => self.shared_at = Some(now),
+            Round::Outpaced | Round::ShutOut => self.lost_at = Some(now),
+            Round::Passed | Round::NoPeer | Round::Paused => {}
         }
     }
 
@@ -150,7 +178,14 @@ impl Health {
 
     /// Whether what holds this node up has just held up a peer too, so that a seal would not help.
     pub fn is_trouble_shared(&self, now: Instant) -> bool {
-        self.is_clear() && self.level_at.is_some_and(|at| now - at < SHARED_FOR)
+        self.is_clear() && self.shared_at.is_some_and(|at| now - at < ROUND_COUNTS_FOR)
+    }
+
+    /// The least time between races, if `nodes` may all be running them.
+    pub fn gap_in_a_fleet_of(&self, nodes: usize, under_way: usize, now: Instant) -> Duration {
+        let (for_each, most) = SHARED_ROUND;
+        let may_be_shared = self.is_trouble_shared(now) || self.is_clear() && under_way > 0;
+        if may_be_shared { most.min(for_each * nodes as u32) } else { Duration::ZERO }
     }
 
     /// The time from the start of a race to the next, given its sprint's size and the time that those bytes take.
@@ -181,7 +216,7 @@ mod tests {
     fn slow_sprints_overlap_only_while_there_is_evidence_against_the_node() {
         let (mut health, transfer_time) = (Health::default(), Duration::from_secs(10));
         assert_eq!(health.gap(0, MAX_SPRINT_BYTES, transfer_time), Some(transfer_time));
-        assert_eq!(health.gap(2, 0, Duration::ZERO), None);
+        assert_eq!(health.gap(SETTLED_RACES, 0, Duration::ZERO), None);
         health.sum = 1;
         assert_eq!(health.gap(2, MAX_SPRINT_BYTES, transfer_time), Some(2 * ROUND));
     }
@@ -203,12 +238,15 @@ mod tests {
             };
             let [first, rest] = ours.map(|lost| TRIP + delay(lost));
             let peer_took = 2 * TRIP + rules.head_start * (theirs[0] + theirs[1]);
-            let allowed = rules.time_allowed(peer_took, first < rules.head_start + peer_took);
+            let has_landed = first < rules.head_start + peer_took;
+            let allowed = rules.time_allowed(peer_took, has_landed);
+            let tries = 2 + peer_took.div_duration_f64(rules.retry_gap()) as u32;
             let has_finished = theirs.iter().all(|&lost| lost <= PEERS_RETRIES);
             match ours {
                 [0, 0] => Round::Passed,
-                _ if has_finished && first + rest > allowed => Round::Outpaced,
-                _ => Round::Level,
+                _ if has_finished && first + rest > allowed => Round::lost(has_landed, tries),
+                _ if has_landed => Round::Level,
+                _ => Round::Void,
             }
         };
         let mut health = Health::default();

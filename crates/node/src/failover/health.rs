@@ -6,7 +6,6 @@
 //! will not wait for the read lease to run out.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{join_all, pending};
@@ -92,7 +91,7 @@ pub(crate) async fn until_fit_to_join(failover: &Arc<Failover>, us: &Member, joi
         sprints.extend(state.lock().gave_up_over.clone());
         let run = |sprint| race(failover, sprint, Rules::TO_JOIN, PEERS_FOR_A_DECISION);
         let rounds = join_all(sprints.into_iter().map(run)).await;
-        if !rounds.contains(&Round::Outpaced) && failover.health.is_clear() {
+        if !rounds.into_iter().any(Round::is_lost) && failover.health.is_clear() {
             return;
         }
         if attempt % JOIN_ATTEMPTS_PER_WARNING == 0 {
@@ -133,10 +132,12 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
         };
         let bytes = sprint.upload_bytes();
         let transfer_time = failover.store.transfer_time(bytes);
+        let nodes = failover.cluster.roster.view().ring.len();
         let mut state = failover.health.state.lock();
         let gap = state.health.gap(state.races_under_way, bytes, transfer_time);
         // With over half of the link, sprints would slow each other, and convict a sound node.
-        let least_gap = 2 * failover.store.measured_time(bytes);
+        let least_gap = (2 * failover.store.measured_time(bytes))
+            .max(state.health.gap_in_a_fleet_of(nodes, state.races_under_way, now));
         if gap.is_some_and(|gap| since_last_round >= gap.max(least_gap)) {
             state.races_under_way += 1;
             drop(state);
@@ -211,19 +212,20 @@ async fn race(failover: &Arc<Failover>, sprint: Sprint, rules: Rules, peers: usi
         sprints.extend((backlog > sprint.upload_bytes()).then(|| sprint.with_upload(backlog)));
         let (peer, peer_took) = match ask_peers(failover, peers, sprints, limit).await {
             Ok(first) => first,
+            Err(Round::Level) if !sprinter.has_landed() => return (Round::Void, None),
             Err(round) => return (round, None),
         };
-        let allowed = rules.time_allowed(peer_took, sprinter.has_landed.load(Ordering::Relaxed));
+        let allowed = rules.time_allowed(peer_took, sprinter.has_landed());
         tasks.within(began + allowed - tasks.now(), ours.clone()).await;
         match ours.peek() {
             Some(&Some(took)) if took <= allowed => (Round::Level, None),
-            _ => (Round::Outpaced, Some(peer)),
+            _ => (Round::lost(sprinter.has_landed(), sprinter.tries()), Some(peer)),
         }
     };
     let keep_running = ours.clone().then(|_| pending::<()>());
     let (round, peer) = unless(keep_running, judge).await.expect("running never ends");
     tracing::debug!(?round, ?sprint, ?limit, took = ?ours.peek(), "a sprint was overdue");
-    record(failover, round, (round == Round::Outpaced).then(|| sprint.clone()), peer);
+    record(failover, round, round.is_lost().then(|| sprint.clone()), peer);
     round
 }
 
@@ -298,7 +300,7 @@ fn record(failover: &Arc<Failover>, round: Round, sprint: Option<Sprint>, peer: 
         tracing::info!("this node does as well as its peers again");
     }
     if is_unwell
-        && matches!(round, Round::Outpaced | Round::Paused)
+        && (round.is_lost() || round == Round::Paused)
         && let Some(term) = failover.service.term().filter(|term| !term.tasks.has_ended())
     {
         let fault = match &sprint {

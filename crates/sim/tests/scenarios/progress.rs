@@ -178,14 +178,15 @@ fn a_node_that_lands_nothing_is_replaced_though_the_bucket_troubles_everyone() {
     }
 }
 
-/// P5 is not asked for here: finding such a fault takes several round trips before the failover's own.
+/// P5 is not asked for on the slower bucket: finding such a fault takes several round trips before the failover's own.
 #[test]
 fn a_node_that_lands_nothing_of_one_kind_hands_over_though_the_bucket_troubles_everyone() {
     for weather in MILD {
         for failure in PARTIAL_FAILURES {
             play(NODES, config(), move |stage| async move {
                 let wait = wait_after(&stage, failure, weather).await;
-                assert!(wait < seconds(25), "{failure:?} in {weather:?}: {wait:?}");
+                let limit = if let Weather::Slower(_) = weather { 25 } else { 20 };
+                assert!(wait < seconds(limit), "{failure:?} in {weather:?}: {wait:?}");
             });
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::iter::{once, repeat_n};
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -73,12 +73,24 @@ pub(crate) struct Sprinter {
     retries: (u32, Duration),
     /// Cancelled when a request is first overdue.
     pub is_overdue: CancellationToken,
-    pub has_landed: AtomicBool,
+    has_landed: AtomicBool,
+    tries: AtomicU32,
 }
 
 impl Sprinter {
     pub fn new(limit: TimeLimit, retries: (u32, Duration)) -> Self {
-        Self { limit, retries, is_overdue: CancellationToken::new(), has_landed: false.into() }
+        let (is_overdue, has_landed, tries) = Default::default();
+        Self { limit, retries, is_overdue, has_landed, tries }
+    }
+
+    /// Whether the sprint's first request has.
+    pub fn has_landed(&self) -> bool {
+        self.has_landed.load(Ordering::Relaxed)
+    }
+
+    /// The requests that it has sent, with their copies.
+    pub fn tries(&self) -> u32 {
+        self.tries.load(Ordering::Relaxed)
     }
 }
 
@@ -316,6 +328,7 @@ impl Store {
             // A copy of a request whose bytes may be crawling would only slow it.
             let is_light = upload <= COPIED_BYTES && self.transfer_time(upload) < gap;
             if copies.is_empty() || is_light && progress.bytes() == 0 {
+                sprinter.tries.fetch_add(1, Ordering::Relaxed);
                 copies.push(self.send_once(sprint, &progress, sprinter.limit));
             }
             let mut landings =
