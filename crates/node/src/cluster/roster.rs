@@ -5,7 +5,7 @@
 //! either is kept beside the record, which then says no more than that a seal has begun.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -26,6 +26,9 @@ use crate::world::Instant;
 
 /// Sealed terms that are remembered. A forgotten one costs a read of its record.
 const SEALED_KEPT: usize = 1024;
+
+/// Homes are remembered from before so many revisions of the placement.
+const EARLIER_VIEWS: usize = 4;
 
 /// While no more terms than this are being sealed, each is followed closely.
 const FOLLOWED: usize = 4;
@@ -191,6 +194,8 @@ struct Known {
     placement: Arc<PlacementRecord>,
     /// Built when it is next needed, because changes come in bursts.
     view: Option<Arc<View>>,
+    /// The latest first.
+    earlier_views: VecDeque<Arc<View>>,
 }
 
 impl Known {
@@ -224,10 +229,22 @@ impl Roster {
         if record.revision <= known.placement.revision {
             return false;
         }
-        (known.placement, known.view) = (Arc::new(record), None);
+        known.placement = Arc::new(record);
+        if let Some(view) = known.view.take() {
+            known.earlier_views.push_front(view);
+            known.earlier_views.truncate(EARLIER_VIEWS);
+        }
         drop(known);
         self.changed.notify_waiters();
         true
+    }
+
+    /// The last home other than `term` that the database had before homes were assigned anew.
+    pub fn home_before(&self, name: &DatabaseName, term: TermId) -> Option<TermId> {
+        let views = self.known.lock().earlier_views.clone();
+        let mut homes = views.iter().filter_map(|view| view.home(name));
+        let home = homes.find(|home| home.member.term != term)?;
+        (!home.over.is_cancelled()).then_some(home.member.term)
     }
 
     pub fn record(&self, term: TermId) -> Option<Arc<TermRecord>> {

@@ -85,7 +85,7 @@ fn begin_wake(
         matches!(if_unused, IfUnused::Expect(_) | IfUnused::Reserve { looks_new: true }),
     );
     let lead = match may_claim.then(|| term.glanced.take(name)).flatten() {
-        Some(released) => Lead::HandedOver(Box::new(released)),
+        Some(kept) => Lead::KeptRecord(Box::new(kept)),
         None => Lead::Request { may_claim, looks_new, may_glance },
     };
     spawn_wake(seats, term, account, lead)
@@ -129,7 +129,13 @@ fn spawn_wake(
 
 /// A node that has just joined is at once the home of thousands of databases that others still hold.
 /// Reading all their records would take it many seconds, and their last home is a good guess.
+/// So it is for a home that was assigned by load, while reads stand in a queue.
 fn former_home(term: &Term, name: &DatabaseName) -> Option<TermId> {
+    if term.service.store.reads.clients_waiting() > 0
+        && let Some(former) = term.service.cluster.roster.home_before(name, term.id)
+    {
+        return Some(former);
+    }
     if term.tasks.now() - term.began > FILLING_UP {
         return None;
     }

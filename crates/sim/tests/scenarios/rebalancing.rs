@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join, join_all, select};
 use roost_format::{PlacementRecord, Stored, keys};
 use roost_node::Config;
 use roost_protocol::placement::Placement;
 use roost_sim::check::Moment;
 use roost_sim::world::{Cut, Machine};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
 
 const NODES: usize = 5;
 const FIRST: Machine = Machine(0);
@@ -93,6 +93,40 @@ fn nothing_moves_from_an_evenly_busy_fleet_nor_for_one_database_that_fills_a_nod
         under_load(&stage, &hashed_to(FIRST, 1), 1.0, stage.sim.sleep(seconds(15))).await;
         assert_eq!(stage.times(Moment::Rebalanced), 0);
     });
+}
+
+/// The flood is of their own tenant, so no fair queue lets them pass it.
+fn moves_pass_a_flood(config: Config, sql: &'static str) {
+    play(NODES, config, move |stage| async move {
+        let hot = hashed_to(FIRST, 3);
+        join_all(hot.iter().map(|&it| stage.write(it, ROW))).await;
+        let open = async |number: u32| {
+            stage.sim.sleep(seconds(1) * number / 100).await;
+            let body = format!(
+                r#"{{"requests":[{{"type":"sequence","sql":"{sql}"}},{{"type":"close"}}]}}"#
+            );
+            _ = stage.request(FIRST, pipeline(1000 + number as usize, body)).await;
+        };
+        let keep_writing = async |&database: &usize| {
+            loop {
+                let wait = stage.sim.within(seconds(2), stage.write(database, ROW)).await;
+                assert!(wait.is_some(), "a write waited behind the flood");
+            }
+        };
+        let story = join(join_all((0..1500).map(&open)), join_all(hot.iter().map(&keep_writing)));
+        under_load(&stage, &hot, 0.4, stage.sim.within(seconds(15), story)).await;
+        assert!(owners(&stage, &hot).iter().flatten().any(|&owner| owner != FIRST));
+    });
+}
+
+#[test]
+fn databases_that_move_do_not_join_a_queue_for_writes() {
+    moves_pass_a_flood(Config { bucket_writes_per_s: 60.0, ..config() }, "CREATE TABLE t (x)");
+}
+
+#[test]
+fn nor_a_queue_for_reads() {
+    moves_pass_a_flood(Config { bucket_reads_per_s: 15.0, ..config() }, "SELECT 1");
 }
 
 #[test]
