@@ -33,6 +33,7 @@ pub mod seal;
 pub mod seal_progress;
 pub mod shares;
 pub mod store_clock;
+pub mod strain;
 pub mod suspicion;
 mod time;
 pub mod vetting;

@@ -29,6 +29,8 @@ pub struct Placement {
     /// The nodes, and after them any that are away and have seats, or shards with others. Those are still
     /// ranked, so that their ranges leave their zones, and their shards stay where they are while they restart.
     candidates: Vec<Candidate>,
+    /// The index of each candidate. Every death builds a placement, so that must not search for each seat.
+    indexes: FxHashMap<String, usize>,
     nodes: usize,
     databases: FxHashMap<DatabaseName, usize>,
     /// Each is worked out when it is first needed, since a fleet that is starting changes faster
@@ -80,6 +82,7 @@ impl Placement {
     pub fn of<S: AsRef<str>>(nodes: &[S], record: &PlacementRecord) -> Self {
         let mut placement = Self {
             candidates: nodes.iter().map(|node| Candidate::new(node.as_ref())).collect(),
+            indexes: nodes.iter().map(|node| node.as_ref().to_owned()).zip(0..).collect(),
             nodes: nodes.len(),
             databases: FxHashMap::default(),
             ranges: vec![OnceLock::new(); RANGES as usize],
@@ -95,8 +98,8 @@ impl Placement {
 
     /// One that is not known is added as away.
     fn candidate(&mut self, node: &str) -> &mut Candidate {
-        let known = self.candidates.iter().position(|candidate| candidate.name == node);
-        let index = known.unwrap_or_else(|| {
+        let index = self.indexes.get(node).copied().unwrap_or_else(|| {
+            self.indexes.insert(node.to_owned(), self.candidates.len());
             self.candidates.push(Candidate::new(node));
             self.candidates.len() - 1
         });
@@ -115,7 +118,7 @@ impl Placement {
 
     /// `None` if the node is away.
     pub fn index_of(&self, node: &str) -> Option<usize> {
-        self.candidates[..self.nodes].iter().position(|candidate| candidate.name == node)
+        self.indexes.get(node).copied().filter(|&index| index < self.nodes)
     }
 
     pub fn name_of(&self, node: usize) -> &str {

@@ -335,11 +335,6 @@ pub fn line<'a, T: 'a, I: Iterator<Item = &'a T> + Clone>(
     followers.skip(head).take(1).chain(passed_over).chain(rest)
 }
 
-/// How far `term` follows `subject` on the ring.
-pub fn distance(term: TermId, subject: TermId) -> u64 {
-    term.0.wrapping_sub(subject.0)
-}
-
 /// How many of a line have come to their turn, this long after the first did. The turns are ever further
 /// apart, because on a slow bucket each sealer slows the others.
 pub fn turns_begun(waited: Duration) -> usize {

@@ -20,9 +20,11 @@ pub(crate) mod upgrade;
 pub(crate) mod witness;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{Damage, Format, TermId, TermRecord, keys};
+use roost_protocol::strain::{self, AnswerTimes};
 use roost_protocol::suspicion::Demand;
 
 use self::dialling::Outbound;
@@ -51,6 +53,7 @@ pub(crate) struct Cluster {
     pub identities: Identities,
     pub outbound: Outbound,
     pub demand: Mutex<Demand>,
+    answer_times: Mutex<AnswerTimes>,
     format: Mutex<Format>,
     known_sealed: KnownSealed,
     outbox: Outbox,
@@ -69,6 +72,7 @@ impl Cluster {
             identities: Identities::default(),
             outbound: Outbound::default(),
             demand: Mutex::default(),
+            answer_times: Mutex::default(),
             format: Mutex::new(Format::V2),
             known_sealed: KnownSealed::default(),
             outbox: Outbox::default(),
@@ -124,6 +128,20 @@ impl Cluster {
         let (view, us) = (self.roster.view(), self.identities.own().unwrap_or(TermId(0)));
         let others = view.following(us).filter(|peer| peer.member.address != self.config.address);
         others.filter(|peer| peer.is_reachable()).take(NEIGHBOURS).cloned().collect()
+    }
+
+    /// How long peers have lately taken to answer a ping. It counts as zero in a small fleet, whose questions
+    /// are too few to overload it.
+    pub fn usual_answer(&self) -> Duration {
+        if !self.roster.is_large() {
+            return Duration::ZERO;
+        }
+        self.answer_times.lock().usual(self.tasks.now())
+    }
+
+    /// See [`strain::stretch`].
+    pub fn stretch(&self) -> u32 {
+        strain::stretch(self.usual_answer())
     }
 
     /// From now on each step of the term's seal is read from the bucket as soon as it is heard of.

@@ -38,7 +38,12 @@ pub(crate) async fn padded_ping(
     relay: Option<&Member>,
     padding: usize,
 ) -> Result<Pong, CallError> {
-    ask(cluster, to, relay, &Message::Ping { padding: vec![0; padding].into() }).await
+    let sent = cluster.tasks.now();
+    let pong = ask(cluster, to, relay, &Message::Ping { padding: vec![0; padding].into() }).await?;
+    if relay.is_none() && padding == 0 {
+        cluster.answer_times.lock().handle_answer(to.term, sent, cluster.tasks.now());
+    }
+    Ok(pong)
 }
 
 pub(crate) fn padding_for(cluster: &Cluster, peer: &Peer) -> usize {
@@ -109,7 +114,7 @@ pub(crate) async fn padded_probe(cluster: &Arc<Cluster>, peer: &Peer, padding: u
 pub(crate) async fn sound_out(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Probe {
     let relay = peer.route().relay;
     let pong = padded_ping(cluster, &peer.member, relay.as_deref(), padding);
-    let pong = cluster.tasks.within(HEAD_START + LIMIT, pong).await;
+    let pong = cluster.tasks.within((HEAD_START + LIMIT) * cluster.stretch(), pong).await;
     pong.map_or(Probe::Unreachable, |pong| read_pong(peer, &pong))
 }
 
@@ -131,7 +136,7 @@ async fn find_way(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Result
     };
     let mut pings: FuturesUnordered<_> = [through(None)].into_iter().collect();
     let mut refusals = 0;
-    match cluster.tasks.within(HEAD_START, pings.next()).await.flatten() {
+    match cluster.tasks.within(HEAD_START * cluster.stretch(), pings.next()).await.flatten() {
         Some((Ok(pong), _)) => {
             peer.padding.lock().handle_passed(padding, cluster.tasks.now());
             peer.set_relay(None);
@@ -158,7 +163,7 @@ async fn find_way(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Result
         }
         found
     };
-    match cluster.tasks.within(LIMIT, first_answer).await.flatten() {
+    match cluster.tasks.within(LIMIT * cluster.stretch(), first_answer).await.flatten() {
         Some((answer, relay)) => {
             let pong = answer?;
             // A relay that is in use stays, or every probe could cut its calls short.
@@ -167,6 +172,7 @@ async fn find_way(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Result
                 || !relay_works(cluster, peer, padding).await
             {
                 peer.set_relay(relay);
+                cluster.roster.note_trouble(peer);
             }
             Ok(pong)
         }
@@ -178,7 +184,7 @@ async fn find_way(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Result
 async fn relay_works(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> bool {
     let relay = peer.route().relay;
     let pong = padded_ping(cluster, &peer.member, relay.as_deref(), padding);
-    matches!(cluster.tasks.within(HEAD_START, pong).await, Some(Ok(_)))
+    matches!(cluster.tasks.within(HEAD_START * cluster.stretch(), pong).await, Some(Ok(_)))
 }
 
 fn choose_relays(cluster: &Cluster, target: &Peer) -> Vec<Arc<Member>> {

@@ -142,11 +142,6 @@ impl View {
         after.iter().chain(before).filter(move |peer| peer.member.term != term)
     }
 
-    /// Whether some nodes are not each other's neighbours.
-    pub fn is_large(&self) -> bool {
-        self.ring.len() > NEIGHBOURS + 1
-    }
-
     pub fn home(&self, name: &DatabaseName) -> Option<&Arc<Peer>> {
         self.placement.home(name).map(|index| &self.peers[index])
     }
@@ -185,6 +180,10 @@ pub(crate) struct Roster {
 struct Known {
     records: BTreeMap<TermId, Arc<TermRecord>>,
     open: BTreeMap<TermId, Arc<Peer>>,
+    /// The terms that are over, and whose seals this node has not seen finished in the bucket.
+    unsealed: BTreeSet<TermId>,
+    /// It has every open term that is suspected or needs a relay, so that no round of the watch walks the fleet.
+    troubled: BTreeSet<TermId>,
     /// The terms for whose seals a claim has waited.
     awaited: BTreeSet<TermId>,
     /// States later than the records', which peers have reported since this node last read them.
@@ -206,9 +205,8 @@ impl Known {
         (recorded.is_being_sealed() && !is_done).then_some(step)
     }
 
-    /// The terms that are over, and whose seals this node has not seen finished in the bucket.
     fn unsealed(&self) -> impl Iterator<Item = TermId> {
-        self.records.values().filter(|it| it.state.is_being_sealed()).map(|it| it.member.term)
+        self.unsealed.iter().copied()
     }
 }
 
@@ -217,6 +215,11 @@ impl Roster {
         let known = &mut *self.known.lock();
         let build = || Arc::new(View::of(&known.open, known.placement.clone()));
         known.view.get_or_insert_with(build).clone()
+    }
+
+    /// Whether some nodes are not each other's neighbours.
+    pub fn is_large(&self) -> bool {
+        self.known.lock().open.len() > NEIGHBOURS + 1
     }
 
     pub fn placement(&self) -> Arc<PlacementRecord> {
@@ -343,8 +346,25 @@ impl Roster {
 
     pub fn suspect(&self, peer: &Peer) {
         if !peer.suspected.swap(true, Ordering::Relaxed) {
+            self.note_trouble(peer);
             self.suspicion_raised.notify_one();
         }
+    }
+
+    /// Call it once the peer is suspected, or has been given a relay.
+    pub(super) fn note_trouble(&self, peer: &Peer) {
+        self.known.lock().troubled.insert(peer.member.term);
+    }
+
+    /// The peers that are suspected or need a relay, once round the ring from after `term`.
+    pub fn troubled(&self, term: TermId) -> Vec<Arc<Peer>> {
+        let Known { troubled, open, .. } = &mut *self.known.lock();
+        let is_troubled = |it: &Arc<Peer>| {
+            it.suspected.load(Ordering::Relaxed) || it.route.lock().relay.is_some()
+        };
+        troubled.retain(|term| open.get(term).is_some_and(is_troubled));
+        let terms = troubled.range(term..).chain(troubled.range(..term));
+        terms.filter(|&&other| other != term).map(|other| open[other].clone()).collect()
     }
 
     /// For a term whose record cannot be read. Nobody can seal it, so nobody should wait for that.
@@ -354,6 +374,7 @@ impl Roster {
             return;
         }
         known.records.remove(&term);
+        known.unsealed.remove(&term);
         known.reported.remove(&term);
         known.awaited.remove(&term);
         known.sealers.remove(&term);
@@ -398,7 +419,11 @@ impl Roster {
         } else if let Some(peer) = known.open.remove(&term) {
             peer.over.cancel();
         }
+        if record.state.is_being_sealed() {
+            known.unsealed.insert(term);
+        }
         if record.state == TermState::Sealed {
+            known.unsealed.remove(&term);
             known.awaited.remove(&term);
             known.sealers.remove(&term);
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use roost_format::PlacementRecord;
+use roost_protocol::placement::SHARDS;
 use roost_protocol::rebalance::{Loads, Offer, Outlook, Pool, READ_EVERY, Reading, Used};
 use roost_protocol::scheduler::memory::Use;
 
@@ -89,6 +90,10 @@ async fn survey_and_decide(term: &Term, view: &View) -> Option<PlacementRecord> 
         Some(Offer { node, revision: pong.placement_revision, loads })
     };
     let others = view.peers.iter().enumerate().filter(|&(node, _)| node != outlook.us);
+    // One for each shard is enough. A fleet that is busy throughout would otherwise send the square of its size.
+    let count = view.peers.len() - 1;
+    let first = if count > SHARDS { term.tasks.random() as usize % count } else { 0 };
+    let others = others.cycle().skip(first).take(count.min(SHARDS));
     let offers: Vec<_> = join_all(others.map(&ask)).await.into_iter().flatten().collect();
     let mut balancer = term.balancer.lock();
     tracing::debug!(own = ?balancer.loads(), ?offers, "surveyed the fleet");

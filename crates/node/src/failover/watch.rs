@@ -62,7 +62,7 @@ struct Watcher {
 
 impl Watcher {
     fn is_in_a_large_fleet(&self) -> bool {
-        self.failover.cluster.roster.view().is_large()
+        self.failover.cluster.roster.is_large()
     }
 
     /// A watcher that has no read lease itself could serve nothing that it took, and its trouble may be everyone's. Hundreds that all
@@ -72,7 +72,7 @@ impl Watcher {
     }
 
     fn paced(&self, gap: Duration) -> Duration {
-        if self.holds_back() { gap * 4 } else { gap }
+        gap * self.failover.cluster.stretch().max(if self.holds_back() { 4 } else { 1 })
     }
 }
 
@@ -101,21 +101,25 @@ async fn keep_inquiring(watcher: &Watcher) {
         let is_round = watcher.tasks.now() >= next_round;
         let view = roster.view();
         if is_round {
-            next_round = watcher.tasks.now() + ROUND;
+            next_round = watcher.tasks.now() + ROUND * failover.cluster.stretch();
         }
         let being_sealed = roster.sealing_terms().len();
         failover.store.share_among(view.ring.len(), being_sealed);
         expect_seals(watcher, being_sealed);
         let watched = if is_round { watched(watcher, &view) } else { Vec::new() };
-        let suspects = view.following(watcher.id).filter(|peer| {
-            peer.suspected.load(Ordering::Relaxed) || is_round && peer.route().relay.is_some()
-        });
-        let mut room = if view.is_large() {
+        let troubled = roster.troubled(watcher.id);
+        let suspects =
+            troubled.iter().filter(|peer| is_round || peer.suspected.load(Ordering::Relaxed));
+        let mut room = if roster.is_large() {
             INQUIRIES_AT_ONCE
                 .saturating_sub(busy.lock().iter().filter_map(|&it| roster.peer(it)).count())
         } else {
             usize::MAX
         };
+        // When all peers are late, all are suspected, and each inquiry that cleared one would make room for the next.
+        if watcher.paced(ROUND) > ROUND {
+            room = room.min(usize::from(is_round));
+        }
         let always = if watcher.holds_back() { watched.len().min(WATCHERS) } else { watched.len() };
         for (index, peer) in watched.into_iter().chain(suspects).enumerate() {
             // A relay is checked with one ping, and must not keep the same few ahead of all other suspects.
@@ -319,7 +323,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
                     }
                 }
             }
-            watcher.tasks.sleep(JUDGE_EVERY).await;
+            watcher.tasks.sleep(watcher.paced(JUDGE_EVERY)).await;
         }
     };
     let (keep_probing, judge) = (std::pin::pin!(keep_probing), std::pin::pin!(judge));
@@ -386,7 +390,7 @@ async fn ask_who_hears(watcher: &Watcher, subject: &Peer, suspicion: &Mutex<Susp
     let hear = async |peer: &Arc<Peer>| {
         note(ask(cluster, &peer.member, None, &message).await.unwrap_or(None));
     };
-    watcher.tasks.within(HEAD_START, join_all(others.iter().map(&hear))).await;
+    watcher.tasks.within(HEAD_START * cluster.stretch(), join_all(others.iter().map(&hear))).await;
 }
 
 /// The watchers ahead of this node may have no large call to make, and their bare pings may pass.
@@ -409,7 +413,7 @@ async fn tell_watchers(watcher: &Watcher, subject: &Peer) {
 /// soon as an answer is late, and does not wait for the probe to give up. Also returns when the look began and ended.
 async fn glimpse_if_late(watcher: &Watcher, peer: &Peer) -> Option<(Look, [Reading; 2])> {
     let Failover { cluster, service, store, .. } = &*watcher.failover;
-    watcher.tasks.sleep(HEAD_START).await;
+    watcher.tasks.sleep(HEAD_START * cluster.stretch()).await;
     // When the trouble may be everyone's, everyone would look.
     let is_calm = service.scheduler.load() < CpuLoad::Lagging
         && !store.is_throttled()

@@ -18,7 +18,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_protocol::suspicion;
 use tokio::sync::Notify;
 
 use super::Wal;
@@ -30,6 +29,8 @@ use crate::world::Instant;
 
 /// A question that is not answered in this time is put to the next peer in line as well.
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(25);
+/// Questions go round so many peers. Any other would need a new connection, whose answer would be late in its turn.
+const PEERS_IN_LINE: usize = 6;
 /// A read that no peer has confirmed in this time asks for a log segment, whose landing settles it too.
 /// That covers a pause during which every peer that this node knew was restarted.
 const ASK_BUCKET_AFTER: Duration = Duration::from_millis(75);
@@ -99,11 +100,10 @@ impl Wal {
 
     /// The peer at `rank` in the line of those who would seal this term, going round if need be.
     fn peer_in_line(&self, rank: usize) -> Option<Arc<Peer>> {
-        let mut line = self.cluster.roster.open_terms();
-        line.retain(|peer| self.is_another_node(peer));
-        let rank = rank.checked_rem(line.len())?;
-        let place = |peer: &Arc<Peer>| suspicion::distance(peer.member.term, self.id);
-        Some(line.select_nth_unstable_by_key(rank, place).1.clone())
+        let view = self.cluster.roster.view();
+        let mut line =
+            view.following(self.id).filter(|peer| self.is_another_node(peer)).take(PEERS_IN_LINE);
+        line.nth(rank.checked_rem(line.clone().count())?).cloned()
     }
 
     async fn ask_peer(&self, peer: Arc<Peer>, number: u64) {
@@ -144,7 +144,8 @@ pub(super) async fn keep_asking(wal: Arc<Wal>) {
         }
         in_flight.extend(wal.peer_in_line(rank).map(|peer| wal.ask_peer(peer, number)));
         let answer = until(answered, || (questions.lock().answered >= number).then_some(()));
-        if beside(&mut in_flight, wal.tasks.within(ASK_NEXT_AFTER, answer)).await.is_none() {
+        let late_after = (wal.cluster.usual_answer() * 2).clamp(ASK_NEXT_AFTER, LONGEST_WAIT / 3);
+        if beside(&mut in_flight, wal.tasks.within(late_after, answer)).await.is_none() {
             (rank, passed_over_at) = (rank + 1, began);
         }
     }
