@@ -130,8 +130,8 @@ impl Cluster {
         others.filter(|peer| peer.is_reachable()).take(NEIGHBOURS).cloned().collect()
     }
 
-    /// How long peers have lately taken to answer a ping. It counts as zero in a small fleet, whose questions
-    /// are too few to overload it.
+    /// How long peers have lately taken to answer a ping. It counts as zero in a small fleet, where one or two
+    /// sick peers could be most of those that are asked.
     pub fn usual_answer(&self) -> Duration {
         if !self.roster.is_large() {
             return Duration::ZERO;

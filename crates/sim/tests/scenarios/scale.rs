@@ -165,6 +165,30 @@ fn a_large_fleet_on_a_very_slow_bucket_still_replaces_a_dead_node() {
     });
 }
 
+/// The links cannot carry even the usual pings, and relays and inquiries would only add to those.
+#[test]
+fn a_large_fleet_whose_answers_are_all_late_asks_less_and_still_replaces_a_dead_node() {
+    const NODES: usize = 30;
+    play_seeds(1, NODES, config_for(NODES), async |stage| {
+        let messages = async || {
+            let before = stage.network.messages();
+            stage.sim.sleep(WINDOW).await;
+            stage.network.messages() - before
+        };
+        stage.sim.sleep(seconds(4)).await;
+        let usual = messages().await;
+        let narrow = |machine| stage.network.narrow(500.0, machine);
+        let _narrow = Vec::from_iter(stage.running().into_iter().map(narrow));
+        stage.sim.sleep(WINDOW).await;
+        let strained = messages().await;
+        eprintln!("MSG {strained} {usual} {}", stage.times(Moment::SealBegun));
+        assert!(strained < usual, "{strained} messages, where there were {usual}");
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+        let _dark = stage.host(Machine(1)).unwrap().freeze(None);
+        assert!(stage.sim.eventually(WINDOW, || stage.times(Moment::SealBegun) == 1).await);
+    });
+}
+
 /// The smaller side is sealed, and its juries must then keep most of it out.
 #[test]
 fn a_split_of_a_fleet_that_is_larger_than_a_jury_settles_on_the_larger_side() {
