@@ -58,7 +58,7 @@ When you add a file, add its line here.
 - [takeover-steps](takeover-steps.md): A takeover, round trip by round trip, and the steps that were taken out.
 - [large-fleets](large-fleets.md): Joins, watching and deaths whose cost grows with the fleet, and not with its square.
 - [zones](zones.md): A node's first watcher is in another zone, and from format 4 its successors are too.
-- [health-by-race](health-by-race.md): One race with a peer in place of trials with a fixed second, and why it is not merged yet.
+- [health-by-race](health-by-race.md): One race with a peer in place of trials with a fixed second, and how often a healthy node is sealed.
 - [headroom](headroom.md): How `roost status` tells whether a fleet could lose a zone, or restart, in time.
 - [claims-replay-the-log](claims-replay-the-log.md): A claim replays the old log at once, and inherits nothing.
 - [failover](failover.md): From the seal to the first reply, and restarts of the whole fleet.

@@ -1,11 +1,9 @@
 # One race in place of trials
 
-It is built ([a patch](health-by-race.patch), also on the branch `fleet-race`, with its manual), and **not merged**.
-
 ## The problem
 
-A trial passes or fails by a fixed second. So by reading, a node at 1.1 s hands over to a peer at 0.9 s, and a bucket that is slow for all hides a node whose large writes hang.
-There are also three contests: the trial, a race of tiny requests for when both fail, and a rule for throttling.
+A trial passed or failed by a fixed second. So by reading, a node at 1.1 s handed over to a peer at 0.9 s, and a bucket that was slow for all hid a node whose large writes hung.
+There were also three contests: the trial, a race of tiny requests for when both fail, and a rule for throttling.
 
 ## The design
 
@@ -15,7 +13,7 @@ The peer starts once the node is overdue. It wins if it is twice as quick, or fi
 | not built | why |
 |---|---|
 | Count the landings of five requests sent at once | It doubles the requests to a bucket that is throttling. |
-| Count double when the node lands nothing | On paper, a loss of half of all large writes then convicts once in 250 climbs. |
+| Count double whenever the node lands nothing | On paper, a loss of half of all large writes then convicts once in 250 climbs. |
 | Drop the excuse of a log whose ring is full | A node whose renewals alone go unanswered, while their harmless twins pass, would never be sealed. |
 
 ## What we had wrong
@@ -25,9 +23,9 @@ Five of 131 scenarios failed at first.
 - A sprint that ends late had passed for a measure of the link's speed. After a stall, a seal's pack was not overdue for 26 s.
 - Sprints that are not given up fill a narrow link, and convicted a sound node. They now take half of it.
 - Two races at a time were too few on a slow bucket.
-- On a bucket of 1 MB/s for all, sprints of 2 MB kept a seal from ever ending. Giving those up when overdue is written, and **was not run**. It brings a fixed limit back for them.
+- On a bucket of 1 MB/s for all, sprints of 2 MB kept a seal from ever ending. Those are now given up when overdue, which brings a fixed limit back for them.
 
-## Results
+## The first results
 
 These are from before that last change. In the simulator, the longest wait in seconds of a node that cannot read, as the median and the worst of twelve seeds.
 The trials' row is [from an earlier commit](progress-clock.md#results), so other changes are in the difference too.
@@ -47,7 +45,57 @@ On real nodes, one run each had no violation and no healthy takeover: `grey` on 
 and 44 nodes, half of them of `d96828e8`, through drains, kills, power cuts, slow routes and cuts (9.0 s).
 Nor had `soak --scale 0.1`, on cores that were several times oversubscribed. It missed two marks: commit p99 207 ms (200), and the longest moved wait 4.0 s (3).
 
-## Why it waits
+## Why it was too slow
 
-It is slower where the bucket loses replies, and misses P5 there in some seeds. Probably each lost request costs the peer a whole second, and races over other keys take evidence away. Neither guess was tested.
-The gray audit has not been run on it.
+That build missed P5 in some seeds, and waited on a branch. We guessed that each lost request cost the peer a whole second, and that races over other keys took evidence away.
+Neither was changed. The race had dropped two things that the trials had, and both came back in its own terms:
+
+- **A shut-out counts double.** On a troubled bucket a race takes seconds, and ten of them take too long. But in those seconds the node sends its first request again and again.
+  If four tries have come to nothing while the peer finished, that is far stronger evidence than one slow sprint. A large write has only one try, so the objection above does not apply.
+- **A race in which nothing gets through is void.** It had counted for the node, so each stall of the whole bucket wiped out what the gaps had shown.
+
+The longest wait in seconds of a node that cannot read, in the simulator and in format 4, as the median and the worst of forty seeds:
+
+| | calm | stalls 3 s in 7 | unreachable 2 s in 7 | 30% of replies lost | 1 s slower |
+|---|---|---|---|---|---|
+| neither | | 14.6, **22.6** | | 14.0, **20.0** | 17.6, **24.2** |
+| shut-outs alone | | 13.4, 19.2 | | 12.1, 17.9 | 16.3, 18.8 |
+| void races alone | | 12.8, 16.7 | | 13.8, **21.3** | 17.6, **24.2** |
+| **both** | 8.4, 9.2 | 12.5, 18.0 | 10.7, 13.4 | 12.1, 16.2 | 16.3, 18.8 |
+
+With both, for a node with another fault:
+
+| the node | calm | stalls 3 s in 7 | unreachable 2 s in 7 | 30% of replies lost | 1 s slower |
+|---|---|---|---|---|---|
+| is refused every connection | | 9.9, 12.8 | | 9.7, 11.9 | 13.1, 14.6 |
+| hears no reply | 6.9, 8.8 | 10.2, 13.2 | 8.8, 11.3 | 11.0, 17.6 | 14.8, 16.4 |
+| cannot write its log | 6.4, 7.1 | 10.2, 13.1 | 8.4, 11.4 | 9.7, **20.1** | 15.8, 16.7 |
+| is denied `entities/` | 7.4, 8.6 | 11.1, 14.2 | 9.3, 13.3 | 10.3, 13.7 | 16.1, 19.2 |
+
+One of those 960 runs missed P5. Its node was found out after about 7 s. The seal then took 6.4 s, and one marker's write lost its replies for 5.7 s more.
+
+## How often a healthy node is sealed
+
+`measure_how_often_healthy_nodes_are_sealed`, with both changes, in format 4. Each kind of trouble has five node-hours.
+
+| trouble that all share | seals |
+|---|---|
+| nineteen kinds: jitter, 30 to 90% of replies lost, 30 and 70% of requests swallowed, stalls, outages, throttling, 1 to 8 s more for each request, pauses of up to 1.4 s | **0 in 95 node-hours** |
+| about 930 pauses of 1.25 to 2.5 s | 0 |
+| about 780 pauses of 1.75 to 3.5 s | 24 |
+
+For each kind alone that bounds the rate only to 0.6 for a node and hour, at 95% confidence. With trials the last row was 10, in format 3 and on an earlier commit. We have not found out why it is higher.
+
+## The gray audit
+
+Thirty scenes, ten at a time on four cores, had eleven failures. The audit's proxy ran up to 2.5 s late, so healthy nodes' requests were overdue too, and no peer could do better.
+Six of the eleven were then played by both builds side by side, six fleets at a time, and all passed. The longest gap and the longest chore, in seconds:
+
+| one node's | trials | the race |
+|---|---|---|
+| route is 1 s slower | 2.5, 4.6 | 2.5, 5.5 |
+| route is 2 s slower | 2.2, 6.0 | 3.4, 4.7 |
+| writes hang past 64 KB | 8.4, 9.4 | 8.6, 8.2 |
+| writes are throttled | 4.9, 6.0 | 3.7, 4.4 |
+| requests hang, four in five | 4.2, 5.4 | 7.4, 7.0 |
+| requests hang for 3 s in 4 | 4.6, 7.3 | 5.6, 12.2 |

@@ -71,7 +71,7 @@ In a profile of the restart that followed, the logs' threads had 71% of the CPU 
 | Each seal could have 256 requests in flight, each on a new connection. A hundred could ask for more than the bucket's 20,000. | They share 5,000. A watcher's count tells it how many seals to expect before it has heard of any. |
 | A listing that took over 1 s made a sealer read up to 512 cells. | It first reads one, and waits twice as long as that took. |
 
-These three (`d5c6f027`) were measured only together and on 32 cores. That build was `b989d8c6` with them and with [the race](health-by-race.md), which is not merged. So we cannot say how much of the gain is theirs and how much the cores', and twelve cores were not tried again.
+These three (`d5c6f027`) were measured only together and on 32 cores. That build was `b989d8c6` with them and with [the race](health-by-race.md). So we cannot say how much of the gain is theirs and how much the cores', and twelve cores were not tried again.
 Format 3, `--profile quick`, the data in memory, on a quiet AMD EPYC:
 
 | | `many-nodes`, seed 1 | seed 2 | mark | `zone` | mark |

@@ -20,7 +20,7 @@ It replaces the spell of health, the separate rule for a throttled peer, and two
 The excuse is left only for a log whose ring is full: that log may send nothing, and the watcher's segments prove nothing about the pack that it waits for.
 
 **The trials stay.** A node that lands its segments and cannot read, or cannot write under one prefix, has a log that looks well, so only a comparison of like requests finds it. When both trials fail, the round is now decided by progress as well, in a race of tiny requests.
-That adds a step where we had hoped to remove one. [Making every round a race](health-by-race.md) was built later, and is not merged.
+That adds a step where we had hoped to remove one. [Making every round a race](health-by-race.md) has since replaced them.
 
 ## Results
 

@@ -44,7 +44,7 @@ None had a violation or an unanswered request, and all three missed the mark of 
   Either some logs shared the hot range, or `elsewhere` made them yield to what that range took of the node's share.
 - **The hash first alone** halves the creations' waits, since they have all eight ranges. The logs then share those ranges, and the median is as it was.
 - **The 18.9 s are a rebalance.** In that run alone, a node that was short of CPU gave nine of its shards new homes, 22 s in, and the other tenant's long waits begin at that second.
-  A move writes a record twice, behind the creations. The old build's balancer would have done the same, since [it does not look at the bucket](bugs/rebalance_into_a_queue.md).
+  A move writes a record twice, behind the creations. The old build's balancer would have done the same, and it [has since been fixed](bugs/rebalance_into_a_queue.md).
 
 Two rounds of five full-size fleets at once on those shared cores are void. Old and new alike got a fraction of the CPU that they need, and left most requests unanswered; `hot-key` then broke P5 in both.
 
