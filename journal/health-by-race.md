@@ -74,6 +74,12 @@ With both, for a node with another fault:
 
 One of those 960 runs missed P5. Its node was found out after about 7 s. The seal then took 6.4 s, and one marker's write lost its replies for 5.7 s more.
 
+## A healthy node lost under throttling
+
+With those two, `trouble_with_the_whole_bucket_ends_with_no_takeover` sealed a healthy node in one seed, while four in five of everyone's requests got a 503.
+A small request that was throttled counted as answered, so that throttling could not hide a route that loses requests. So the peer needed only one lucky landing in four tries, and by calculation won a quarter of all races that it ran.
+Now, if the node's own request was throttled, all five of the peer's must land. The tables above are from before this.
+
 ## How often a healthy node is sealed
 
 `measure_how_often_healthy_nodes_are_sealed`, with both changes, in format 4. Each kind of trouble has five node-hours.

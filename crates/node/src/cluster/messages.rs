@@ -28,7 +28,7 @@ use crate::world::{Instant, Version};
 pub(crate) struct Comparison {
     pub sprints: Vec<Sprint>,
     pub limit: TimeLimit,
-    /// Only earlier builds read this.
+    /// The node's own request got a 503, so none of the peer's that gets one counts as answered.
     pub was_throttled: bool,
     /// How often a request that is overdue may be sent again.
     #[serde(deserialize_with = "roost_format::appended")]

@@ -210,7 +210,8 @@ async fn race(failover: &Arc<Failover>, sprint: Sprint, rules: Rules, peers: usi
         let backlog = store.bytes_in_flight().min(MAX_BACKLOG_BYTES);
         let mut sprints = vec![sprint.clone()];
         sprints.extend((backlog > sprint.upload_bytes()).then(|| sprint.with_upload(backlog)));
-        let (peer, peer_took) = match ask_peers(failover, peers, sprints, limit).await {
+        let asked = ask_peers(failover, peers, sprints, limit, sprinter.was_throttled());
+        let (peer, peer_took) = match asked.await {
             Ok(first) => first,
             Err(Round::Level) if !sprinter.has_landed() => return (Round::Void, None),
             Err(round) => return (round, None),
@@ -231,7 +232,9 @@ async fn race(failover: &Arc<Failover>, sprint: Sprint, rules: Rules, peers: usi
 
 async fn report_pause(failover: Arc<Failover>) {
     let limit = TimeLimit { round_trip: PAUSE, transfer: Duration::ZERO };
-    if let Ok((peer, _)) = ask_peers(&failover, PEERS_FOR_A_DECISION, Vec::new(), limit).await {
+    if let Ok((peer, _)) =
+        ask_peers(&failover, PEERS_FOR_A_DECISION, Vec::new(), limit, false).await
+    {
         record(&failover, Round::Paused, None, Some(peer));
     }
 }
@@ -242,11 +245,12 @@ async fn ask_peers(
     count: usize,
     sprints: Vec<Sprint>,
     limit: TimeLimit,
+    was_throttled: bool,
 ) -> Result<(Arc<Peer>, Duration), Round> {
     // The peer keeps its own time, so this process may be paused again before it hears.
     let longest = longest_run(limit);
     let message =
-        Message::Race(Comparison { sprints, limit, was_throttled: true, retries: PEERS_RETRIES });
+        Message::Race(Comparison { sprints, limit, was_throttled, retries: PEERS_RETRIES });
     let finish_of = async |peer: Arc<Peer>| {
         let route = peer.route();
         let finish = ask(&failover.cluster, &peer.member, route.relay.as_deref(), &message);
@@ -335,14 +339,15 @@ async fn ask_to_seal(failover: Arc<Failover>, peer: Arc<Peer>, term: TermId) {
 
 /// The peer's side of a race. With no sprints, the question is only whether this node is well.
 pub(crate) async fn run_for_a_peer(failover: &Arc<Failover>, comparison: Comparison) -> Finish {
-    let Comparison { mut sprints, limit, retries, .. } = comparison;
+    let Comparison { mut sprints, limit, retries, was_throttled } = comparison;
     let (began, most) = (failover.tasks.now(), failover.config.patience);
     let limit =
         TimeLimit { round_trip: limit.round_trip.min(most), transfer: limit.transfer.min(most) };
     if broken!(ASecondOpinionTriesNothing) {
         sprints.clear();
     }
-    let sprinter = Sprinter::new(limit, (retries.min(PEERS_RETRIES), limit.round_trip));
+    let sprinter =
+        Sprinter::new(limit, (retries.min(PEERS_RETRIES), limit.round_trip)).against(was_throttled);
     // Side by side, as the asker's sprint shares its link with its backlog.
     let run = join_all(sprints.iter().map(|sprint| failover.store.run_sprint(sprint, &sprinter)));
     let has_finished = failover.health.is_clear()

@@ -75,12 +75,25 @@ pub(crate) struct Sprinter {
     pub is_overdue: CancellationToken,
     has_landed: AtomicBool,
     tries: AtomicU32,
+    was_throttled: AtomicBool,
+    /// Otherwise the small requests only look for losses, and one that is throttled was not lost.
+    must_land_all: bool,
 }
 
 impl Sprinter {
     pub fn new(limit: TimeLimit, retries: (u32, Duration)) -> Self {
-        let (is_overdue, has_landed, tries) = Default::default();
-        Self { limit, retries, is_overdue, has_landed, tries }
+        let (is_overdue, has_landed, tries, was_throttled) = Default::default();
+        Self { limit, retries, is_overdue, has_landed, tries, was_throttled, must_land_all: false }
+    }
+
+    /// For the peer. If a bucket throttles everyone, one lucky request must not beat a node that `was_throttled`.
+    pub fn against(self, was_throttled: bool) -> Self {
+        Self { must_land_all: was_throttled, ..self }
+    }
+
+    /// Whether the sprint's first request was.
+    pub fn was_throttled(&self) -> bool {
+        self.was_throttled.load(Ordering::Relaxed)
     }
 
     /// Whether the sprint's first request has.
@@ -296,16 +309,18 @@ impl Store {
     /// Returns how long the store took to answer all of its requests, or `None` if the sprinter gave up.
     pub async fn run_sprint(&self, sprint: &Sprint, sprinter: &Sprinter) -> Option<Duration> {
         let began = self.tasks.now();
-        self.land(sprint, sprinter, Result::ok).await?;
+        let has_landed = |answer: Result<u64, BucketError>| {
+            sprinter.was_throttled.fetch_or(is_throttled(&answer), Ordering::Relaxed);
+            answer.ok()
+        };
+        self.land(sprint, sprinter, has_landed).await?;
         sprinter.has_landed.store(true, Ordering::Relaxed);
         if sprint.upload_bytes() == CUT_SPRINT_BYTES {
             self.overdue.0.lock().cut_sprint_landed = Some(self.tasks.now());
         }
         let small = Sprint::once(sprint.is_write, &sprint.key, sprint.bytes.min(USUAL_BYTES));
-        // These look for requests that are lost. One that is throttled was not.
-        let is_answer = |answer| match answer {
-            Err(BucketError::Throttled | BucketError::KeyThrottled) => Some(0),
-            other => other.ok(),
+        let is_answer = |answer: Result<u64, BucketError>| {
+            if is_throttled(&answer) && !sprinter.must_land_all { Some(0) } else { answer.ok() }
         };
         let repeats = if sprint.is_repeated { SPRINT_REPEATS } else { 0 };
         let repeats = join_all((0..repeats).map(|_| self.land(&small, sprinter, is_answer))).await;
@@ -317,7 +332,7 @@ impl Store {
         &self,
         sprint: &Sprint,
         sprinter: &Sprinter,
-        counts: fn(Result<u64, BucketError>) -> Option<u64>,
+        counts: impl Fn(Result<u64, BucketError>) -> Option<u64>,
     ) -> Option<()> {
         let (began, progress) = (self.tasks.now(), Progress::default());
         let ((retries, gap), upload) = (sprinter.retries, sprint.upload_bytes());
@@ -403,6 +418,10 @@ impl Store {
             None => request.await,
         }
     }
+}
+
+fn is_throttled(answer: &Result<u64, BucketError>) -> bool {
+    matches!(answer, Err(BucketError::Throttled | BucketError::KeyThrottled))
 }
 
 #[cfg(test)]
