@@ -59,6 +59,8 @@ const PATCHES: &[&str] = &[
     "patches/builtins.patch",
     "patches/vector-search.patch",
     "patches/alter-column.patch",
+    "patches/short-statements.patch",
+    "patches/one-returned-row.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",
@@ -97,6 +99,8 @@ fn main() {
         .includes([&sqlite, vectors])
         .flags(BUNDLED_FLAGS.split_whitespace().chain(OWN_FLAGS.split_whitespace()))
         .define("SQLITE_VEC_OMIT_FS", None)
+        // Or no public function is inlined into another.
+        .flag_if_supported("-fno-semantic-interposition")
         .warnings(false)
         .link_lib_modifier("+whole-archive")
         .compile("roost_sqlite");

@@ -21,6 +21,10 @@ pub enum Intent {
 
 /// SQLite parses the statement and is refused the first thing that it asks for, so nothing happens.
 pub fn intent(connection: &Connection, sql: &str) -> Intent {
+    // Every batch of the usual clients ends with this, and skips it.
+    if sql.eq_ignore_ascii_case("ROLLBACK") {
+        return Intent::Rollback;
+    }
     let compiled = try_denied(connection, sql);
     let kind = connection.context().sandbox.latest_kind();
     let optimizes = connection.context().sandbox.latest_optimizes();
