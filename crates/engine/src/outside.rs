@@ -59,6 +59,11 @@ pub trait PageSource: Send + Sync {
 /// Gets one request the pages that are not cached. It is dropped with the request's snapshot, and
 /// at the latest when the request ends, so it may hold what a scan needs.
 pub trait PageReader: Send {
+    /// A cheaper [`PageSource::cached`] for a request that has read many pages, if there is one.
+    fn scan(&mut self, _page: PageNo) -> Option<Page> {
+        None
+    }
+
     fn fetch(&mut self, page: PageNo) -> BoxFuture<'_, Result<Page, SourceError>>;
 }
 

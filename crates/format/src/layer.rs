@@ -149,6 +149,11 @@ impl LayerIndex {
     }
 
     pub fn position(&self, page: PageNo) -> Option<usize> {
+        // The lowest layer usually has every page, and each step of a search waits for memory.
+        let guess = (page.0 as usize).wrapping_sub(1);
+        if self.entries.get(guess).is_some_and(|entry| entry.page == page) {
+            return Some(guess);
+        }
         self.entries.binary_search_by_key(&page, |entry| entry.page).ok()
     }
 

@@ -87,9 +87,9 @@ impl PackedPage {
     }
 
     pub fn unpack(&self) -> Result<Page, Damage> {
-        let mut page = [0; PAGE_BYTES];
-        decompress_into(&self.0, &mut page)?;
-        Ok(Page::new(&page))
+        let mut page = Box::new([0; PAGE_BYTES]);
+        decompress_into(&self.0, &mut *page)?;
+        Ok(Page(Arc::new(page)))
     }
 
     /// A copy, which does not keep alive the larger buffer that this was read into.

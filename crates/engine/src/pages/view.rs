@@ -17,6 +17,8 @@ use crate::{BadRequest, ExecuteError, PageReader, vfs};
 
 /// A longer wait for one page is the bucket's fault, and not the request's.
 const LONGEST_COUNTED_WAIT: Duration = Duration::from_secs(1);
+/// A request that reads more pages than this from its base is taken for a scan.
+const FEW_PAGES: u32 = 32;
 
 /// Why SQLite may not do what it asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +47,8 @@ pub struct View {
     earlier: Option<Version>,
     /// Of the snapshot's base, from the request's first page that was not cached.
     reader: Option<Box<dyn PageReader>>,
+    /// How many pages this request has read from a base.
+    base_reads: u32,
     /// Taken with SQLite's reserved lock, and kept until the request's commits are published.
     turn: Option<Turn>,
     /// Who it is in the queue for the turn.
@@ -85,6 +89,7 @@ impl View {
             snapshot: None,
             earlier: None,
             reader: None,
+            base_reads: 0,
             turn: None,
             waiter: Waiter::default(),
             page_waits: Duration::ZERO,
@@ -169,6 +174,7 @@ impl View {
     /// An open transaction keeps its snapshot, but nothing that another request could use.
     pub fn end_request(&mut self) {
         self.reader = None;
+        self.base_reads = 0;
         self.earlier = None;
         self.page_waits = Duration::ZERO;
         self.pages_charged = self.uncommitted_bytes() / PAGE_BYTES;
@@ -198,7 +204,13 @@ impl View {
             .or_else(|| snapshot.changed.get(number).map(|changed| &changed.page));
         if let Some(page) = changed {
             copy(&page[..]);
-        } else if let Some(page) = snapshot.base.cached(number) {
+            return Ok(());
+        }
+        self.base_reads = self.base_reads.saturating_add(1);
+        let scanned = (self.base_reads > FEW_PAGES).then(|| {
+            self.reader.get_or_insert_with(|| snapshot.base.clone().reader()).scan(number)
+        });
+        if let Some(page) = scanned.flatten().or_else(|| snapshot.base.cached(number)) {
             copy(&page[..]);
         } else {
             let mut reader = self.reader.take().unwrap_or_else(|| snapshot.base.clone().reader());

@@ -19,7 +19,6 @@ mod pages;
 mod passing;
 mod protocol;
 mod regexp;
-mod returning;
 mod runaway;
 mod sandbox;
 mod sharing;

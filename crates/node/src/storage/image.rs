@@ -1,6 +1,7 @@
 //! A database's pages as of one version of its record: what the engine reads beneath its own changes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_engine::{PageReader, PageSource, SourceError};
@@ -15,9 +16,12 @@ use super::layer::Layer;
 use super::reader::Reader;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
+use crate::world::Instant;
 
 /// The first pages that a wake reads are the best guess at what the next wake will.
 const FIRST_READS: usize = 16;
+/// A scan that comes this soon after another will probably be followed by a third.
+const SCANNED_OFTEN: Duration = Duration::from_secs(5);
 
 pub(crate) struct Image {
     /// Without its idempotency records, which the database keeps in a form that can be searched.
@@ -29,6 +33,7 @@ pub(crate) struct Image {
     source: SourceId,
     first_reads: Mutex<Vec<PageNo>>,
     misses: Mutex<Misses>,
+    last_scan: Mutex<Option<Instant>>,
 }
 
 enum Place<'a> {
@@ -50,6 +55,7 @@ impl Image {
             source: storage.caches.new_source(),
             first_reads: Mutex::new(first_reads),
             misses: Mutex::default(),
+            last_scan: Mutex::default(),
             storage: storage.clone(),
         })
     }
@@ -79,6 +85,17 @@ impl Image {
         urgency.into_iter().for_each(|urgency| self.prefetch(urgency));
     }
 
+    /// For a scan's first page that is not in memory. Returns whether its pages should stay there.
+    pub(super) fn handle_scan(&self) -> bool {
+        let now = self.storage.tasks.now();
+        let last = self.last_scan.lock().replace(now);
+        last.is_some_and(|last| now - last < SCANNED_OFTEN) || self.storage.caches.has_free_pages()
+    }
+
+    pub(super) fn spot_in_a_layer(&self, number: PageNo) -> Option<Spot> {
+        if let Place::InLayer(spot) = self.locate(number)? { Some(spot) } else { None }
+    }
+
     fn locate(&self, number: PageNo) -> Option<Place<'_>> {
         if let Some(&index) = self.inline.get(&number) {
             return Some(Place::Inline(&self.record.pages[index].1));
@@ -89,7 +106,7 @@ impl Image {
         })
     }
 
-    fn in_memory(&self, spot: Spot, number: PageNo) -> Option<Page> {
+    pub(super) fn in_memory(&self, spot: Spot, number: PageNo) -> Option<Page> {
         self.storage.caches.page(self.layers[spot.layer].source, number)
     }
 

@@ -160,10 +160,15 @@ impl Layer {
 
     /// The page at `position`, if the disk can give it without waiting.
     pub(super) fn page_now(&self, position: usize) -> Option<PackedPage> {
-        let place = self.index.place(position..position + 1);
-        let bytes = self.on_disk.read_now(position / CHUNK_PAGES, place)?;
+        self.index.verify(position, self.span_now(position..position + 1)?.bytes).ok()
+    }
+
+    /// The same for several pages of one chunk, which it does not check.
+    pub(super) fn span_now(&self, positions: Range<usize>) -> Option<Span> {
+        let (chunk, place) = (positions.start / CHUNK_PAGES, self.index.place(positions));
+        let (start, bytes) = (place.start, self.on_disk.read_now(chunk, place)?);
         self.on_disk.count_page();
-        self.index.verify(position, bytes).ok()
+        Some(Span { start, bytes })
     }
 
     /// The page at `position`, for a request that is waiting. `missed` is told if it takes a fetch.

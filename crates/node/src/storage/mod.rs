@@ -12,6 +12,7 @@ mod read_ahead;
 mod reader;
 pub(crate) mod record;
 pub(crate) mod replies;
+mod scanner;
 pub(crate) mod store;
 pub(crate) mod warm;
 

@@ -9,12 +9,14 @@ use roost_protocol::scan::{Scan, Spot};
 use super::image::Image;
 use super::layer::Span;
 use super::read_ahead::ReadAhead;
+use super::scanner::Scanner;
 use crate::world::BoxFuture;
 
 pub(super) struct Reader {
     image: Arc<Image>,
     scan: Scan,
     ahead: ReadAhead,
+    scanner: Scanner,
     /// The chunk of the last miss, by its layer. The cache favours what has been used before, and
     /// may not have kept it.
     last_chunk: Option<(usize, Span)>,
@@ -22,7 +24,13 @@ pub(super) struct Reader {
 
 impl Reader {
     pub fn new(image: Arc<Image>) -> Self {
-        Self { ahead: ReadAhead::new(&image), image, scan: Scan::default(), last_chunk: None }
+        Self {
+            ahead: ReadAhead::new(&image),
+            image,
+            scan: Scan::default(),
+            scanner: Scanner::default(),
+            last_chunk: None,
+        }
     }
 
     async fn read(&mut self, number: PageNo) -> Result<Page, SourceError> {
@@ -63,6 +71,10 @@ impl Reader {
 }
 
 impl PageReader for Reader {
+    fn scan(&mut self, number: PageNo) -> Option<Page> {
+        self.scanner.read(&self.image, number)
+    }
+
     fn fetch(&mut self, number: PageNo) -> BoxFuture<'_, Result<Page, SourceError>> {
         Box::pin(self.read(number))
     }

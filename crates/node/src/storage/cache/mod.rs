@@ -147,6 +147,11 @@ impl Caches {
         self.pages.get(&(source, number))
     }
 
+    /// Shards fill unevenly, so some begin to evict before the whole is full.
+    pub fn has_free_pages(&self) -> bool {
+        self.pages.weight() < self.pages.capacity() / 8 * 7
+    }
+
     pub fn keep_page(&self, source: SourceId, number: PageNo, page: Page) {
         self.pages.insert((source, number), page);
     }
