@@ -93,7 +93,7 @@ impl Plan {
         let cache_bytes = dice.magnitude(4e5..64e6) as u64;
         // With dice of their own, so that the seeds which have failed keep the rest of their plans.
         let packs = draw_pack_limits(&Dice::new(cache_bytes));
-        let format = Dice::new(!cache_bytes).pick(&[Format::V3, Format::V3, Format::V4]);
+        let format = Dice::new(!cache_bytes).pick(&[Format::V3, Format::V4, Format::V4]);
         let retain = Dice::new(cache_bytes << 1).pick(&[0, 4, 8, 8, 15, 30, 60, 86_400]);
         Self {
             nodes,

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{OptionFuture, join, join_all};
+use futures::future::{OptionFuture, join_all, join3};
 use roost_format::{DatabaseName, Format, TermId};
 
 use crate::check::require;
-use crate::clients::{Clients, Effect, Manner, Pair, Rewinder};
+use crate::clients::{Clients, Effect, Lineage, Manner, Pair, Rewinder};
 use crate::plan::Plan;
 use crate::{Fleet, Logs, Report, Sim};
 
@@ -54,6 +54,11 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
             let run = rewinder.clone().run(sim.now() + plan.storm);
             (rewinder, sim.call(sim.new_process("rewinder"), None, run))
         });
+        let lineage = (plan.config.format >= Format::V4 && sim.dice().chance(0.6)).then(|| {
+            let lineage = Lineage::new(&fleet);
+            let run = lineage.clone().run(sim.now() + plan.storm);
+            (lineage, sim.call(sim.new_process("lineage"), None, run))
+        });
         if let Some(wait) = plan.upgrade_after {
             let fleet = fleet.clone();
             let upgrade = async move {
@@ -75,12 +80,20 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
             garbage_goes(&fleet).await;
         }
         let ((pair, pairs_run), (rewinder, rewinders_run)) = (pair.unzip(), rewinder.unzip());
-        let runs = join(OptionFuture::from(pairs_run), OptionFuture::from(rewinders_run));
+        let (lineage, lineages_run) = lineage.unzip();
+        let runs = join3(
+            OptionFuture::from(pairs_run),
+            OptionFuture::from(rewinders_run),
+            OptionFuture::from(lineages_run),
+        );
         let has_ended = sim.within(ROUND_ENDS_WITHIN, runs).await.is_some();
         sim.uphold("a healed fleet moves whole databases", require(has_ended, String::new));
         reckon(&plan, &fleet, &clients).await;
         if let Some(pair) = pair {
             pair.read_back().await;
+        }
+        if let Some(lineage) = lineage {
+            lineage.read_back().await;
         }
         if let Some(rewinder) = rewinder {
             rewinder.read_back().await;

@@ -17,7 +17,7 @@ use roost_node::{Account, Caller, Failure, Request};
 
 pub(crate) use self::hostile::Hostile;
 pub(crate) use self::load::Load;
-pub(crate) use self::pair::{Pair, Rewinder};
+pub(crate) use self::pair::{Lineage, Pair, Rewinder};
 pub use self::sql::{Effect, State};
 use self::sql::{Reply, Write};
 use crate::check::history::{Fate, History};

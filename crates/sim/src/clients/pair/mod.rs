@@ -4,6 +4,7 @@
 
 mod deed;
 mod items;
+mod lineage;
 mod rewinder;
 
 use std::ops::Range;
@@ -16,6 +17,7 @@ use roost_format::DatabaseName;
 use roost_node::Failure;
 
 use self::deed::{Answer, Deed, Errand};
+pub use self::lineage::Lineage;
 pub use self::rewinder::Rewinder;
 use super::REPEATED_WITHIN;
 use super::sql::Reply;

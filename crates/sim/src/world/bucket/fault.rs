@@ -16,6 +16,8 @@ pub enum BucketFault {
     Stall,
     /// The same, for the keys under one prefix.
     StallUnder(&'static str),
+    /// The same, but reads go through.
+    StallWritesUnder(&'static str),
     /// These requests get no answer and have no effect, as in a black hole for large packets.
     Hang(Requests),
     /// The same for so many in a hundred of them.

@@ -444,6 +444,7 @@ impl Shared {
         self.transfer((from, Direction::Up), bytes, &mut hang_up, &Progress::default()).await?;
         let stalls = |fault| match fault {
             BucketFault::StallUnder(at) => layout::selects(at, key),
+            BucketFault::StallWritesUnder(at) => Requests::WritesUnder(at).include(&request),
             _ => fault == BucketFault::Stall,
         };
         self.hold_while(from, stalls).await;
