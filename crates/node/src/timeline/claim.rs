@@ -4,7 +4,7 @@
 //! places for them. Usually they go into the record that it writes. If they are too large for that,
 //! they are [spilled](super::spill) into a layer beneath it.
 //!
-//! On a narrow link either would take as long again as reading them did, and a busy database cannot wait for a spill.
+//! On a narrow or a full link either would take as long again as reading them did, and a busy database cannot wait for a spill.
 //! The claim then *borrows* them: it
 //! writes the record as it found it, with a note of where they are, and serves from what it has replayed.
 //! Its first checkpoint, which is due at once, writes them. Only two could delete them meanwhile. The
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use roost_breaks::broken;
 use roost_format::{
-    Age, Borrowed, DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, Stored, keys,
+    Age, Borrowed, DatabaseRecord, Format, IdempotencyBlock, LayerId, NewLayer, Stored, keys,
 };
 use roost_protocol::misses::Urgency;
 use roost_protocol::scheduler::Account;
@@ -40,6 +40,8 @@ use crate::world::{Condition, Version};
 
 /// If more owners than this die in a row before a checkpoint, the next writes all their commits.
 const MOST_LENDERS: usize = 4;
+/// Borrowing costs a checkpoint, so on a full link it must take at least this much out of the swap.
+const WORTH_BORROWING_BYTES: u64 = 64 << 10;
 
 /// A claim that has not been sent. Call `replay`, `settle_creation`, `place_commits`, `turn` and `swap`, in that order.
 /// It may be dropped at any point before `swap`, which must be seen through.
@@ -57,6 +59,8 @@ pub(crate) struct Claim<'a> {
     replayed: Replayed,
     /// The record to write in place of `record`, if the commits are borrowed.
     borrower: Option<DatabaseRecord>,
+    /// The same, if they are to be borrowed only when the link has no room for `record`.
+    borrower_if_full: Option<DatabaseRecord>,
     spill: Option<Spill>,
 }
 
@@ -94,6 +98,7 @@ impl<'a> Claim<'a> {
             record,
             replayed: Replayed::default(),
             borrower: None,
+            borrower_if_full: None,
             spill: None,
         }
     }
@@ -139,19 +144,33 @@ impl<'a> Claim<'a> {
         let Backend { config, cluster, .. } = &*self.writer.backend;
         self.writer.backend.give_life(&mut self.record);
         let is_busy = self.is_busy();
-        let borrow = |found| borrow(config, found, &self.record, self.replayed.reading, is_busy);
-        let borrower = self.abandoned.take().and_then(borrow);
-        if borrower.is_some() && Box::pin(is_upgraded(cluster, self.why)).await {
-            self.borrower = borrower;
+        let mut borrower = self.abandoned.take().and_then(|found| borrow(found, &self.record));
+        let is_slow = |found: &DatabaseRecord| {
+            is_slow_to_write(config, found, &self.record, self.replayed.reading, is_busy)
+        };
+        if borrower.as_ref().is_some_and(is_slow) && Box::pin(is_upgraded(cluster, self.why)).await
+        {
+            self.borrower = borrower.take();
         } else {
             self.spill = Box::pin(Spill::write(self.writer, self.why, &mut self.record)).await;
         }
+        let may_borrow = self.spill.is_none() && cluster.format() >= Format::V3;
+        let saves_much = |it: &DatabaseRecord| {
+            swap_bytes(it) + WORTH_BORROWING_BYTES <= swap_bytes(&self.record)
+        };
+        self.borrower_if_full = borrower.filter(|it| may_borrow && saves_much(it));
     }
 
     /// Waits for the swap's turn at the bucket, which must be kept until the swap has ended.
-    pub async fn turn(&self) -> impl Sized + use<'a> {
-        let stored = self.borrower.as_ref().unwrap_or(&self.record);
-        self.writer.backend.store.turn(self.why, stored.inline_bytes() as u64).await
+    pub async fn turn(&mut self) -> impl Sized + use<'a> {
+        let store = &self.writer.backend.store;
+        let bytes = swap_bytes(self.borrower.as_ref().unwrap_or(&self.record));
+        let Some(borrower) = self.borrower_if_full.take() else {
+            return store.turn(self.why, bytes).await;
+        };
+        let (turn, has_room) = store.turn_for_either(self.why, bytes, swap_bytes(&borrower)).await;
+        self.borrower = (!has_room).then_some(borrower);
+        turn
     }
 
     /// `None` if the record has changed since it was read.
@@ -214,14 +233,8 @@ pub(crate) async fn release_unowned(
 }
 
 /// The record as it was `found`, with the commits that have been `replayed` onto it borrowed. `None` if
-/// it is quick enough to write them.
-fn borrow(
-    config: &Config,
-    mut found: DatabaseRecord,
-    replayed: &DatabaseRecord,
-    reading: Duration,
-    is_busy: bool,
-) -> Option<DatabaseRecord> {
+/// there are none, or too many lenders.
+fn borrow(mut found: DatabaseRecord, replayed: &DatabaseRecord) -> Option<DatabaseRecord> {
     if replayed.txid > found.last_txid() {
         let (term, epoch) = (found.owner?, found.epoch);
         found.borrowed.push(Borrowed { term, epoch, last: replayed.txid });
@@ -229,6 +242,17 @@ fn borrow(
     if found.life.is_none() && !broken!(ABorrowerLeavesOutItsKey) {
         found.life = replayed.life.clone();
     }
+    (1..=MOST_LENDERS).contains(&found.borrowed.len()).then_some(found)
+}
+
+/// Whether what has been `replayed` onto the record that was `found` should be borrowed even on an idle link.
+fn is_slow_to_write(
+    config: &Config,
+    found: &DatabaseRecord,
+    replayed: &DatabaseRecord,
+    reading: Duration,
+    is_busy: bool,
+) -> bool {
     let (bytes, time) = config.borrow_from;
     let is_slow =
         replayed.inline_bytes().saturating_sub(found.inline_bytes()) >= bytes && reading >= time;
@@ -237,8 +261,11 @@ fn borrow(
         || replayed.history().inline_bytes()
             > found.history().inline_bytes() + MAX_INLINE_HISTORY_BYTES;
     // A spill waits for a renewal of the lease and then for a layer, while a backlog grows.
-    let is_slow = is_slow || is_busy && Spill::is_needed(replayed, config);
-    (is_slow && (1..=MOST_LENDERS).contains(&found.borrowed.len())).then_some(found)
+    is_slow || is_busy && Spill::is_needed(replayed, config)
+}
+
+fn swap_bytes(record: &DatabaseRecord) -> u64 {
+    (record.inline_bytes() + record.history().inline_bytes()) as u64
 }
 
 /// The claim itself, which has had its turn. `None` if the record has changed since it was read.

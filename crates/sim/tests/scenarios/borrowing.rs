@@ -12,7 +12,9 @@ use roost_sim::world::{BucketFault, Climate, Cut, InForce, Machine, Requests, Ve
 
 use crate::damage::{REMOVE, expect_damage};
 use crate::newer::{restart_in_an_earlier_format, set_upgraded};
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, seconds};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, play_seeds, seconds,
+};
 use crate::upgrade::{of_format_3, of_format_4};
 
 /// It goes to an overflow object, and its checkpoint needs a layer.
@@ -235,6 +237,22 @@ fn a_claim_on_a_fast_link_borrows_nothing() {
     });
 }
 
+#[test]
+fn many_middling_logs_are_borrowed_on_a_narrow_link_and_not_on_a_wide_one() {
+    const DATABASES: usize = 120;
+    for (link_bytes_per_s, does_borrow) in [(4e6, true), (1e9, false)] {
+        play_seeds(1, 2, config(), move |stage| async move {
+            join_all((0..DATABASES).map(|it| stage.write(it, Effect::Blob { bytes: 100_000 })))
+                .await;
+            stage.sim.sleep(seconds(10)).await;
+            stage.bucket.set_climate(Climate { link_bytes_per_s, ..Climate::steady(ROUND_TRIP) });
+            stage.crash(stage.owner(0));
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            assert_eq!(stage.times(Moment::Borrowed) > 0, does_borrow);
+        });
+    }
+}
+
 /// Prints the figures of journal/format-4.md: what a failover costs if every claim borrows, and as it is.
 #[test]
 #[ignore = "it measures, and judges nothing"]
@@ -270,7 +288,8 @@ fn always_borrowing_against_replaying_into_the_record() {
                     .filter(|it| it.verb == Verb::Put && is_of_a_database(&it.key))
                     .count();
                 println!(
-                    "FIGURE {bytes} B, {link_bytes_per_s} B/s, always {always}: back in {back:.2?}, then {slowest:.2?}, {writes} writes"
+                    "FIGURE {bytes} B, {link_bytes_per_s} B/s, always {always}: back in {back:.2?}, then {slowest:.2?}, {writes} writes, {} borrowed",
+                    stage.times(Moment::Borrowed)
                 );
             });
         }

@@ -10,12 +10,16 @@ use std::time::Duration;
 use roost_protocol::scheduler::bucket::LinkState;
 
 use super::Store;
+use super::queues::Turn;
+use crate::runtime::purpose::Purpose;
 use crate::world::Instant;
 
 /// How long the link is rationed after it was last seen full.
 const RATIONED_FOR: Duration = Duration::from_secs(5);
 /// The log's copies in flight meanwhile. It is enough to send again what a stalled segment holds.
 const COPY_BYTES: usize = 256 << 10;
+/// On a wide link a crowd of claims is through the window in this time.
+const ROOM_AWAITED: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct Rationing {
@@ -46,6 +50,29 @@ impl Store {
             rationing.until = now + RATIONED_FOR;
         }
         now < rationing.until
+    }
+
+    /// A [turn](Self::turn) for a write of `bytes`, and true. If the link is too full to give that room
+    /// soon, it is for one of `fewer_bytes`.
+    pub async fn turn_for_either(
+        &self,
+        why: Purpose<'_>,
+        bytes: u64,
+        fewer_bytes: u64,
+    ) -> (Turn, bool) {
+        let mut turn = self.turn(why, 0).await;
+        turn.permit = None;
+        if !self.is_rationed() {
+            turn.permit = self
+                .tasks
+                .within(self.link().round_trip + ROOM_AWAITED, self.permit(why, bytes))
+                .await;
+        }
+        let has_room = turn.permit.is_some();
+        if !has_room {
+            turn.permit = Some(self.permit(why, fewer_bytes).await);
+        }
+        (turn, has_room)
     }
 
     /// The [link](Self::link) as the log may use it.
