@@ -12,7 +12,9 @@ use roost_sim::check::Moment;
 use roost_sim::world::{BucketFault, Machine, Verb};
 
 use crate::damage::FLIP_FIRST;
-use crate::stage::{ROUND_TRIP, Stage, config, name, play, play_seeds, seconds};
+use crate::stage::{
+    ROUND_TRIP, Stage, config, name, play, play_seeds, seconds, with_and_without_history,
+};
 use crate::upgrade::of_format_4;
 
 const FILL: &str = "CREATE TABLE t AS WITH RECURSIVE c(i) AS (VALUES (1) UNION ALL \
@@ -84,46 +86,50 @@ fn forks_that_come_together_share_the_swaps_of_their_parent() {
 
 #[test]
 fn a_layer_outlasts_its_database_and_a_chain_of_forks_and_goes_with_the_last() {
-    play(2, sharing(), async |stage| {
-        stage.fill_the_parent().await;
-        let original = stage.export(0).await.unwrap();
-        // The last takes the name of the first.
-        for (parent, child) in [(0, 1), (1, 2), (2, 0)] {
-            stage.fork(parent, child).await;
-            stage.delete(parent).await.unwrap();
-        }
-        assert_eq!(stage.times(Moment::Shared), 3);
-        stage.sim.sleep(GONE_WITHIN).await;
-        assert!(stage.export(0).await.unwrap() == original);
-        let check = async |it: Inspector| it.check_database(&name(0)).await.damaged;
-        assert_eq!(stage.inspect(Machine(9), 1000.0, check).await, []);
+    for config in with_and_without_history(sharing()) {
+        play(2, config, async |stage| {
+            stage.fill_the_parent().await;
+            let original = stage.export(0).await.unwrap();
+            // The last takes the name of the first.
+            for (parent, child) in [(0, 1), (1, 2), (2, 0)] {
+                stage.fork(parent, child).await;
+                stage.delete(parent).await.unwrap();
+            }
+            assert_eq!(stage.times(Moment::Shared), 3);
+            stage.sim.sleep(GONE_WITHIN).await;
+            assert!(stage.export(0).await.unwrap() == original);
+            let check = async |it: Inspector| it.check_database(&name(0)).await.damaged;
+            assert_eq!(stage.inspect(Machine(9), 1000.0, check).await, []);
 
-        stage.delete(0).await.unwrap();
-        stage.running().into_iter().for_each(|machine| stage.crash(machine));
-        stage.grow(1).await;
-        stage.expect_no_layers().await;
-        assert_eq!([0, 1, 2].map(|database| stage.pins(database)), [0; 3]);
-    });
+            stage.delete(0).await.unwrap();
+            stage.running().into_iter().for_each(|machine| stage.crash(machine));
+            stage.grow(1).await;
+            stage.expect_no_layers().await;
+            assert_eq!([0, 1, 2].map(|database| stage.pins(database)), [0; 3]);
+        });
+    }
 }
 
 #[test]
 fn a_long_chain_and_many_forks_of_one_template_leave_nothing_once_all_are_deleted() {
     const LINKS: usize = 60;
-    play_seeds(1, 2, sharing(), async |stage| {
-        stage.fill_the_parent().await;
-        for parent in 0..LINKS {
-            stage.fork(parent, parent + 1).await;
-            stage.delete(parent).await.unwrap();
-        }
-        let children = || LINKS + 1..LINKS + 100;
-        let (_, took) = stage.timed(join_all(children().map(|it| stage.fork(LINKS, it)))).await;
-        assert!(took < seconds(3), "{took:?}");
-        stage.delete(LINKS).await.unwrap();
-        stage.sim.sleep(seconds(200)).await;
-        assert_eq!((stage.pins(0), stage.pins(LINKS)), (1, children().len()));
-        join_all(children().map(async |it| stage.delete(it).await.unwrap())).await;
-        stage.expect_no_layers().await;
-    });
+    for config in with_and_without_history(sharing()) {
+        play_seeds(1, 2, config, async |stage| {
+            stage.fill_the_parent().await;
+            for parent in 0..LINKS {
+                stage.fork(parent, parent + 1).await;
+                stage.delete(parent).await.unwrap();
+            }
+            let children = || LINKS + 1..LINKS + 100;
+            let (_, took) = stage.timed(join_all(children().map(|it| stage.fork(LINKS, it)))).await;
+            assert!(took < seconds(3), "{took:?}");
+            stage.delete(LINKS).await.unwrap();
+            stage.sim.sleep(seconds(200)).await;
+            assert_eq!((stage.pins(0), stage.pins(LINKS)), (1, children().len()));
+            join_all(children().map(async |it| stage.delete(it).await.unwrap())).await;
+            stage.expect_no_layers().await;
+        });
+    }
 }
 
 #[test]
@@ -155,59 +161,63 @@ fn a_fork_keeps_its_loan_until_its_history_has_expired_and_a_busy_parent_then_dr
 #[test]
 fn a_pin_stays_while_its_fork_can_still_land_and_goes_once_it_cannot() {
     for does_land in [true, false] {
-        play_seeds(1, 1, sharing(), move |stage| async move {
-            stage.fill_the_parent().await;
-            let original = stage.export(0).await.unwrap();
-            let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
-            let fork =
-                async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, None).await;
-            let pinned = stage.audit.next(Moment::Checkpointed);
-            let hold_it_up = async {
-                pinned.await;
-                let record = &*keys::database(&name(1)).leak();
-                let _stall =
-                    does_land.then(|| stage.bucket.inject(None, BucketFault::StallUnder(record)));
-                if !does_land {
-                    stage.crash(Machine(0));
-                    stage.grow(1).await;
+        for config in with_and_without_history(sharing()) {
+            play_seeds(1, 1, config, move |stage| async move {
+                stage.fill_the_parent().await;
+                let original = stage.export(0).await.unwrap();
+                let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
+                let fork =
+                    async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, None).await;
+                let pinned = stage.audit.next(Moment::Checkpointed);
+                let hold_it_up = async {
+                    pinned.await;
+                    let record = &*keys::database(&name(1)).leak();
+                    let _stall = does_land
+                        .then(|| stage.bucket.inject(None, BucketFault::StallUnder(record)));
+                    if !does_land {
+                        stage.crash(Machine(0));
+                        stage.grow(1).await;
+                    }
+                    stage.delete(0).await.unwrap();
+                    stage.sim.sleep(seconds(if does_land { 200 } else { 0 })).await;
+                    assert_eq!(stage.pins(0), 1);
+                };
+                _ = join(stage.call(Machine(0), fork), hold_it_up).await;
+                if does_land {
+                    stage.until(|| stage.times(Moment::Shared) == 1).await;
+                    assert!(stage.export(1).await.unwrap() == original);
+                } else {
+                    stage.expect_no_layers().await;
                 }
-                stage.delete(0).await.unwrap();
-                stage.sim.sleep(seconds(if does_land { 200 } else { 0 })).await;
-                assert_eq!(stage.pins(0), 1);
-            };
-            _ = join(stage.call(Machine(0), fork), hold_it_up).await;
-            if does_land {
-                stage.until(|| stage.times(Moment::Shared) == 1).await;
-                assert!(stage.export(1).await.unwrap() == original);
-            } else {
-                stage.expect_no_layers().await;
-            }
-        });
+            });
+        }
     }
 }
 
 #[test]
 fn the_pin_of_an_abandoned_fork_goes_although_its_name_is_kept_awake() {
-    play_seeds(3, 2, sharing(), async |stage| {
-        stage.fill_the_parent().await;
-        let pinned = stage.audit.next(Moment::Checkpointed);
-        let give_up = async move |node: Node| {
-            let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
-            let fork = node.fork(&from, &to, Caller::ANY_WRITER, None);
-            select(pin!(fork), pin!(pinned)).await;
-            Ok(())
-        };
-        stage.call(Machine(0), give_up).await.unwrap();
-        stage.delete(0).await.unwrap();
-        assert_eq!((stage.pins(0), stage.times(Moment::Shared)), (1, 0));
-        let keep_awake = async {
-            loop {
-                stage.run(1, &["SELECT 1"]).await;
-                stage.sim.sleep(seconds(2)).await;
-            }
-        };
-        select(pin!(stage.expect_no_layers()), pin!(keep_awake)).await;
-    });
+    for config in with_and_without_history(sharing()) {
+        play_seeds(3, 2, config, async |stage| {
+            stage.fill_the_parent().await;
+            let pinned = stage.audit.next(Moment::Checkpointed);
+            let give_up = async move |node: Node| {
+                let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
+                let fork = node.fork(&from, &to, Caller::ANY_WRITER, None);
+                select(pin!(fork), pin!(pinned)).await;
+                Ok(())
+            };
+            stage.call(Machine(0), give_up).await.unwrap();
+            stage.delete(0).await.unwrap();
+            assert_eq!((stage.pins(0), stage.times(Moment::Shared)), (1, 0));
+            let keep_awake = async {
+                loop {
+                    stage.run(1, &["SELECT 1"]).await;
+                    stage.sim.sleep(seconds(2)).await;
+                }
+            };
+            select(pin!(stage.expect_no_layers()), pin!(keep_awake)).await;
+        });
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ use roost_sim::world::{BucketFault, Requests};
 use crate::damage::replace_the_node;
 use crate::stage::{
     ROW, Stage, config, forgetful, name, pipeline, play, play_seeds, seconds, sleepy,
+    with_and_without_history,
 };
 
 const SMALL: Effect = Effect::Blob { bytes: 300_000 };
@@ -21,15 +22,20 @@ const LARGE: Effect = Effect::Blob { bytes: 1_000_000 };
 
 fn has_orphans(stage: &Stage) -> bool {
     let named = stage.audit.record(&name(0)).unwrap().layers;
-    stage.bucket.keys(&keys::layers(&name(0))).len() > named.len()
+    stage.bucket.keys(&keys::layers(&name(0))).len()
+        > named.iter().flat_map(|it| it.parts()).count()
 }
 
 /// With `in_use` a successor holds the database all along, and otherwise nobody asks for it.
 async fn expect_orphans_to_go(stage: &Stage, in_use: bool) {
+    expect_orphans_to_go_after(stage, Duration::ZERO, in_use).await;
+}
+
+async fn expect_orphans_to_go_after(stage: &Stage, kept_for: Duration, in_use: bool) {
     assert!(has_orphans(stage));
     let began = stage.sim.now();
     while has_orphans(stage) {
-        assert!(stage.sim.now() - began < seconds(60));
+        assert!(stage.sim.now() - began < seconds(60) + kept_for);
         if in_use {
             stage.write(0, ROW).await;
         }
@@ -70,13 +76,15 @@ fn the_sweep_finds_the_orphans_of_more_databases_than_the_scrubber_could() {
 #[test]
 fn a_layer_goes_whose_owner_died_between_its_release_and_the_deletion() {
     for in_use in [true, false] {
-        play(3, forgetful(sleepy()), move |stage| async move {
-            stage.write(0, SMALL).await;
-            stage.until_asleep(0).await;
-            stage.write(0, LARGE).await;
-            stage.crash(stage.audit.next(Moment::LayersMerged).await);
-            expect_orphans_to_go(&stage, in_use).await;
-        });
+        for config in with_and_without_history(sleepy()) {
+            play(3, config, move |stage| async move {
+                stage.write(0, SMALL).await;
+                stage.until_asleep(0).await;
+                stage.write(0, LARGE).await;
+                stage.crash(stage.audit.next(Moment::LayersMerged).await);
+                expect_orphans_to_go_after(&stage, stage.history_lasts(), in_use).await;
+            });
+        }
     }
 }
 
@@ -101,38 +109,44 @@ fn a_layer_goes_that_a_frozen_owner_writes_long_after_its_last_sweep() {
 
 #[test]
 fn a_layer_goes_that_a_late_copy_has_brought_back() {
-    play(1, forgetful(sleepy()), async |stage| {
-        let late = stage.bucket.inject(None, BucketFault::LateWrites(layout::LAYERS));
-        for _ in 0..8 {
-            stage.write(0, SMALL).await;
-            stage.until_asleep(0).await;
-        }
-        drop(late);
-        stage.sim.sleep(seconds(400)).await;
-        assert!(!has_orphans(&stage));
-        stage.read_back(1).await;
-    });
+    for config in with_and_without_history(sleepy()) {
+        play(1, config, async |stage| {
+            let late = stage.bucket.inject(None, BucketFault::LateWrites(layout::LAYERS));
+            for _ in 0..8 {
+                stage.write(0, SMALL).await;
+                stage.until_asleep(0).await;
+            }
+            drop(late);
+            stage.sim.sleep(seconds(400)).await;
+            stage.outlast_history().await;
+            assert!(!has_orphans(&stage));
+            stage.read_back(1).await;
+        });
+    }
 }
 
 #[test]
 fn a_search_spares_a_dropped_layer_that_an_old_snapshot_may_read() {
-    play(2, forgetful(Config { cache_bytes: 8 << 20, ..config() }), async |stage| {
-        stage.write(0, SMALL).await;
-        stage.audit.next(Moment::Checkpointed).await;
-        let (layer, owner) = (stage.bucket.keys(layout::LAYERS).remove(0), stage.owner(0));
-        stage.crash(owner);
-        stage.write(0, ROW).await;
-        stage.sim.sleep(seconds(15)).await;
-        let body =
-            r#"{"requests":[{"type":"sequence","sql":"BEGIN; SELECT * FROM sqlite_schema"}]}"#;
-        stage.request(stage.running()[0], pipeline(0, body)).await.unwrap();
+    for config in with_and_without_history(Config { cache_bytes: 8 << 20, ..config() }) {
+        play(2, config, async |stage| {
+            stage.write(0, SMALL).await;
+            stage.audit.next(Moment::Checkpointed).await;
+            let (layer, owner) = (stage.bucket.keys(layout::LAYERS).remove(0), stage.owner(0));
+            stage.crash(owner);
+            stage.write(0, ROW).await;
+            stage.sim.sleep(seconds(15)).await;
+            let body =
+                r#"{"requests":[{"type":"sequence","sql":"BEGIN; SELECT * FROM sqlite_schema"}]}"#;
+            stage.request(stage.running()[0], pipeline(0, body)).await.unwrap();
 
-        stage.write(0, LARGE).await;
-        stage.audit.next(Moment::LayersMerged).await;
-        stage.audit.next(Moment::Swept).await;
-        assert!(stage.bucket.keys(layout::LAYERS).contains(&layer));
-        stage.until(|| !has_orphans(&stage)).await;
-    });
+            stage.write(0, LARGE).await;
+            stage.audit.next(Moment::LayersMerged).await;
+            stage.audit.next(Moment::Swept).await;
+            assert!(stage.bucket.keys(layout::LAYERS).contains(&layer));
+            stage.outlast_history().await;
+            stage.until(|| !has_orphans(&stage)).await;
+        });
+    }
 }
 
 /// The scrubber goes round a bucket of a few databases and terms several times in this.
@@ -145,8 +159,9 @@ fn copies(stage: &Stage, prefixes: &[&str]) -> Vec<(String, Vec<u8>)> {
 
 #[test]
 fn the_scrubber_finds_a_late_layer_that_nothing_leads_to() {
-    for config in [sleepy(), Config { sleep_after: Duration::MAX, ..config() }] {
-        play(2, forgetful(config), async |stage| {
+    let wakeful = forgetful(Config { sleep_after: Duration::MAX, ..config() });
+    for config in with_and_without_history(sleepy()).into_iter().chain([wakeful]) {
+        play(2, config, async |stage| {
             stage.write(0, SMALL).await;
             stage.export(0).await.unwrap();
             let (key, bytes) = copies(&stage, &[layout::LAYERS]).remove(0);
@@ -242,7 +257,7 @@ async fn expect_at_most(stage: &Stage, shrinking: &[&str], bytes: usize) {
     stage.run(0, shrinking).await;
     stage.until_asleep(0).await;
     assert!(stage.audit.record(&name(0)).unwrap().page_count as usize * PAGE_BYTES <= bytes);
-    stage.sim.sleep(seconds(30)).await;
+    stage.sim.sleep(seconds(30) + stage.history_lasts()).await;
     let layers = stage.bucket.keys(layout::LAYERS).into_iter();
     let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
     assert!(stored_bytes <= bytes, "{stored_bytes}");
@@ -251,41 +266,48 @@ async fn expect_at_most(stage: &Stage, shrinking: &[&str], bytes: usize) {
 
 #[test]
 fn the_pages_that_a_database_gives_back_leave_the_bucket() {
-    play_seeds(1, 1, forgetful(sleepy()), async |stage| {
-        let [kept, gone] = filling(100_000, 2_000_000);
-        stage.run(0, &[&kept, &gone]).await;
-        expect_at_most(&stage, &["DROP TABLE gone", "VACUUM"], 500_000).await;
-    });
+    for config in with_and_without_history(sleepy()) {
+        play_seeds(1, 1, config, async |stage| {
+            let [kept, gone] = filling(100_000, 2_000_000);
+            stage.run(0, &[&kept, &gone]).await;
+            expect_at_most(&stage, &["DROP TABLE gone", "VACUUM"], 500_000).await;
+        });
+    }
 }
 
 #[test]
 fn so_do_those_whose_owner_dies_first() {
-    play_seeds(1, 2, forgetful(sleepy()), async |stage| {
-        let [kept, gone] = filling(100_000, 2_000_000);
-        stage.run(0, &[&kept, &gone]).await;
-        stage.until_asleep(0).await;
-        stage.run(0, &["DROP TABLE gone", "VACUUM"]).await;
-        stage.crash(stage.owner(0));
-        stage.until_asleep(0).await;
-        stage.sim.sleep(seconds(900)).await;
-        let layers = stage.bucket.keys(layout::LAYERS).into_iter();
-        let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
-        assert!(stored_bytes <= 500_000, "the pages stay: {stored_bytes}");
-    });
+    for config in with_and_without_history(sleepy()) {
+        play_seeds(1, 2, config, async |stage| {
+            let [kept, gone] = filling(100_000, 2_000_000);
+            stage.run(0, &[&kept, &gone]).await;
+            stage.until_asleep(0).await;
+            stage.run(0, &["DROP TABLE gone", "VACUUM"]).await;
+            stage.crash(stage.owner(0));
+            stage.until_asleep(0).await;
+            stage.sim.sleep(seconds(900)).await;
+            stage.outlast_history().await;
+            let layers = stage.bucket.keys(layout::LAYERS).into_iter();
+            let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+            assert!(stored_bytes <= 500_000, "the pages stay: {stored_bytes}");
+        });
+    }
 }
 
 /// Only an imported file can shrink without having all its pages written again.
 fn shrink_an_import(slice_bytes: usize, kept_bytes: usize, gone_bytes: usize) {
-    play_seeds(1, 1, forgetful(Config { slice_bytes, ..sleepy() }), move |stage| async move {
-        let file = {
-            let mut stock = rusqlite::Connection::open_in_memory().unwrap();
-            let [kept, gone] = filling(kept_bytes, gone_bytes);
-            stock.execute_batch(&format!("PRAGMA auto_vacuum = FULL; {kept}; {gone}")).unwrap();
-            stock.serialize(rusqlite::MAIN_DB).unwrap().to_vec().into()
-        };
-        stage.import(Account::own(&name(0)), "k", &file).await.unwrap();
-        expect_at_most(&stage, &["DROP TABLE gone"], kept_bytes + 400_000).await;
-    });
+    for config in with_and_without_history(Config { slice_bytes, ..sleepy() }) {
+        play_seeds(1, 1, config, move |stage| async move {
+            let file = {
+                let mut stock = rusqlite::Connection::open_in_memory().unwrap();
+                let [kept, gone] = filling(kept_bytes, gone_bytes);
+                stock.execute_batch(&format!("PRAGMA auto_vacuum = FULL; {kept}; {gone}")).unwrap();
+                stock.serialize(rusqlite::MAIN_DB).unwrap().to_vec().into()
+            };
+            stage.import(Account::own(&name(0)), "k", &file).await.unwrap();
+            expect_at_most(&stage, &["DROP TABLE gone"], kept_bytes + 400_000).await;
+        });
+    }
 }
 
 #[test]

@@ -12,7 +12,9 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Cut, InForce, Machine, Refuser, Requests};
 
-use crate::stage::{Stage, config, forgetful, name, pipeline, play, seconds, sleepy};
+use crate::stage::{
+    Stage, config, name, pipeline, play, seconds, sleepy, with_and_without_history,
+};
 
 const DATABASES: usize = 12;
 const SICK: Machine = Machine(0);
@@ -129,24 +131,28 @@ fn a_node_is_not_sealed_for_requests_that_a_shared_fault_swallowed_before_it_end
 #[test]
 fn denied_deletes_stop_nothing_and_the_garbage_goes_once_they_are_allowed() {
     let cramped = Config { cache_bytes: 2 << 20, max_gc_intents: 8, ..config() };
-    play(1, forgetful(cramped), async |stage| {
-        let denied = BucketFault::Errors(Requests::Deletes, Refuser::Policy);
-        let denied = stage.bucket.inject(None, denied);
-        for _round in 0..6 {
-            for database in 0..DATABASES {
-                let (name, blob) = (name(database), Effect::Blob { bytes: 100_000 });
-                let written = stage.clients.write(&name, blob, Manner::once_via(SICK)).await;
-                assert!(written.is_some());
-                stage.sim.sleep(seconds(2)).await;
+    for config in with_and_without_history(cramped) {
+        play(1, config, async |stage| {
+            let denied = BucketFault::Errors(Requests::Deletes, Refuser::Policy);
+            let denied = stage.bucket.inject(None, denied);
+            for _round in 0..6 {
+                for database in 0..DATABASES {
+                    let (name, blob) = (name(database), Effect::Blob { bytes: 100_000 });
+                    let written = stage.clients.write(&name, blob, Manner::once_via(SICK)).await;
+                    assert!(written.is_some());
+                    stage.sim.sleep(seconds(2)).await;
+                }
             }
-        }
-        drop(denied);
-        let named = |database| stage.audit.record(&name(database)).unwrap().layers.len();
-        let is_tidy =
-            || stage.bucket.keys(layout::LAYERS).len() == (0..DATABASES).map(named).sum::<usize>();
-        assert!(!is_tidy());
-        stage.until(is_tidy).await;
-    });
+            drop(denied);
+            let named = |database| stage.audit.record(&name(database)).unwrap().layers.len();
+            let is_tidy = || {
+                stage.bucket.keys(layout::LAYERS).len() == (0..DATABASES).map(named).sum::<usize>()
+            };
+            assert!(!is_tidy());
+            stage.outlast_history().await;
+            stage.until(is_tidy).await;
+        });
+    }
 }
 
 /// Its log is sound, so it has a fresh read lease when it gives up, and nobody waits that out.

@@ -10,6 +10,7 @@ use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Climate};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, seconds};
+use crate::upgrade::of_format_4;
 
 /// It is stored twice, and so is more than the bucket takes as one object.
 const LARGE: Effect = Effect::Blob { bytes: 2_700_000 };
@@ -57,6 +58,24 @@ fn a_claim_spills_a_replay_that_is_too_large_for_a_record() {
         let ((), waited) = stage.timed(stage.write(0, ROW)).await;
         assert!(waited < seconds(8), "{waited:?}");
         assert_eq!(stage.times(Moment::Spilled), 1);
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn with_a_history_it_borrows_them_and_serves_although_no_layer_can_be_written() {
+    play(3, of_format_4(small_parts()), async |stage| {
+        die_in_debt(&stage).await;
+        let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::LAYERS));
+        let ((), waited) = stage.timed(stage.write(0, ROW)).await;
+        assert!(waited < seconds(8), "{waited:?}");
+        stage.sim.sleep(seconds(45)).await;
+        // Its checkpoint's objects land, and lose to those of whoever comes next.
+        stage.crash(stage.owner(0));
+        drop(stall);
+        stage.until(|| has_orphans(&stage)).await;
+        stage.sim.sleep(seconds(400)).await;
+        assert!(stage.times(Moment::Borrowed) == 1 && !has_orphans(&stage));
         stage.read_back(1).await;
     });
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
-use roost_node::{Caller, Config, Request};
+use roost_node::{Caller, Config, Request, Retention};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Clients, Effect, Manner};
 use roost_sim::world::{Climate, Machine};
@@ -38,7 +38,12 @@ pub fn sleepy() -> Config {
 
 /// For the stories of layers and replies that go at once. A history would keep them for its retention.
 pub fn forgetful(config: Config) -> Config {
-    Config { retain: roost_node::Retention(Duration::ZERO), ..config }
+    Config { retain: Retention(Duration::ZERO), ..config }
+}
+
+/// The same story with no history, and with one that it can [outlast](Stage::outlast_history).
+pub fn with_and_without_history(config: Config) -> [Config; 2] {
+    [0, 60].map(|retain_s| Config { retain: Retention(seconds(retain_s)), ..config.clone() })
 }
 
 /// A keyless request, for SQL that the clients do not send.
@@ -175,6 +180,16 @@ impl Stage {
 
     pub async fn until(&self, condition: impl FnMut() -> bool) {
         assert!(self.sim.eventually(seconds(200), condition).await);
+    }
+
+    /// The longest that a history keeps what its database has dropped.
+    pub fn history_lasts(&self) -> Duration {
+        let Retention(retain) = self.config.retain;
+        if retain.is_zero() { retain } else { 2 * retain + seconds(600) }
+    }
+
+    pub async fn outlast_history(&self) {
+        self.sim.sleep(self.history_lasts()).await;
     }
 
     pub async fn until_asleep(&self, database: usize) {

@@ -12,7 +12,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::Machine;
 
-use crate::stage::{ROW, Stage, config, forgetful, name, play, seconds};
+use crate::stage::{ROW, Stage, config, name, play, seconds, with_and_without_history};
 
 /// The database holds five, twice each.
 const BLOBS: usize = 5;
@@ -75,35 +75,38 @@ fn unnamed_layers(stage: &Stage, database: usize) -> usize {
 
 #[test]
 fn a_slow_export_keeps_its_layers_through_merges_and_breaks_off_at_a_deletion() {
-    play(2, forgetful(small()), async |stage| {
-        // More than an export reads ahead.
-        write_blobs(&stage, 1_300_000).await;
-        let via = stage.all_but(stage.owner(0))[0];
-        let expected = finish(begin_export(&stage, via, 0).await).await.unwrap();
-        let mut slow = begin_export(&stage, via, 0).await;
-        let mut file = Vec::new();
-        let dawdle = async {
-            for _ in 0..4 {
-                file.extend(slow.chunks.next().await.unwrap().unwrap());
-                stage.sim.sleep(seconds(30)).await;
-            }
-        };
-        join(dawdle, write_blobs(&stage, 1_300_000)).await;
-        assert!(unnamed_layers(&stage, 0) > 0);
-        file.extend(finish(slow).await.unwrap());
-        assert!(file == expected);
-        stage.until(|| unnamed_layers(&stage, 0) == 0).await;
+    for config in with_and_without_history(small()) {
+        play(2, config, async |stage| {
+            // More than an export reads ahead.
+            write_blobs(&stage, 1_300_000).await;
+            let via = stage.all_but(stage.owner(0))[0];
+            let expected = finish(begin_export(&stage, via, 0).await).await.unwrap();
+            let mut slow = begin_export(&stage, via, 0).await;
+            let mut file = Vec::new();
+            let dawdle = async {
+                for _ in 0..4 {
+                    file.extend(slow.chunks.next().await.unwrap().unwrap());
+                    stage.sim.sleep(seconds(30)).await;
+                }
+            };
+            join(dawdle, write_blobs(&stage, 1_300_000)).await;
+            assert!(unnamed_layers(&stage, 0) > 0);
+            file.extend(finish(slow).await.unwrap());
+            assert!(file == expected);
+            stage.outlast_history().await;
+            stage.until(|| unnamed_layers(&stage, 0) == 0).await;
 
-        let doomed = begin_export(&stage, via, 0).await;
-        stage
-            .call(via, async |node: Node| {
-                node.delete(&Account::own(&name(0)), Caller::ANY_WRITER, None).await
-            })
-            .await
-            .unwrap();
-        stage.until(|| unnamed_layers(&stage, 0) == 0).await;
-        assert!(matches!(finish(doomed).await, Err(Failure::Retry(_))));
-    });
+            let doomed = begin_export(&stage, via, 0).await;
+            stage
+                .call(via, async |node: Node| {
+                    node.delete(&Account::own(&name(0)), Caller::ANY_WRITER, None).await
+                })
+                .await
+                .unwrap();
+            stage.until(|| unnamed_layers(&stage, 0) == 0).await;
+            assert!(matches!(finish(doomed).await, Err(Failure::Retry(_))));
+        });
+    }
 }
 
 #[test]
