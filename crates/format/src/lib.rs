@@ -55,7 +55,7 @@ pub use idempotency::{
 pub use ids::{Epoch, Slot, TermId, TxId};
 pub use key_table::ReplyPlace;
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer};
-pub use life::{Life, LifeId};
+pub use life::Life;
 pub use moment::{BadTime, Moment, Point, Timestamp};
 pub use name::{BadName, DatabaseName};
 pub use object::{AtHome, NewObject, NewSection, ObjectRef, PART_BYTES, PartId, SectionRef};

@@ -8,15 +8,10 @@ use crate::{Forks, History, IdempotencyRecord, LayerId, LayerIndex, RequestKey, 
 /// Every swap writes the maps again. This is enough for a database of about 250 MB.
 const MAX_MAP_BYTES: usize = 32 << 10;
 
-/// Random, so ids have no order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LifeId(#[serde(with = "postcard::fixint::le")] pub u64);
-
 /// All that format 4 adds to a database's record. Every swap carries it over, until a deletion
 /// puts a new one in its place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Life {
-    pub id: LifeId,
     /// Encrypts its commits in logs. A replacement draws another, since it needs none of them.
     pub key: Secret,
     /// The name may have had data in an earlier format, which is not erased with any key. This is
@@ -36,11 +31,9 @@ pub struct Life {
 
 impl Life {
     /// `random` must be fit for keys.
-    pub fn drawn(mut random: impl FnMut() -> u64) -> Self {
-        let (id, key) = (LifeId(random()), Secret::drawn(random));
+    pub fn drawn(random: impl FnMut() -> u64) -> Self {
         Self {
-            id,
-            key,
+            key: Secret::drawn(random),
             has_plain_past: false,
             announces_deletion: false,
             unused_offs: Some(Bytes::new()),
