@@ -209,4 +209,12 @@ breaks! {
     ADeletionLeavesTheHistory,
     /// No note is left for a sleeper's history.
     ASleeperIsNotVisited,
+    /// A span takes commits that are later than its archive allows.
+    ASpanOutlastsItsArchive,
+    /// A checkpoint uses an archived history though the database has committed since.
+    AStaleArchiveIsUsed,
+    /// An archive is collected whatever its age.
+    AnArchiveExpiresAtOnce,
+    /// An archive is deleted, and the cutoff is not raised.
+    AnArchiveGoesWithoutItsCutoff,
 }

@@ -48,6 +48,11 @@ impl Cipher {
     pub fn encrypt(&self, number: u64, plain: &[u8], out: &mut Vec<u8>) {
         let start = out.len();
         out.extend_from_slice(plain);
+        self.encrypt_from(number, start, out);
+    }
+
+    /// Encrypts in place the piece that fills `out` from `start` on.
+    pub fn encrypt_from(&self, number: u64, start: usize, out: &mut Vec<u8>) {
         let tag = self.0.seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut out[start..]);
         out.extend_from_slice(tag.expect("a piece is far below 64 GB").as_ref());
     }

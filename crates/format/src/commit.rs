@@ -128,12 +128,6 @@ impl PackedCommit {
     pub fn stored_bytes(&self) -> usize {
         self.0.len()
     }
-
-    /// A copy, which does not keep alive the larger buffer that this was made in.
-    #[must_use]
-    pub fn detached(&self) -> Self {
-        Self(Bytes::copy_from_slice(&self.0))
-    }
 }
 
 impl Commit {

@@ -126,6 +126,12 @@ impl DatabaseRecord {
         }
     }
 
+    /// Whether its history needs no swap to expire, because it keeps nothing but runs in archives.
+    pub fn history_expires_by_itself(&self) -> bool {
+        let mut layers = self.history().inline_spans().flat_map(|span| &span.layers);
+        self.history().is_all_archived() && layers.all(|layer| self.has_layer(layer.id))
+    }
+
     /// Whether the record itself names the object. A closed span that has been flushed may name others,
     /// but none that has been among the record's layers since the open span began.
     pub fn names(&self, object: LayerId) -> bool {

@@ -4,7 +4,8 @@
 //! record once had, and the commits that followed, in *runs*. Only the last span is *open*, and takes commits.
 //!
 //! All of it begins in the record, so a commit joins the history with no I/O. When the record grows
-//! too large, [`History::flush`] moves runs and closed spans to sections of an object.
+//! too large, [`History::flush`] moves runs and closed spans to sections of an object. A small run of a
+//! database that is about to sleep goes to an [archive](History::archive) instead, beside those of others.
 //!
 //! Invariants:
 //! - Unless the history is empty, it has an open span, which ends at the record's own transaction.
@@ -12,14 +13,16 @@
 //!   include the open span. So a checkpoint reads no closed span to drop a layer, and expiry
 //!   reads only one beyond those that it drops.
 //! - A group lies in an object that a span later than all of its own names, so it needs no name itself.
+//! - A span ends no later than the `until` of any archive in which it has a run.
 
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::parse;
 use crate::summary::Quiet;
 use crate::{
-    Damage, DatabaseRecord, LayerId, LayerRef, Moment, NewObject, NewSection, ObjectRef,
-    PackedCommit, PackedPage, PageNo, Secret, SectionRef, Stamp, Timestamp, TxId,
+    ArchiveId, ArchivedRun, Damage, DatabaseRecord, LayerId, LayerRef, Moment, NewArchive,
+    NewObject, NewSection, ObjectRef, PackedCommit, PackedPage, PageNo, Secret, SectionRef, Stamp,
+    Timestamp, TxId,
 };
 
 /// A group lists this many spans, or groups of the level below. The record has at most twice as many of a level.
@@ -52,7 +55,7 @@ pub struct Span {
     pub page_count: u32,
     pub layers: Vec<LayerRef>,
     /// Oldest first.
-    pub runs: Vec<RunRef>,
+    pub runs: Vec<StoredRun>,
     /// The last run, until it is flushed.
     pub tail: Run,
     /// Of all its commits, before compression.
@@ -65,6 +68,13 @@ pub struct Run {
     pub pages: Vec<(PageNo, PackedPage)>,
     /// They are consecutive, and each has a stamp.
     pub commits: Vec<PackedCommit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoredRun {
+    /// In one of its database's objects.
+    Own(RunRef),
+    Archived(ArchivedRun),
 }
 
 /// A run is the first piece of its section.
@@ -106,9 +116,30 @@ impl Run {
         parse(plain)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty() && self.commits.is_empty()
+    }
+
     pub fn stored_bytes(&self) -> usize {
         let pages = self.pages.iter().map(|(_, page)| page.stored_bytes());
         pages.chain(self.commits.iter().map(PackedCommit::stored_bytes)).sum()
+    }
+}
+
+impl StoredRun {
+    fn object(&self) -> Option<ObjectRef> {
+        if let Self::Own(run) = self { Some(run.section.object) } else { None }
+    }
+
+    fn archive(&self) -> Option<ArchiveId> {
+        if let Self::Archived(run) = self { Some(run.archive) } else { None }
+    }
+
+    pub fn secret(&self) -> &Secret {
+        match self {
+            Self::Own(run) => &run.section.secret,
+            Self::Archived(run) => &run.secret,
+        }
     }
 }
 
@@ -135,8 +166,17 @@ impl Span {
     }
 
     pub fn objects(&self) -> impl Iterator<Item = ObjectRef> {
-        let runs = self.runs.iter().map(|run| run.section.object);
+        let runs = self.runs.iter().filter_map(StoredRun::object);
         self.layers.iter().map(LayerRef::object).chain(runs)
+    }
+
+    pub fn archives(&self) -> impl Iterator<Item = ArchiveId> {
+        self.runs.iter().filter_map(StoredRun::archive)
+    }
+
+    /// Whether every one of its states needs an archive, and no other run.
+    fn is_all_archived(&self) -> bool {
+        self.tail.is_empty() && !self.runs.is_empty() && self.archives().count() == self.runs.len()
     }
 
     pub fn names(&self, id: LayerId) -> bool {
@@ -164,7 +204,7 @@ impl Closed {
             Place::Inline(span) => Ok(Manifest::Span(span.clone())),
             Place::Behind(run) => {
                 let mut span: Box<Span> = parse(plain)?;
-                span.runs.push(*run);
+                span.runs.push(StoredRun::Own(*run));
                 Ok(Manifest::Span(span))
             }
             Place::Group { level, .. } => {
@@ -216,6 +256,16 @@ impl History {
         self.open.as_mut().expect("it has begun")
     }
 
+    /// Begins a span at `record`, if the open one could not last until `end` because of an archive.
+    pub fn make_last_until(&mut self, record: &DatabaseRecord, end: Timestamp) {
+        let open = self.open.iter().filter(|open| open.last == record.txid);
+        if open.flat_map(Span::archives).any(|archive| archive.until < end)
+            && !roost_breaks::broken!(ASpanOutlastsItsArchive)
+        {
+            self.begin(Span::new(record, self.written_at));
+        }
+    }
+
     pub fn written_at_or(&self, stand_in: Timestamp) -> Timestamp {
         if self.written_at == Timestamp::UNKNOWN { stand_in } else { self.written_at }
     }
@@ -234,6 +284,7 @@ impl History {
             };
             let unchanged =
                 Some((changed, after(commits.len()))).filter(|(since, until)| since.txid < *until);
+            self.make_last_until(record, last.at);
             let open = self.open_at(record, first.before());
             commits.into_iter().for_each(|(_, commit)| open.push(commit.without_a_large_reply()));
             self.unchanged = unchanged;
@@ -277,6 +328,59 @@ impl History {
         closed.chain(&self.open)
     }
 
+    /// Moves to `archive` the runs in the record whose spans end no sooner than `earliest_end`. The archive
+    /// must be in the bucket before this history is.
+    pub fn archive(
+        &mut self,
+        archive: &mut NewArchive,
+        earliest_end: Timestamp,
+        mut secret: impl FnMut() -> Secret,
+    ) {
+        let closed = self.closed.iter_mut().filter_map(|it| match &mut it.place {
+            Place::Inline(span) => Some((&mut **span, it.first_ended)),
+            _ => None,
+        });
+        for (span, end) in closed.chain(self.open.as_mut().map(|open| (open, self.written_at))) {
+            // Even an empty run, or the span's base could be read for ever.
+            let has_a_run = !span.tail.is_empty() || span.runs.is_empty();
+            if has_a_run && (earliest_end..=archive.id.until).contains(&end) {
+                let run = archive.push(secret(), &std::mem::take(&mut span.tail));
+                span.runs.push(StoredRun::Archived(run));
+            }
+        }
+    }
+
+    pub fn is_all_archived(&self) -> bool {
+        self.closed.iter().all(|it| it.piece().is_none())
+            && self.inline_spans().all(Span::is_all_archived)
+    }
+
+    /// For a reader: leaves out the spans that have ended by `time`. Returns whether there were any.
+    /// It must not be stored afterwards, since their objects would be forgotten.
+    pub fn skip_until(&mut self, time: Timestamp) -> bool {
+        let oldest = self.oldest();
+        self.closed.drain(..self.closed_until(time));
+        self.open.take_if(|_| self.written_at <= time);
+        self.oldest() != oldest
+    }
+
+    /// What [`Self::oldest`] is once the archives that `have_expired` are gone.
+    pub fn oldest_without(&self, have_expired: impl Fn(&ArchiveId) -> bool) -> Option<Moment> {
+        let archives = self.inline_spans().flat_map(Span::archives);
+        let Some(time) = archives.filter(have_expired).map(|it| it.until).max() else {
+            return self.oldest();
+        };
+        let open = self.open.as_ref().filter(|_| self.written_at > time);
+        self.closed.get(self.closed_until(time)).map(|it| it.first).or(open.map(|it| it.first))
+    }
+
+    /// How many entries have wholly ended by `time`.
+    fn closed_until(&self, time: Timestamp) -> usize {
+        let firsts =
+            self.closed.iter().map(|it| it.first).chain(self.open.iter().map(|it| it.first));
+        firsts.skip(1).take_while(|next| next.at <= time).count()
+    }
+
     /// Moves all that it can to sections, and has `assemble` make an object of those. That must be in
     /// the bucket before this history is.
     pub fn flush(
@@ -307,7 +411,7 @@ impl History {
         let (object, sections) = assemble(sections);
         let mut runs =
             sections.iter().zip(run_bytes).map(|(&section, bytes)| RunRef { section, bytes });
-        open.runs.extend(runs.next());
+        open.runs.extend(runs.next().map(StoredRun::Own));
         let inline = self.closed.iter_mut().filter(|it| it.piece().is_none());
         inline.zip(runs).for_each(|(closed, run)| closed.place = Place::Behind(run));
         if let Some((start, &section)) = grouped.zip(sections.last()) {

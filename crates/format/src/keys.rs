@@ -4,7 +4,8 @@ mod layout;
 
 pub use self::layout::{Layout, Place, Shard};
 use crate::{
-    AtHome, Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, SearchId, TermId,
+    ArchiveId, AtHome, Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, SearchId,
+    TermId, Timestamp,
 };
 
 pub const FLEET: &str = "fleet";
@@ -22,6 +23,8 @@ pub const PACKS: &str = "packs/";
 pub const OVERFLOWS: &str = "overflow/";
 pub const LAYERS: &str = "layers/";
 pub const SEARCHES: &str = "searches/";
+pub const ARCHIVES: &str = "archives/";
+pub const ARCHIVE_CUTOFF: &str = "archives/cutoff";
 /// Only a backup has these, and it can do without them.
 pub const BACKUP: &str = "backup/";
 /// Every key that a fleet depends on begins with one of these.
@@ -40,6 +43,7 @@ pub const ROOTS: &[&str] = &[
     JUMPS,
     LAYERS,
     SEARCHES,
+    ARCHIVES,
 ];
 
 /// A copy of one revision of the rules in [`POLICY`].
@@ -200,4 +204,17 @@ pub fn search_of(key: &str) -> Option<SearchId> {
     let (due_s, number) = key.strip_prefix(SEARCHES)?.split_once('-')?;
     let id = SearchId { due_s: due_s.parse().ok()?, number: u64::from_str_radix(number, 16).ok()? };
     (key == search(id)).then_some(id)
+}
+
+/// They sort by when they are due.
+pub fn archive(ArchiveId { due, until, number }: ArchiveId) -> String {
+    format!("{ARCHIVES}{:020}-{:020}-{number:016x}", due.0, until.0)
+}
+
+pub fn archive_of(key: &str) -> Option<ArchiveId> {
+    let mut fields = key.strip_prefix(ARCHIVES)?.split('-');
+    let mut time = || fields.next()?.parse().ok().map(Timestamp);
+    let (due, until) = (time()?, time()?);
+    let id = ArchiveId { due, until, number: u64::from_str_radix(fields.next()?, 16).ok()? };
+    (key == archive(id)).then_some(id)
 }

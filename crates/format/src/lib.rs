@@ -1,5 +1,6 @@
 //! The bytes in the bucket: every key's name and every object's layout. No I/O.
 
+mod archive;
 mod backup;
 mod btree;
 pub mod bundle;
@@ -35,6 +36,7 @@ mod tenant;
 mod term;
 pub mod v1;
 
+pub use archive::{ArchiveCutoff, ArchiveId, ArchivedRun, NewArchive};
 pub use backup::CopiedRecords;
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
 pub use cipher::{Secret, TAG_BYTES};
@@ -48,7 +50,7 @@ pub use database::{
 };
 pub use envelope::{Damage, Format, Stored, appended, is_intact};
 pub use forks::{ForkId, Forks, PinUse};
-pub use history::{Closed, History, Manifest, Run, RunRef, Span};
+pub use history::{Closed, History, Manifest, Run, RunRef, Span, StoredRun};
 pub use idempotency::{
     Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey, Step,
 };

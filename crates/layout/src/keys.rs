@@ -20,13 +20,14 @@ pub const TERMS: &str = "terms/";
 pub const MEMBERS: &str = "members/";
 pub const RULES: &str = "rules/";
 pub const SEARCHES: &str = "searches/";
+pub const ARCHIVES: &str = "archives/";
 pub const FLEET: &str = "fleet";
 pub const POLICY: &str = "policy";
 pub const PLACEMENT: &str = "placement";
 
-const KINDS: [&str; 14] = [
+const KINDS: [&str; 15] = [
     RECORDS, MARKERS, JUMPS, LAYERS, LOG, PACKS, OVERFLOW, TERMS, MEMBERS, RULES, SEARCHES, FLEET,
-    POLICY, PLACEMENT,
+    POLICY, PLACEMENT, ARCHIVES,
 ];
 
 /// Keys that no fleet writes, in places where a fleet lists its own.
@@ -75,10 +76,12 @@ pub fn is_set_aside_from(key: &str, cell: &str) -> bool {
     cell.rsplit('/').next().is_some_and(|number| key.contains(&format!("/{number}.")))
 }
 
-/// Whether the object has no envelope: it is an overflow object, or a later part of a layer.
+/// Whether the object has no envelope: it is an overflow object, an archive, or a later part of a layer.
 pub fn may_begin_with_any_bytes(key: &str) -> bool {
     let is_later_part = || key.rsplit('/').next().is_some_and(|last| last.contains('.'));
-    selects(OVERFLOW, key) || selects(LAYERS, key) && is_later_part()
+    selects(OVERFLOW, key)
+        || roost_format::keys::archive_of(key).is_some()
+        || selects(LAYERS, key) && is_later_part()
 }
 
 #[cfg(test)]

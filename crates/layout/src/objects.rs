@@ -61,9 +61,9 @@ pub fn secrets_in(key: &str, stored: &[u8]) -> Vec<Secret> {
     let Some(record) = record else { return Vec::new() };
     let layers =
         record.history().inline_spans().flat_map(|span| &span.layers).chain(&record.layers);
-    let runs = record.history().inline_spans().flat_map(|span| &span.runs).map(|run| &run.section);
+    let runs = record.history().inline_spans().flat_map(|span| &span.runs).map(|run| run.secret());
     let manifests = record.history().closed.iter().filter_map(|closed| Some(closed.piece()?.0));
-    let of_sections = runs.chain(manifests).map(|section| &section.secret);
+    let of_sections = runs.chain(manifests.map(|section| &section.secret));
     let of_layers = layers.flat_map(|layer| [layer.secret().copied(), layer.secret_of_pages()]);
     of_layers.flatten().chain(of_sections.chain(record.life_key()).copied()).collect()
 }

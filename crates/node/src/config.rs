@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use roost_format::{Format, Ring};
+use roost_protocol::archiving::ArchiveLimits;
 use roost_protocol::packs::PackLimits;
 use roost_protocol::retention::Retention;
 use roost_protocol::scheduler::tuning;
@@ -42,6 +43,7 @@ pub struct Config {
     pub bucket_reads_per_s: f64,
     /// How far back a database can be restored, from format 4 on.
     pub retain: Retention,
+    pub archives: ArchiveLimits,
     /// A database that nobody has used for this long is put to sleep.
     pub sleep_after: Duration,
     /// Whether this node passes databases on when it has more load than its peers.
@@ -77,6 +79,7 @@ impl Config {
             bucket_writes_per_s: 3500.0,
             bucket_reads_per_s: 5500.0,
             retain: Retention::DEFAULT,
+            archives: ArchiveLimits::default(),
             sleep_after: Duration::from_secs(60),
             rebalance: true,
             patience: Duration::from_secs(20),

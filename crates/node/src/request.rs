@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use roost_engine::Caller;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, Epoch, History, IdempotencyRecord, Moment, Point,
-    RequestKey, Tenant, Timestamp, TxId,
+    ArchiveId, Damage, DatabaseName, DatabaseRecord, Epoch, History, IdempotencyRecord, Moment,
+    Point, RequestKey, Tenant, Timestamp, TxId,
 };
 use roost_hrana::Endpoint;
 use roost_protocol::rules::StorageQuota;
@@ -65,6 +65,15 @@ impl Extent {
 
     pub(crate) fn of(record: &DatabaseRecord, stand_in: Timestamp) -> Self {
         Self::new(record.txid, record.history(), stand_in)
+    }
+
+    /// Less the states that need an archive which has expired.
+    pub(crate) fn without(
+        self,
+        history: &History,
+        have_expired: impl Fn(&ArchiveId) -> bool,
+    ) -> Self {
+        Self { oldest: history.oldest_without(have_expired).unwrap_or(self.newest), ..self }
     }
 
     /// As `GET /db/NAME/history` gives it.

@@ -1,5 +1,6 @@
 //! Roost's decisions, as small state machines. No I/O, no clock and no randomness: time is an argument.
 
+pub mod archiving;
 pub mod breaker;
 pub mod custody;
 pub mod dialling;

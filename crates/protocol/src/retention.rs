@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use roost_breaks::broken;
-use roost_format::{Closed, History, ObjectRef, PAGE_BYTES, Point, Span, Timestamp};
+use roost_format::{ArchiveId, Closed, History, ObjectRef, PAGE_BYTES, Point, Span, Timestamp};
 
 /// A span's commits may be as large as its database, so that bases take no more room than commits do.
 /// But a reader replays them in memory, which sets the upper end.
@@ -58,6 +58,16 @@ impl Retention {
     /// When every node's horizon should have passed `ended`.
     pub fn expiry_of(self, ended: Timestamp) -> Timestamp {
         ended + self.with_slack() + self.look_every() * 3 / 2
+    }
+
+    /// A span that ended before this would be kept for too long by an archive that is written `now`.
+    pub fn earliest_end_to_archive(self, now: Timestamp) -> Timestamp {
+        now - self.step().max(MINUTE * 3)
+    }
+
+    /// Whether an archive has expired at this `date`, both by its writer's retention and by this one.
+    pub fn has_expired(self, archive: &ArchiveId, date: Timestamp) -> bool {
+        archive.due <= date && archive.until <= self.horizon(date)
     }
 
     /// Whether commits up to this time should begin a new span, in a database of this size.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use roost_format::{Format, PART_BYTES, Ring};
 use roost_node::{Config, Retention};
+use roost_protocol::archiving::ArchiveLimits;
 use roost_protocol::packs::PackLimits;
 
 use crate::clients::{Hostile, Load};
@@ -100,6 +101,10 @@ impl Plan {
             config: Config {
                 format: chosen_format().unwrap_or(format),
                 retain: Retention(Duration::from_secs(retain)),
+                archives: ArchiveLimits {
+                    fewest_databases: Dice::new(cache_bytes << 2).pick(&[1, 1, 1, 16]),
+                    idle_part: 0.1,
+                },
                 lease,
                 ring,
                 packs,

@@ -10,7 +10,8 @@ use crate::sample::{Observations, Sample, Usage};
 use crate::workload::Workload;
 
 /// The first parts of the fleet's keys.
-pub const KEY_KINDS: [&str; 6] = ["log", "entities", "layers", "packs", "terms", "members"];
+pub const KEY_KINDS: [&str; 7] =
+    ["log", "entities", "layers", "packs", "archives", "terms", "members"];
 const KB: f64 = 1e3;
 pub const MB: f64 = 1e6;
 /// Memory and disk are in the unit of `--cache-mb` and `--disk-mb`.
@@ -65,7 +66,7 @@ pub fn add_figures(
     let kb_per_commit = |bytes| ratio(per_s(bytes) / KB, commits_per_s);
     figures.add("bucket_kb_written_per_commit", kb_per_commit(traffic.bytes_in));
     figures.add("bucket_kb_read_per_commit", kb_per_commit(traffic.bytes_out));
-    for kind in ["log", "entities", "layers", "packs"] {
+    for kind in ["log", "entities", "layers", "packs", "archives"] {
         let written = (last.traffic_of(kind) - first.traffic_of(kind)).bytes_in;
         figures.add(format!("bucket_{kind}_kb_written_per_commit"), kb_per_commit(written));
     }

@@ -12,7 +12,7 @@ use super::serve::{Origin, admit, pass_gate};
 use super::table::{Absent, IfUnused};
 use super::wake::confirm_unused;
 use crate::cluster::messages::{Call, Outcome};
-use crate::request::{Description, Extent, Failure};
+use crate::request::{Description, Failure};
 use crate::runtime::tasks::{unless, until};
 use crate::timeline::marker;
 use crate::world::Condition;
@@ -37,7 +37,7 @@ pub(super) async fn describe(
             && (!exists || Some(txid) > after)
         {
             let size_bytes = size_bytes(page_count);
-            let extent = Some(Extent::of(&record, term.service.backend.clock.now()));
+            let extent = Some(term.service.backend.extent_of(&record, None));
             let asleep = Description { owner: None, epoch, txid, size_bytes, exists, extent };
             return Ok(Outcome::Described(asleep));
         }

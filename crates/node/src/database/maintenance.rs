@@ -11,6 +11,7 @@ use roost_engine::Caller;
 use roost_format::{Format, IdempotencyRecord, RequestKey};
 use roost_protocol::maintenance::{self, Home, Job, Limits};
 
+use super::archiving::Archiver;
 use super::checkpoint::{checkpoint, has_large_merge_due, room_for};
 use super::handover::{QUIESCING, hand_over};
 use super::open::{MaintenanceLock, OpenDatabase};
@@ -26,10 +27,12 @@ const ROUND: Duration = Duration::from_millis(500);
 const MOVES_OF_SHARE: f64 = 0.35;
 
 pub(crate) async fn maintain(term: Arc<Term>) {
+    let archiver = Archiver::new();
     while !term.is_leaving.load(Ordering::Relaxed) {
         let planned = term.tasks.now();
-        let jobs =
-            plan(&term).into_iter().map(|(database, job)| begin(&term, database, job, planned));
+        let jobs = plan(&term, &archiver)
+            .into_iter()
+            .map(|(database, job)| begin(&term, database, job, planned));
         // A round's plan is stale by the next, but its first checkpoint must get its turn however late.
         let begin_all = jobs.collect::<FuturesUnordered<_>>().count();
         term.tasks.within(ROUND * 3, begin_all).await;
@@ -80,7 +83,7 @@ fn is_wanted_again(term: &Term, database: &OpenDatabase, planned: Instant) -> bo
 }
 
 /// Takes stock of every open database, and returns what is due.
-fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
+fn plan(term: &Term, archiver: &Archiver) -> Vec<(Arc<OpenDatabase>, Job)> {
     let (config, view, now) =
         (&term.service.config, term.service.cluster.roster.view(), term.tasks.now());
     let databases = term.databases.open_databases();
@@ -137,6 +140,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     let standings: Vec<_> = databases.iter().map(take_stock).collect();
     term.service.metrics.databases.set(databases.len() as i64);
     term.service.metrics.uncheckpointed_bytes.set(uncheckpointed_bytes as i64);
+    archiver.begin(term, &databases, &standings);
 
     let limits = Limits {
         sleep_after: config.sleep_after,

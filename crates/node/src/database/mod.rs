@@ -10,7 +10,7 @@
 //! coming      home, wake, enter, succession
 //! going       checkpoint, on_demand, replace, handover, abandoned, orphans, visits, forks
 //! a request   commit, repeats, foreign_keys, execute, line, job, glance, serve, describe, admin, dispatch
-//! upkeep      reclaim, rebalance, maintenance, start
+//! upkeep      archiving, reclaim, rebalance, maintenance, start
 //! ```
 //!
 //! Invariants:
@@ -22,6 +22,7 @@
 
 mod abandoned;
 mod admin;
+mod archiving;
 mod checkpoint;
 mod commit;
 mod describe;

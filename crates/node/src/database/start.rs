@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_format::Format;
 
+use super::archiving::collect_archives;
 use super::maintenance::maintain;
 use super::rebalance::rebalance;
 use super::table::Table;
@@ -38,6 +39,7 @@ impl Term {
         mark_member(&service.cluster, term.id).await;
         if service.config.format >= Format::V4 {
             term.tasks.spawn(Runtime::Log, follow_store_clock(term.clone()));
+            term.tasks.spawn(Runtime::Background, collect_archives(term.clone()));
         }
         service.cluster.roster.learn(reserved.record);
         term.wal.start();

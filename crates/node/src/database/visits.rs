@@ -1,6 +1,6 @@
 //! Visiting databases that may be asleep, to [expire](crate::timeline::Expired) their history.
 //!
-//! Every record that has history has a note coming for it. Whoever sets `visit_due` leaves one for that
+//! Every record that has history outside archives has a note coming for it. Whoever sets `visit_due` leaves one for that
 //! time, and if it dies first, its sweep does. So a visitor that finds `visit_due` in the future can
 //! leave, which also ends any chain of notes that is one too many. Otherwise it leaves the next note.
 
@@ -57,7 +57,7 @@ async fn expire(
     let (service, backend, name) = (&term.service, &term.service.backend, &record.name.clone());
     let (retain, now) = (service.config.retain, backend.clock.now());
     let Some(next_visit) = retain.next_visit(record.history(), now) else { return Ok(()) };
-    if record.history().visit_due > now {
+    if record.history().visit_due > now || record.history_expires_by_itself() {
         return Ok(());
     }
     let horizon = retain.horizon(backend.clock.passed());
@@ -91,7 +91,7 @@ pub(crate) fn replace_lost_note(term: &Term, record: &DatabaseRecord) {
     let (history, now) = (record.history(), term.service.backend.clock.now());
     let is_late =
         |ended: Timestamp| term.service.config.retain.expiry_of(ended.max(history.visit_due)) < now;
-    if first_end(history).is_some_and(is_late) {
+    if first_end(history).is_some_and(is_late) && !record.history_expires_by_itself() {
         term.writer.gc.visit_at(&record.name, now);
     }
 }

@@ -18,7 +18,9 @@ impl Inspector {
         if latest.record.life.is_none() && fleet.is_none_or(|(it, _)| it.format < Format::V4) {
             return Err(Failure::no_history());
         }
-        Ok(Extent::of(&latest.record, self.tasks.wall_clock().into()))
+        let (record, cutoff) = (&latest.record, self.reader(&latest.record).cutoff().await);
+        let extent = Extent::of(record, self.tasks.wall_clock().into());
+        Ok(extent.without(record.history(), |&archive| Some(archive) <= cutoff))
     }
 
     /// The state at `point`, given the `latest`.
@@ -65,7 +67,11 @@ impl Inspector {
                 }
             }
             let last = Point::TxId(span.last);
-            self.reader(record).state(&self.tasks, span, last).await?;
+            if let Err(damaged) = self.reader(record).state(&self.tasks, span, last).await
+                && self.reader(record).expired_archive(&damaged).await.is_none()
+            {
+                return Err(damaged);
+            }
         }
         Ok(())
     }

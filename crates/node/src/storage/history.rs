@@ -1,7 +1,8 @@
 //! Reading a database's [history](roost_format::History). It needs a record and the bucket, and no node.
 //!
 //! Objects never change, and each piece proves itself, so a read gives the right state or none. A piece
-//! that is missing is damage only if the record, read again afterwards, still has its span.
+//! that is missing is damage only if the record, read again afterwards, still has its span. An archive
+//! that is missing is damage only if the fleet's cutoff, read afterwards, has not reached it.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -12,8 +13,8 @@ use futures::future::{ready, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_breaks::broken;
 use roost_format::{
-    Changes, Closed, Damage, DatabaseName, DatabaseRecord, History, Manifest, Moment, Point, Run,
-    RunRef, Span, Timestamp, keys,
+    ArchiveCutoff, ArchiveId, Changes, Closed, Damage, DatabaseName, DatabaseRecord, History,
+    Manifest, Moment, Point, Run, RunRef, Span, StoredRun, Timestamp, keys,
 };
 use roost_protocol::retention::entry_with;
 
@@ -96,9 +97,9 @@ impl<'a> HistoryReader<'a> {
         (latest, history): (DatabaseRecord, &History),
         mut point: Point,
         now: Timestamp,
-        memory_for: impl FnOnce(usize) -> Result<M, Failure>,
+        memory_for: impl Fn(usize) -> Result<M, Failure>,
     ) -> Result<DatabaseRecord, Failure> {
-        let Extent { oldest, newest } = Extent::new(latest.txid, history, now - CLOCK_TOLERANCE);
+        let newest = Extent::new(latest.txid, history, now - CLOCK_TOLERANCE).newest;
         let is_to_come = match point {
             Point::TxId(txid) => txid > newest.txid,
             Point::At(at) => at > now.max(newest.at) + CLOCK_TOLERANCE,
@@ -106,28 +107,50 @@ impl<'a> HistoryReader<'a> {
         if is_to_come {
             return Err(Failure::in_the_future(self.name, point, newest.txid, now));
         }
-        if point.includes(newest)
-            || history.open.is_none() && point.includes(history.same_since(newest))
-        {
-            return Ok(latest);
-        }
-        let damaged = match self.find(history, point).await {
-            Ok(None) => return Err(Failure::history_expired(self.name, point, oldest)),
-            Ok(Some(span)) => {
-                if !point.includes(span.first) {
-                    point = Point::TxId(span.first.txid);
-                }
-                // The runs, the pages that they change, and those packed again.
-                let _memory = memory_for((span.commit_bytes as usize).saturating_mul(2))?;
-                let DatabaseRecord { epoch, revision, .. } = latest;
-                match self.state(tasks, span, point).await {
-                    Ok(state) => return Ok(DatabaseRecord { epoch, revision, ..state }),
-                    Err(damaged) => damaged,
-                }
+        let mut history = history.clone();
+        loop {
+            if point.includes(newest)
+                || history.open.is_none() && point.includes(history.same_since(newest))
+            {
+                return Ok(latest);
             }
-            Err(damaged) => damaged,
-        };
-        Err(self.explain(damaged, point, now).await)
+            let oldest = history.oldest().unwrap_or(newest);
+            let damaged = match self.find(&history, point).await {
+                Ok(None) => return Err(Failure::history_expired(self.name, point, oldest)),
+                Ok(Some(span)) => {
+                    if !point.includes(span.first) {
+                        point = Point::TxId(span.first.txid);
+                    }
+                    // The runs, the pages that they change, and those packed again.
+                    let _memory = memory_for((span.commit_bytes as usize).saturating_mul(2))?;
+                    let DatabaseRecord { epoch, revision, .. } = latest;
+                    match self.state(tasks, span, point).await {
+                        Ok(state) => return Ok(DatabaseRecord { epoch, revision, ..state }),
+                        Err(damaged) => damaged,
+                    }
+                }
+                Err(damaged) => damaged,
+            };
+            let Some(archive) = self.expired_archive(&damaged).await else {
+                return Err(self.explain(damaged, point, now).await);
+            };
+            // The base of a later span may be the same state.
+            if !history.skip_until(archive.until) {
+                return Err(Failure::history_expired(self.name, point, oldest));
+            }
+        }
+    }
+
+    /// The last archive that has expired, if any has.
+    pub async fn cutoff(self) -> Option<ArchiveId> {
+        let found = self.store.read(self.why, keys::ARCHIVE_CUTOFF).await;
+        found.ok().flatten().map(|(ArchiveCutoff(last), _)| last)
+    }
+
+    /// The archive that could not be read, if that is because it has expired.
+    pub async fn expired_archive(self, damaged: &Damaged) -> Option<ArchiveId> {
+        let archive = keys::archive_of(&damaged.key)?;
+        (archive <= self.cutoff().await?).then_some(archive)
     }
 
     /// Tells damage to the state at `point` from its expiry, or its database's deletion.
@@ -183,9 +206,17 @@ impl<'a> HistoryReader<'a> {
         Ok(DatabaseRecord { txid, page_count, layers, pages, ..unused })
     }
 
-    async fn run(self, RunRef { section, bytes }: RunRef) -> Result<Run, Damaged> {
-        let plain = self.store.read_piece(self.why, self.name, &section, 0..bytes).await?;
-        Run::decode(&plain).map_err(|damage| self.malformed(damage))
+    async fn run(self, run: StoredRun) -> Result<Run, Damaged> {
+        match run {
+            StoredRun::Own(RunRef { section, bytes }) => {
+                let plain = self.store.read_piece(self.why, self.name, &section, 0..bytes).await?;
+                Run::decode(&plain).map_err(|damage| self.malformed(damage))
+            }
+            StoredRun::Archived(run) => {
+                let key = keys::archive(run.archive);
+                self.store.read_range(self.why, &key, run.place(), |it| run.decode(it)).await
+            }
+        }
     }
 
     /// A piece that has been decrypted is as it was written, so the record that leads to it is blamed.

@@ -124,6 +124,9 @@ impl Backend {
     /// Sets the time of the record's next visit, unless one is coming or none is needed. If it returns
     /// that time, the caller must [leave a note](super::gc::GarbageCollector::visit_at) before its swap.
     pub fn plan_visit(&self, record: &mut DatabaseRecord) -> Option<Timestamp> {
+        if record.history_expires_by_itself() {
+            return None;
+        }
         let history = record.history_mut()?;
         let now = self.clock.now();
         history.visit_due =

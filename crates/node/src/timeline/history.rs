@@ -5,8 +5,8 @@
 
 use roost_breaks::broken;
 use roost_format::{
-    DatabaseRecord, History, LayerId, Moment, NewLayer, NewObject, PackedCommit, Span, Stamp,
-    Timestamp, TxId,
+    DatabaseRecord, History, LayerId, LogRecord, Moment, NewArchive, NewLayer, NewObject, Span,
+    Stamp, Timestamp,
 };
 
 use super::backend::Backend;
@@ -14,14 +14,28 @@ use crate::request::Extent;
 
 /// A record that has more history than this writes an object for it, even if it needs no layer.
 pub(super) const MAX_INLINE_HISTORY_BYTES: usize = 256 << 10;
+/// A database that keeps coming back just before its sleep would have the same commits archived each time.
+const MOST_ARCHIVES_TRIED: u8 = 3;
 
 /// The commits since the last checkpoint, of a database that has a life.
 #[derive(Clone, Default)]
 pub(super) struct Unsaved {
     newest: Option<Moment>,
-    /// None, if the node keeps no history.
-    kept: Vec<(Stamp, PackedCommit)>,
-    pub bytes: usize,
+    /// None, if the node keeps no history. They share their bytes with the log's.
+    kept: Vec<(Stamp, LogRecord)>,
+    /// The whole history with these commits in it, if its runs have gone to an archive.
+    archived: Option<Box<History>>,
+    archives_tried: u8,
+    /// An archive has been begun since the last commit.
+    is_in_an_archive: bool,
+}
+
+/// A timeline's history as it was put into an archive.
+pub(crate) struct Archived {
+    /// Of the base that it builds on.
+    revision: u64,
+    newest: Option<Moment>,
+    history: History,
 }
 
 impl Unsaved {
@@ -32,23 +46,62 @@ impl Unsaved {
         Stamp { at, is_kept: !backend.config.retain.keeps_nothing() }
     }
 
-    pub fn push(&mut self, txid: TxId, stamp: Stamp, commit: &PackedCommit) {
-        self.newest = Some(Moment { txid, at: stamp.at });
+    pub fn push(&mut self, stamp: Stamp, commit: &LogRecord) {
+        self.newest = Some(Moment { txid: commit.txid, at: stamp.at });
+        self.is_in_an_archive = false;
+        self.archived.take_if(|_| !broken!(AStaleArchiveIsUsed));
         if stamp.is_kept {
-            self.bytes += memory_bytes(commit);
-            self.kept.push((stamp, commit.detached()));
+            self.kept.push((stamp, commit.clone()));
         }
+    }
+
+    /// Beyond what the log's records of the same commits take.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.kept[..])
     }
 
     /// A checkpoint has saved the first `count`.
     pub fn forget(&mut self, count: u64) {
         self.kept = self.kept.split_off(self.kept.len().min(count as usize));
-        self.bytes = self.kept.iter().map(|(_, commit)| memory_bytes(commit)).sum();
+        (self.archived, self.archives_tried, self.is_in_an_archive) = (None, 0, false);
+    }
+
+    pub fn is_worth_archiving(&self, base: &DatabaseRecord) -> bool {
+        let has_inline_runs = || base.history().inline_spans().any(|it| !it.tail.is_empty());
+        !self.is_in_an_archive
+            && self.archives_tried < MOST_ARCHIVES_TRIED
+            && (!self.kept.is_empty() || has_inline_runs())
+    }
+
+    pub fn begin_archiving(&mut self) {
+        self.archives_tried += 1;
+        self.is_in_an_archive = true;
+    }
+
+    pub fn archived_in(
+        self,
+        archive: &mut NewArchive,
+        backend: &Backend,
+        base: &DatabaseRecord,
+    ) -> Archived {
+        let newest = self.newest;
+        let (mut history, _) = self.added_to(backend, base);
+        let earliest_end = backend.config.retain.earliest_end_to_archive(backend.clock.now());
+        history.archive(archive, earliest_end, || backend.tasks.secret());
+        Archived { revision: base.revision, newest, history }
+    }
+
+    /// The archive has landed. It is of no use if there has been a commit or a checkpoint since.
+    pub fn handle_archived(&mut self, archived: Archived, base: &DatabaseRecord) {
+        if (archived.revision, archived.newest) == (base.revision, self.newest) {
+            self.archived = Some(Box::new(archived.history));
+        }
     }
 
     /// The states that can be restored, once these commits on top of `base` are durable.
-    pub fn extent(&self, base: &DatabaseRecord, now: Timestamp) -> Extent {
-        let saved = Extent::of(base, self.kept.first().map_or(now, |(stamp, _)| stamp.before()));
+    pub fn extent(&self, backend: &Backend, base: &DatabaseRecord) -> Extent {
+        let stand_in = self.kept.first().map(|(stamp, _)| stamp.before());
+        let saved = backend.extent_of(base, stand_in);
         match self.newest.filter(|newest| newest.txid > base.txid) {
             Some(newest) if self.kept.is_empty() => Extent { oldest: newest, newest },
             Some(newest) => Extent { newest, ..saved },
@@ -58,7 +111,19 @@ impl Unsaved {
 
     /// The history of `base` with these commits added. True if objects may have been dropped from it unread.
     pub fn added_to(self, backend: &Backend, base: &DatabaseRecord) -> (History, bool) {
-        let (retain, mut history) = (backend.config.retain, base.history().clone());
+        match self.archived {
+            Some(history) => (*history, false),
+            None => self.extending(backend, base, base.history().clone()),
+        }
+    }
+
+    fn extending(
+        self,
+        backend: &Backend,
+        base: &DatabaseRecord,
+        mut history: History,
+    ) -> (History, bool) {
+        let retain = backend.config.retain;
         let newest = self.newest.map_or(history.written_at, |newest| newest.at);
         let has_dropped = retain.keeps_nothing() && history.clear();
         if history.open.as_ref().is_some_and(|open| retain.closes(open, base.page_count, newest))
@@ -66,7 +131,10 @@ impl Unsaved {
         {
             history.begin(Span::new(base, history.written_at));
         }
-        history.extend(base, self.kept);
+        let decrypt = |(stamp, commit): (Stamp, LogRecord)| {
+            (stamp, commit.packed_under(base.life_key()).expect("an epoch has one life"))
+        };
+        history.extend(base, self.kept.into_iter().map(decrypt).collect());
         history.written_at = newest;
         (history, has_dropped)
     }
@@ -83,7 +151,9 @@ impl Unsaved {
         let Stamp { at, is_kept } = self.next_stamp(backend, base.history());
         let mut history = History::default();
         if keeps_past && is_kept && !broken!(AReplacementDropsTheHistory) {
-            (history, _) = self.added_to(backend, base);
+            history = base.history().clone();
+            history.make_last_until(base, at);
+            (history, _) = self.extending(backend, base, history);
             if history.open.is_none() {
                 history.open_at(base, at - Timestamp::TICK);
             }
@@ -93,11 +163,14 @@ impl Unsaved {
     }
 }
 
-fn memory_bytes(commit: &PackedCommit) -> usize {
-    commit.stored_bytes() + size_of::<(Stamp, PackedCommit)>()
-}
-
 impl Backend {
+    /// The states that can be restored. `stand_in` is for the time of a transaction that has no stamp.
+    pub fn extent_of(&self, record: &DatabaseRecord, stand_in: Option<Timestamp>) -> Extent {
+        let now = self.clock.now();
+        let have_expired = |archive: &_| self.config.retain.has_expired(archive, now);
+        Extent::of(record, stand_in.unwrap_or(now)).without(record.history(), have_expired)
+    }
+
     /// Whether the record has too much history in it to be swapped in as it is.
     pub(super) fn must_flush(&self, record: &DatabaseRecord) -> bool {
         let most = MAX_INLINE_HISTORY_BYTES.min(self.config.part_bytes as usize / 8);
@@ -110,7 +183,9 @@ impl Backend {
         record: &mut DatabaseRecord,
         layer: &mut NewLayer,
     ) -> NewObject {
-        let Some(history) = record.history_mut().filter(|it| it.inline_bytes() > 0) else {
+        let has_any =
+            |history: &&mut History| history.inline_bytes() > 0 && !history.is_all_archived();
+        let Some(history) = record.history_mut().filter(has_any) else {
             return layer.object();
         };
         let assemble = |sections| NewObject::behind(layer, sections, self.config.part_bytes);

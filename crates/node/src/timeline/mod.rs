@@ -12,7 +12,8 @@
 //! ```
 //!
 //! From format 4 on, a checkpoint and a replacement also keep the earlier states (`history`), until
-//! they are older than the retention (`expiry`) by the store's own `clock`.
+//! they are older than the retention (`expiry`) by the store's own `clock`. Those of databases that are
+//! about to sleep share objects (`archives`).
 //!
 //! This module knows nothing of tenants, quotas, SQL or clients' requests, and `tests/layers.rs`
 //! keeps it so. An `Account` passes through only as the label by which the scheduler queues and
@@ -26,6 +27,7 @@
 //! - A layer is deleted only after a swap of the deleter's own has ruled out every reference to it.
 //!   A term publishes a GC intent before it writes or drops one, so a crash leaves none unfound.
 
+pub(crate) mod archives;
 mod backend;
 mod checkpoint;
 mod claim;

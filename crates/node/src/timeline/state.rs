@@ -26,7 +26,7 @@ use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
 use super::backend::Backend;
-use super::history::Unsaved;
+use super::history::{Archived, Unsaved};
 use super::pins::Pins;
 use super::wanted_pins::WantedPins;
 use super::writer::Writer;
@@ -102,7 +102,7 @@ pub(crate) struct Footprint {
     pub uncheckpointed_bytes: usize,
     /// The same commits, as the log's records.
     pub logged_bytes: usize,
-    /// The same commits again, as they are kept for the history.
+    /// The history's list of those records.
     pub history_bytes: usize,
     pub reply_bytes: usize,
     /// The live replies that take none, because they have been left in layers.
@@ -155,7 +155,7 @@ impl State {
         Footprint {
             uncheckpointed_bytes: self.backlog.uncheckpointed_bytes as usize,
             logged_bytes: self.backlog.logged_bytes as usize,
-            history_bytes: self.unsaved.bytes,
+            history_bytes: self.unsaved.memory_bytes(),
             reply_bytes: self.replies.memory_bytes(),
             stored_reply_bytes: self.stored_reply_bytes,
         }
@@ -338,7 +338,31 @@ impl Timeline {
     /// The states that can be restored, once the newest is durable.
     pub fn extent(&self, backend: &Backend) -> Extent {
         let State { base, unsaved, .. } = &*self.state.lock();
-        unsaved.extent(&base.image.record, backend.clock.now())
+        unsaved.extent(backend, &base.image.record)
+    }
+
+    /// At least what an archive would take of its history. `None` if it should not be in one.
+    pub fn bytes_to_archive(&self) -> Option<usize> {
+        let State { base, unsaved, backlog, .. } = &*self.state.lock();
+        let record = &base.image.record;
+        // A new span begins with the record's pages.
+        let inline_bytes = || record.history().inline_bytes() + record.inline_bytes();
+        unsaved.is_worth_archiving(record).then(|| inline_bytes() + backlog.logged_bytes as usize)
+    }
+
+    /// It has been chosen for an archive.
+    pub fn begin_archiving(&self) {
+        self.state.lock().unsaved.begin_archiving();
+    }
+
+    pub(super) fn unsaved_history(&self) -> (Arc<Image>, Unsaved) {
+        let State { base, unsaved, .. } = &*self.state.lock();
+        (base.image.clone(), unsaved.clone())
+    }
+
+    pub fn handle_archived(&self, archived: Archived) {
+        let State { base, unsaved, .. } = &mut *self.state.lock();
+        unsaved.handle_archived(archived, &base.image.record);
     }
 
     /// The history that ended up to this time may expire. It stands still for a transfer, which may be reading that.
@@ -351,6 +375,7 @@ impl Timeline {
     pub fn is_expiry_overdue(&self, backend: &Backend) -> bool {
         let ended = first_end(self.state.lock().base.image.record.history());
         ended.is_some_and(|ended| ended + backend.config.retain.step() <= self.horizon(backend))
+            && !self.image().record.history_expires_by_itself()
     }
 
     /// Whether a checkpoint made now might write or drop a layer.
@@ -360,7 +385,7 @@ impl Timeline {
         let bytes = record.inline_bytes() + state.replies.memory_bytes();
         !record.layers.is_empty()
             || record.history().open.is_some()
-            || state.unsaved.bytes > 0
+            || state.unsaved.memory_bytes() > 0
             || bytes + state.backlog.uncheckpointed_bytes as usize > MAX_INLINE_BYTES
     }
 
@@ -432,9 +457,9 @@ impl Append<'_> {
         let life = state.base.image.record.life.as_ref();
         let stamp = life.map(|life| state.unsaved.next_stamp(&writer.backend, &life.history));
         let packed = commit.pack(stamp);
-        stamp.inspect(|&stamp| state.unsaved.push(txid, stamp, &packed));
         let record =
             LogRecord::under(cipher.as_ref(), account.database.clone(), *epoch, txid, &packed);
+        stamp.inspect(|&stamp| state.unsaved.push(stamp, &record));
         state.backlog.logged_bytes += record.stored_bytes() as u64;
         writer.wal.append(account, record, gate.clone());
     }

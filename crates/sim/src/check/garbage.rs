@@ -1,6 +1,6 @@
 //! What a fleet that has been left in peace may leave in the bucket.
 
-use roost_format::{PinUse, TermId};
+use roost_format::{PinUse, Span, TermId};
 use roost_layout as layout;
 
 use super::ledger::Ledger;
@@ -34,8 +34,19 @@ pub fn is_collected(ledger: &Ledger, alive: &[TermId]) -> Finding {
 
 /// For when the retention has passed since the last commit.
 pub fn history_is_gone(ledger: &Ledger) -> Finding {
+    require(ledger.archives.is_empty(), || format!("{:?} are left", ledger.archives))?;
     ledger.databases.values().try_for_each(|record| {
-        let oldest = record.history().oldest();
+        // A record may go on naming archives that have expired, if it keeps nothing else.
+        let is_void = |span: &Span| {
+            let expired = span.archives().filter(|it| ledger.has_expired(it)).count();
+            expired > 0
+                && expired == span.runs.len()
+                && span.tail.stored_bytes() == 0
+                && span.layers.iter().all(|layer| record.has_layer(layer.id))
+        };
+        let history = record.history();
+        let void = history.inline_spans().filter(|span| is_void(span)).count();
+        let oldest = history.oldest().filter(|_| void <= history.closed.len());
         require(oldest.is_none(), || format!("{} still has {oldest:?}", record.name))
     })
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Borrowed, Cell, Damage, DatabaseName, DatabaseRecord, DeferredSearch, Epoch, LayerRef,
-    LogRecord, PlacementRecord, Slot, Stored, TermId, TermRecord, TermState, TxId, keys,
+    ArchiveCutoff, ArchiveId, Borrowed, Cell, Damage, DatabaseName, DatabaseRecord, DeferredSearch,
+    Epoch, LayerRef, LogRecord, PlacementRecord, Slot, Stored, TermId, TermRecord, TermState, TxId,
+    keys,
 };
 use roost_layout::{self as layout, cell_of, records_in, term_of};
 
@@ -30,6 +31,8 @@ pub enum Change<'a> {
     /// Nor on the homes that are chosen by load.
     Placement,
     Search,
+    Archive(ArchiveId),
+    Cutoff(ArchiveId),
     /// A copy of this revision.
     Rules(u64),
     Deletion(&'a str),
@@ -62,6 +65,10 @@ impl<'a> Change<'a> {
             Some(layout::RULES) if key == keys::OPERATOR_REPLIES => Self::Fleet,
             Some(layout::RULES) => Self::Rules(keys::revision_of(key).ok_or(Damage::Misplaced)?),
             Some(layout::PLACEMENT) => PlacementRecord::decode(bytes).map(|_| Self::Placement)?,
+            Some(layout::ARCHIVES) => match keys::archive_of(key) {
+                Some(id) => Self::Archive(id),
+                None => Self::Cutoff(ArchiveCutoff::decode(bytes)?.0),
+            },
             Some(layout::SEARCHES) => DeferredSearch::decode(bytes).map(|_| Self::Search)?,
             _ => return Err(Damage::Misplaced),
         })
@@ -91,6 +98,8 @@ pub struct Ledger {
     /// The keys that each record's history names.
     pub histories: BTreeMap<DatabaseName, BTreeSet<String>>,
     pub overflow: BTreeMap<String, Bytes>,
+    pub archives: BTreeSet<ArchiveId>,
+    pub cutoff: Option<ArchiveId>,
     /// The latest revision of the rules that has a copy.
     pub copied_rules: u64,
 }
@@ -130,6 +139,8 @@ impl Ledger {
             Change::Layer(key) => drop(self.layers.insert(key.to_owned(), bytes.clone())),
             Change::Overflow(key) => drop(self.overflow.insert(key.to_owned(), bytes.clone())),
             Change::Member(term) => drop(self.members.insert(term)),
+            Change::Archive(id) => drop(self.archives.insert(id)),
+            Change::Cutoff(last) => self.cutoff = Some(last),
             Change::Rules(revision) => self.copied_rules = self.copied_rules.max(revision),
             Change::Fleet | Change::Jump | Change::Placement | Change::Search => {}
             Change::Deletion(key) => {
@@ -138,6 +149,9 @@ impl Ledger {
                 }
                 if let Some(term) = keys::term_of_member(key) {
                     self.members.remove(&term);
+                }
+                if let Some(id) = keys::archive_of(key) {
+                    self.archives.remove(&id);
                 }
                 self.packs.remove(key);
                 self.layers.remove(key);
@@ -156,6 +170,10 @@ impl Ledger {
     /// The error is the key of a manifest that cannot be read.
     pub fn history_of(&self, record: &DatabaseRecord) -> Result<layout::Named, String> {
         layout::keys_in_history(record, |key| self.layers.get(key))
+    }
+
+    pub fn has_expired(&self, archive: &ArchiveId) -> bool {
+        Some(*archive) <= self.cutoff
     }
 
     pub fn is_sealed(&self, term: TermId) -> bool {
@@ -247,6 +265,7 @@ impl Ledger {
             }
             Some(layout::RULES) => keys::revision_of(key).is_none_or(|it| it >= self.copied_rules),
             Some(layout::SEARCHES) => false,
+            Some(layout::ARCHIVES) => keys::archive_of(key).is_none_or(|it| !self.has_expired(&it)),
             _ => true,
         }
     }

@@ -58,6 +58,10 @@ pub enum Moment {
     /// A record names a run that has left it for an object.
     RunWritten,
     SpanClosed,
+    ArchiveWritten,
+    /// A record names a run in a new archive.
+    ArchiveNamed,
+    CutoffRaised,
     /// By the database's owner, and by a visitor.
     SpanExpired,
     Visited,
@@ -93,6 +97,8 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         }
         Change::Seal(..) => Moment::SealPlaced,
         Change::Pack(..) => Moment::PackWritten,
+        Change::Archive(_) => Moment::ArchiveWritten,
+        Change::Cutoff(_) => Moment::CutoffRaised,
         Change::Placement => Moment::Rebalanced,
         Change::Layer(_) => Moment::LayerWritten,
         Change::Overflow(_) => Moment::OverflowWritten,
@@ -126,9 +132,12 @@ fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
         |record: &DatabaseRecord| record.owner.is_some_and(|term| ledger.is_sealed(term));
     let first = |record: &DatabaseRecord| record.history().oldest();
     let has_lost_a_span = first(old).is_some() && first(new) != first(old);
+    let newest_archive =
+        |it: &DatabaseRecord| it.history().inline_spans().flat_map(|span| span.archives()).max();
     let opens = old.history().open.as_ref().zip(new.history().open.as_ref());
     let moments = [
         (Moment::RunWritten, opens.is_some_and(|(old, new)| new.runs.len() > old.runs.len())),
+        (Moment::ArchiveNamed, newest_archive(new) > newest_archive(old)),
         (Moment::SpanClosed, opens.is_some_and(|(old, new)| new.first != old.first)),
         (Moment::SpanExpired, has_lost_a_span && !is_claim),
         (Moment::Visited, has_lost_a_span && is_claim),

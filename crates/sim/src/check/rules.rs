@@ -8,7 +8,8 @@ use super::{Finding, require};
 
 type Checker = fn(&Ledger, &Change<'_>) -> Finding;
 
-pub const RULES: [(&str, Checker); 13] = [
+pub const RULES: [(&str, Checker); 14] = [
+    ("an archive is there for as long as its spans, and the cutoff only rises", archives),
     ("a fork has a loan only while its parent has the pin", pins),
     ("an epoch is taken only from a released, sealed or own term", claims),
     ("a record holds only what is durable, and a claim all of it", checkpoints),
@@ -63,7 +64,10 @@ fn checkpoints(ledger: &Ledger, change: &Change<'_>) -> Finding {
         (false, true) => [new.txid, new.replaced] == [durable.next(); 2] && new.owner.is_none(),
         (true, true) => false,
     };
-    require(holds, || format!("{} was written with {durable} durable", brief(new)))
+    let has_all_history = new.history().open.as_ref().is_none_or(|open| open.last == new.txid);
+    require(holds && has_all_history, || {
+        format!("{} was written with {durable} durable", brief(new))
+    })
 }
 
 /// Versions that only ever count up cannot repeat.
@@ -94,6 +98,22 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
         _ => None,
     };
     missing.map_or(Ok(()), Err)
+}
+
+fn archives(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let history = match change {
+        Change::Cutoff(last) => return require(!ledger.has_expired(last), || format!("{last:?}")),
+        Change::Database(new) => new.history(),
+        _ => return Ok(()),
+    };
+    let inline = history.closed.iter().filter(|closed| closed.piece().is_none());
+    let ends = inline.map(|closed| closed.first_ended).chain([history.written_at]);
+    history.inline_spans().zip(ends).try_for_each(|(span, end)| {
+        span.archives().try_for_each(|id| {
+            let is_accounted_for = ledger.archives.contains(&id) || ledger.has_expired(&id);
+            require(is_accounted_for && end <= id.until, || format!("{id:?} for a span to {end:?}"))
+        })
+    })
 }
 
 fn pins(ledger: &Ledger, change: &Change<'_>) -> Finding {

@@ -1,16 +1,17 @@
 //! Earlier states: that they are kept, that they expire, and what becomes of their objects.
 
 use futures::TryStreamExt;
-use futures::future::join;
+use futures::future::{join, join_all};
 use roost_format::{DeferredSearch, Format, Point, SearchId, Stored, Subject, TxId, keys};
 use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Failure, Inspector, Node, Retention};
+use roost_protocol::archiving::ArchiveLimits;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::world::{BucketFault, Machine};
 use rusqlite::{Connection, MAIN_DB};
 
-use crate::stage::{Stage, name, play, play_seeds, seconds, sleepy};
+use crate::stage::{ROUND_TRIP, ROW, Stage, name, play, play_seeds, seconds, sleepy};
 
 const OPERATOR: Machine = Machine(9);
 const DAY_S: u64 = 24 * 3600;
@@ -66,6 +67,20 @@ impl Stage {
             Err(Unanswered::Failed(Failure::BadRequest { code, .. } | Failure::Damaged(code))) => {
                 Err(code)
             }
+            Err(other) => panic!("{other:?}"),
+        }
+    }
+
+    /// The same with no node.
+    async fn version_in_the_bucket(&self, txid: TxId) -> Result<u64, String> {
+        let read = async move |inspector: Inspector| {
+            let latest = inspector.state(&name(0)).await.unwrap().unwrap();
+            let state = inspector.state_at(latest, Point::TxId(txid)).await?;
+            Ok(inspector.file(&state).await.unwrap().try_collect::<Vec<_>>().await.unwrap())
+        };
+        match self.inspect(OPERATOR, 1000.0, read).await {
+            Ok(chunks) => Ok(version_in(&chunks.concat())),
+            Err(Failure::BadRequest { code, .. }) => Err(code),
             Err(other) => panic!("{other:?}"),
         }
     }
@@ -191,14 +206,9 @@ fn commits_that_only_a_dead_log_has_join_the_history_and_expire() {
     play(2, keeping(300), async |stage| {
         let txids = [stage.write_version(0, 300_000).await, stage.write_version(1, 300_000).await];
         stage.crash(stage.owner(0));
-        let from_the_bucket = async move |inspector: Inspector| {
-            let latest = inspector.state(&name(0)).await.unwrap().unwrap();
-            let state = inspector.state_at(latest, Point::TxId(txids[0])).await.unwrap();
-            inspector.file(&state).await.unwrap().try_collect::<Vec<_>>().await.unwrap().concat()
-        };
-        assert_eq!(version_in(&stage.inspect(OPERATOR, 1000.0, from_the_bucket).await), 0);
+        assert_eq!(stage.version_in_the_bucket(txids[0]).await, Ok(0));
         stage.until_asleep(0).await;
-        assert_eq!(version_in(&stage.inspect(OPERATOR, 1000.0, from_the_bucket).await), 0);
+        assert_eq!(stage.version_in_the_bucket(txids[0]).await, Ok(0));
         assert!(stage.sim.eventually(seconds(700), || stage.has_only_the_present()).await);
     });
 }
@@ -354,5 +364,100 @@ fn verify_finds_each_lost_object_of_the_history_and_the_present_does_without_the
         let txid = stage.write_version(4, 400_000).await;
         assert_eq!(stage.version_at(txid).await, Ok(4));
         assert!(stage.sim.eventually(seconds(2400), || stage.has_only_the_present()).await);
+    });
+}
+
+fn archiving(retain_s: u64) -> Config {
+    let archives = ArchiveLimits { fewest_databases: 1, ..ArchiveLimits::default() };
+    Config { archives, sleep_after: seconds(20), ..keeping(retain_s) }
+}
+
+impl Stage {
+    fn archives(&self) -> Vec<String> {
+        let mut listed = self.bucket.keys(layout::ARCHIVES);
+        listed.retain(|key| key != keys::ARCHIVE_CUTOFF);
+        listed
+    }
+}
+
+#[test]
+fn sleepers_share_an_archive_and_their_history_expires_with_no_swap() {
+    play(2, Config { archives: ArchiveLimits::default(), ..archiving(300) }, async |stage| {
+        let txids = [stage.write_version(0, 50_000).await, stage.write_version(1, 50_000).await];
+        join_all((1..80).map(|database| stage.write(database, ROW))).await;
+        let records = || Vec::from_iter((0..80).map(|it| stage.audit.record(&name(it)).unwrap()));
+        stage.until(|| records().iter().all(|record| record.owner.is_none())).await;
+        let asleep = records();
+        assert!(stage.archives().len() == 2 && asleep[0].history().inline_bytes() == 0);
+        stage.sim.sleep(seconds(270)).await;
+        assert_eq!(stage.version_in_the_bucket(txids[0]).await, Ok(0));
+
+        assert!(stage.sim.eventually(seconds(400), || stage.archives().is_empty()).await);
+        assert!(records() == asleep && stage.bucket.keys(layout::SEARCHES).is_empty());
+        assert_eq!(stage.oldest_and_newest().await, (txids[1], txids[1]));
+        assert_eq!(stage.verify().await, [""; 0]);
+        let expired = Err(Failure::HISTORY_EXPIRED.into());
+        assert_eq!(stage.version_in_the_bucket(txids[0]).await, expired);
+        assert_eq!(stage.version_at(txids[0]).await, expired);
+        assert_eq!(stage.version_at(txids[1]).await, Ok(1));
+    });
+}
+
+/// Its end is a commit that its owner checkpoints, one that a successor replays, or a restore.
+#[test]
+fn a_state_outlasts_its_archive_by_as_long_as_it_was_the_latest() {
+    for ending in 0..3 {
+        play_seeds(1, 2, archiving(600), move |stage| async move {
+            let txids = [stage.write_version(0, 1000).await, stage.write_version(1, 1000).await];
+            stage.sim.sleep(seconds(590)).await;
+            let first = stage.archives().remove(0);
+            match ending {
+                0 => _ = stage.restore(stage.running()[0], txids[0]).await,
+                _ => _ = stage.write_version(2, 1000).await,
+            }
+            if ending == 2 {
+                stage.crash(stage.owner(0));
+            }
+            assert!(
+                stage.sim.eventually(seconds(590), || !stage.archives().contains(&first)).await
+            );
+            assert_eq!(stage.version_in_the_bucket(txids[1]).await, Ok(1));
+            assert_eq!(stage.verify().await, [""; 0]);
+            assert!(
+                stage.sim.eventually(seconds(900), || stage.audit.history_is_gone().is_ok()).await
+            );
+        });
+    }
+}
+
+#[test]
+fn a_commit_after_the_archive_is_kept_and_a_lost_archive_is_damage() {
+    play(1, archiving(600), async |stage| {
+        let mut txids = vec![stage.write_version(0, 1000).await];
+        stage.audit.next(Moment::ArchiveWritten).await;
+        stage.sim.sleep(ROUND_TRIP * 2).await;
+        txids.extend([stage.write_version(1, 1000).await, stage.write_version(2, 1000).await]);
+        stage.until_asleep(0).await;
+        assert_eq!([Moment::Claimed, Moment::ArchiveNamed].map(|it| stage.times(it)), [1, 1]);
+        stage.expect_versions(&txids).await;
+
+        let used = stage.archives().pop().unwrap();
+        stage.bucket.tamper(&used, |_| None);
+        assert_eq!(stage.verify().await, [used]);
+        assert!(stage.version_at(txids[0]).await.unwrap_err().contains("it is missing"));
+        assert_eq!(stage.version_at(txids[2]).await, Ok(2));
+    });
+}
+
+#[test]
+fn a_node_with_a_shorter_retention_leaves_the_archives_of_others() {
+    play_seeds(1, 1, archiving(1200), async |stage| {
+        let txids = stage.write_versions(2, 1000, 0).await;
+        let machine = stage.running()[0];
+        stage.crash(machine);
+        stage.start_with(machine, archiving(0));
+        stage.sim.sleep(seconds(1100)).await;
+        assert_eq!(stage.version_in_the_bucket(txids[0]).await, Ok(0));
+        assert!(stage.sim.eventually(seconds(900), || stage.archives().is_empty()).await);
     });
 }

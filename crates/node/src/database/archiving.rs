@@ -1,0 +1,84 @@
+//! When a term writes [archives](crate::timeline::archives), and when it collects them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_format::{Format, TermId};
+use roost_protocol::archiving::Candidate;
+use roost_protocol::maintenance::Standing;
+use roost_protocol::suspicion::sweeper;
+use tokio::sync::Semaphore;
+
+use super::Term;
+use super::open::OpenDatabase;
+use crate::timeline::archives;
+use crate::world::Runtime;
+
+/// One that stalls does not stop the others.
+const WRITTEN_AT_ONCE: usize = 3;
+/// The least and the most time between two collections.
+const COLLECTED_EVERY: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(600));
+
+pub(super) struct Archiver(Arc<Semaphore>);
+
+impl Archiver {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(WRITTEN_AT_ONCE)))
+    }
+
+    /// Begins the archives that are due in this round of maintenance.
+    pub fn begin(&self, term: &Term, databases: &[Arc<OpenDatabase>], standings: &[Standing]) {
+        let (service, config) = (&term.service, &term.service.config);
+        if config.retain.keeps_nothing()
+            || service.memory.is_short()
+            || service.store.is_congested()
+        {
+            return;
+        }
+        let is_expected = |(_, it): &(_, &Standing)| {
+            it.may_sleep
+                && !it.is_in_maintenance
+                && config.archives.expects_to_sleep(it.idle, config.sleep_after)
+        };
+        let expected = databases.iter().zip(standings).filter(is_expected);
+        let mut candidates = Vec::from_iter(expected.filter_map(|(database, standing)| {
+            let bytes = database.timeline.bytes_to_archive()?;
+            Some(Candidate { database, sleeps_in: config.sleep_after - standing.idle, bytes })
+        }));
+        while let Ok(permit) = self.0.clone().try_acquire_owned()
+            && let chosen @ [_, ..] = &config.archives.next_archive(&mut candidates)[..]
+        {
+            let databases = Vec::from_iter(chosen.iter().map(|it| it.database.clone()));
+            databases.iter().for_each(|it| it.timeline.begin_archiving());
+            let (backend, bytes) =
+                (service.backend.clone(), chosen.iter().map(|it| it.bytes).sum());
+            term.tasks.spawn(Runtime::Background, async move {
+                let timelines = Vec::from_iter(databases.iter().map(|it| &it.timeline));
+                let archive = archives::Draft::of(&backend, &timelines, bytes).await;
+                // A write may stall, and must not keep a database's memory or its layers meanwhile.
+                let weak = Vec::from_iter(databases.iter().map(Arc::downgrade));
+                drop(databases);
+                for (database, archived) in weak.iter().zip(archive.write(&backend).await) {
+                    if let Some(database) = database.upgrade() {
+                        database.timeline.handle_archived(archived);
+                    }
+                }
+                drop(permit);
+            });
+        }
+    }
+}
+
+/// One node collects for the fleet. Should two ever do, they do no harm.
+pub(super) async fn collect_archives(term: Arc<Term>) {
+    let service = &term.service;
+    loop {
+        let every = service.config.retain.step().clamp(COLLECTED_EVERY.0, COLLECTED_EVERY.1);
+        term.tasks.sleep(every).await;
+        let peers = service.cluster.roster.open_terms();
+        let able = peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
+        if service.cluster.format() >= Format::V4 && sweeper(TermId(0), able) == Some(term.id) {
+            archives::collect(&service.backend).await;
+        }
+    }
+}
