@@ -245,6 +245,11 @@ impl Database {
         drop(expired);
     }
 
+    /// Lets its [`Changes`] have moves, which only format 4 can store.
+    pub fn record_moves(&self) {
+        self.0.state.lock().history.records_moves = true;
+    }
+
     /// The streams that hold a connection between requests, with what ending each would give back.
     pub fn idle_streams(&self) -> Vec<(StreamId, Reclaimable)> {
         self.0.state.lock().streams.idle(self.0.engine.env.now())

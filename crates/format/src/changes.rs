@@ -3,7 +3,9 @@
 //! ```text
 //! changes = page_count:u32 entry*                     integers are little-endian
 //! entry   = page:u32 0:u16 byte*4096                  a whole page
-//!         | page:u32 n:u16 (offset:u16 len:u16 byte*len)*n
+//!         | page:u32 n:u16 edit*n                     applied in order
+//! edit    = offset:u16 len:u16 byte*len
+//!         | offset:u16 (len + 0x8000):u16 from:u16    a move within the page, from format 4 on
 //! ```
 //!
 //! Entries are in page order. The object that carries them has the checksum and the version.
@@ -25,6 +27,9 @@ pub const MAX_CHANGES_BYTES: usize = 4 + MAX_CHANGED_PAGES * (6 + PAGE_BYTES);
 const WORD_BYTES: usize = 8;
 /// Most of a changed page is unchanged, and is skipped in blocks that compare as vectors.
 const BLOCK_BYTES: usize = 64;
+const MOVE_FLAG: u16 = 0x8000;
+/// A move takes six bytes, and splits a range in two.
+const SHORTEST_MOVE_BYTES: usize = 16;
 
 /// The new length of the database, and each changed page, whole or as byte ranges.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +69,7 @@ impl Changes {
     /// end, and returns its page count. After an error `pages` is as it was.
     pub fn apply(&self, pages: &mut BTreeMap<PageNo, Page>) -> Result<u32, BadChanges> {
         self.walk(|number, edit| match edit {
-            Edit::Range { .. } if !pages.contains_key(&number) => {
+            Edit::Range { .. } | Edit::Move { .. } if !pages.contains_key(&number) => {
                 Err(BadChanges::MissingPage(number))
             }
             _ => Ok(()),
@@ -75,6 +80,10 @@ impl Changes {
                 Edit::Range { offset, bytes } => {
                     let page = pages.get_mut(&number).expect("checked by the first walk");
                     page.make_mut()[offset..][..bytes.len()].copy_from_slice(bytes);
+                }
+                Edit::Move { from, to } => {
+                    let page = pages.get_mut(&number).expect("checked by the first walk");
+                    page.make_mut().copy_within(from, to);
                 }
             }
             Ok(())
@@ -110,9 +119,16 @@ impl Changes {
             }
             for _ in 0..ranges {
                 let offset = usize::from(rest.try_get_u16_le().map_err(truncated)?);
-                let len = usize::from(rest.try_get_u16_le().map_err(truncated)?);
-                if offset + len > PAGE_BYTES {
+                let flagged = rest.try_get_u16_le().map_err(truncated)?;
+                let from = (flagged >= MOVE_FLAG).then(|| rest.try_get_u16_le().map(usize::from));
+                let (from, len) =
+                    (from.transpose().map_err(truncated)?, usize::from(flagged & !MOVE_FLAG));
+                if offset.max(from.unwrap_or(0)) + len > PAGE_BYTES {
                     return Err(BadChanges::BadRange(number));
+                }
+                if let Some(from) = from {
+                    visit(number, Edit::Move { from: from..from + len, to: offset })?;
+                    continue;
                 }
                 let bytes = rest.split_off(..len).ok_or(BadChanges::Truncated)?;
                 visit(number, Edit::Range { offset, bytes })?;
@@ -125,6 +141,7 @@ impl Changes {
 enum Edit<'a> {
     Whole(&'a [u8; PAGE_BYTES]),
     Range { offset: usize, bytes: &'a [u8] },
+    Move { from: Range<usize>, to: usize },
 }
 
 /// Writes [`Changes`]. Pages are given in ascending order.
@@ -132,13 +149,20 @@ pub struct ChangesBuilder {
     out: Vec<u8>,
     page_count: u32,
     previous: PageNo,
+    may_move: bool,
 }
 
 impl ChangesBuilder {
     pub fn new(page_count: u32) -> Self {
         let mut out = Vec::with_capacity(1024);
         out.extend(page_count.to_le_bytes());
-        Self { out, page_count, previous: PageNo(0) }
+        Self { out, page_count, previous: PageNo(0), may_move: false }
+    }
+
+    /// Only format 4 has moves.
+    #[must_use]
+    pub fn with_moves(self, may_move: bool) -> Self {
+        Self { may_move, ..self }
     }
 
     pub fn whole(&mut self, number: PageNo, page: &[u8; PAGE_BYTES]) {
@@ -151,14 +175,24 @@ impl ChangesBuilder {
         let entry = self.out.len();
         self.begin_entry(number);
         let body = self.out.len();
-        let mut count = 0u16;
+        let (mut count, mut moved) = (0u16, 0..0);
+        if self.may_move
+            && let Some((from, to)) = shifted_pointers(old, new)
+        {
+            let fields = [to.start as u16, to.len() as u16 | MOVE_FLAG, from as u16];
+            self.out.extend(fields.map(u16::to_le_bytes).as_flattened());
+            (count, moved) = (1, to);
+        }
         let mut from = 0;
-        while let Some(range) = next_difference(old, new, from) {
-            self.out.extend((range.start as u16).to_le_bytes());
-            self.out.extend((range.len() as u16).to_le_bytes());
-            from = range.end.next_multiple_of(WORD_BYTES);
-            self.out.extend_from_slice(&new[range]);
-            count += 1;
+        while let Some(Range { start, end }) = next_difference(old, new, from) {
+            from = end.next_multiple_of(WORD_BYTES);
+            let around = [start..end.min(moved.start), start.max(moved.end)..end];
+            for range in around.into_iter().filter(|range| !range.is_empty()) {
+                self.out.extend((range.start as u16).to_le_bytes());
+                self.out.extend((range.len() as u16).to_le_bytes());
+                self.out.extend_from_slice(&new[range]);
+                count += 1;
+            }
         }
         if count == 0 {
             self.out.truncate(entry);
@@ -180,6 +214,29 @@ impl ChangesBuilder {
         self.out.extend(number.0.to_le_bytes());
         self.out.extend(0u16.to_le_bytes());
     }
+}
+
+/// Where some bytes of `new` were in `old`, and where they are now.
+///
+/// A B-tree's page lists its cells in order, so a cell that comes or goes shifts the rest of the list.
+/// In an index that is hundreds of bytes, which do not compress. The header only says where to look:
+/// the bytes are compared, so the answer is right for any page.
+fn shifted_pointers(
+    old: &[u8; PAGE_BYTES],
+    new: &[u8; PAGE_BYTES],
+) -> Option<(usize, Range<usize>)> {
+    let list_end = |page: &[u8; PAGE_BYTES]| {
+        let header_bytes = if page[0] & 8 == 0 { 12 } else { 8 };
+        header_bytes + 2 * usize::from(u16::from_be_bytes([page[3], page[4]]))
+    };
+    let (old, new) = (old.get(..list_end(old))?, new.get(..list_end(new))?);
+    if old.len() == new.len() {
+        return None;
+    }
+    let [old_words, new_words] =
+        [old, new].map(|list| list.as_rchunks::<WORD_BYTES>().1.iter().rev());
+    let len = old_words.zip(new_words).take_while(|(a, b)| a == b).count() * WORD_BYTES;
+    (len >= SHORTEST_MOVE_BYTES).then(|| (old.len() - len, new.len() - len..new.len()))
 }
 
 /// The next run of differing words at or after the word boundary `from`, trimmed to differing bytes.
@@ -253,6 +310,33 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_cell_that_comes_or_goes_does_not_cost_the_rest_of_the_list(
+            list in vec(any::<[u8; 2]>(), 1..2000), at in any::<prop::sample::Index>(), goes: bool,
+            harm in (0..40usize, any::<u8>()),
+        ) {
+            let page = |list: &[[u8; 2]]| {
+                let mut page = BLANK;
+                page[0] = 10;
+                page[3..5].copy_from_slice(&(list.len() as u16).to_be_bytes());
+                page[8..][..2 * list.len()].copy_from_slice(list.as_flattened());
+                page
+            };
+            let mut fewer = list.clone();
+            fewer.remove(at.index(list.len()));
+            let [old, new] = if goes { [&list, &fewer] } else { [&fewer, &list] }.map(|it| page(it));
+            let mut builder = ChangesBuilder::new(1).with_moves(true);
+            builder.ranges(PageNo(1), &old, &new);
+            let (changes, mut pages) = (builder.finish(), BTreeMap::from([(PageNo(1), Page::new(&old))]));
+            prop_assert_eq!(changes.apply(&mut pages), Ok(1));
+            prop_assert_eq!(*pages[&PageNo(1)], new);
+            prop_assert!(changes.as_bytes().len() < 60);
+
+            let mut harmed = changes.as_bytes().to_vec();
+            harmed[harm.0 % changes.as_bytes().len()] = harm.1;
+            _ = Changes::from_bytes(harmed.into()).apply(&mut pages);
+        }
+
         #[test]
         fn ranges_rebuild_the_new_page(edits in vec((0..PAGE_BYTES, 1..900usize, any::<u8>()), 0..40)) {
             let mut new = BLANK;

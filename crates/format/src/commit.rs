@@ -27,7 +27,7 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::cipher::Cipher;
-use crate::compress::{compress_quickly, decompress_either, stated_len};
+use crate::compress::{REPLY_WORDS, compress_quickly, decompress_either, stated_len};
 use crate::{
     Age, Damage, DatabaseName, Epoch, IdempotencyRecord, MAX_CHANGES_BYTES, MAX_REPLY_BYTES,
     Secret, TAG_BYTES, Timestamp, TxId,
@@ -134,11 +134,13 @@ impl Commit {
     pub fn pack(&self, stamp: Option<Stamp>) -> PackedCommit {
         assert!(self.is_within_bounds(), "no successor would read so large a commit");
         let expected = self.changes.len() + self.idempotency_record.reply.len() + OVERHEAD_BYTES;
-        let plain = match stamp {
-            Some(stamp) => postcard::to_io(&(self, stamp), Vec::with_capacity(expected)),
-            None => postcard::to_io(self, Vec::with_capacity(expected)),
+        let (plain, words) = match stamp {
+            Some(stamp) => {
+                (postcard::to_io(&(self, stamp), Vec::with_capacity(expected)), REPLY_WORDS)
+            }
+            None => (postcard::to_io(self, Vec::with_capacity(expected)), &[][..]),
         };
-        PackedCommit(compress_quickly(&plain.expect("writing to memory cannot fail")).into())
+        PackedCommit(compress_quickly(&plain.expect("writing to memory cannot fail"), words).into())
     }
 
     pub(crate) fn is_within_bounds(&self) -> bool {

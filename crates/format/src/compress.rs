@@ -20,6 +20,22 @@ const MAX_WINDOW_LOG: u32 = 23;
 /// Less than zstd's magic number, so the first four bytes say which of the two follows.
 const MAX_LZ4_BYTES: usize = 64 << 10;
 
+/// What LZ4 may refer to as if it came before a commit, from format 4 on: the words of every reply, which are
+/// otherwise an eighth of a small commit. Stored commits depend on each byte's distance from the end.
+pub(crate) const REPLY_WORDS: &[u8] = concat!(
+    r#"{"type":"blob","base64":"{"type":"float","value":{"type":"null"},"#,
+    r#"{"results":[{"type":"ok","response":{"type":"execute","result":{"cols":[],"rows":[],"#,
+    r#""affected_row_count":1,"last_insert_rowid":"1"}}},{"type":"ok","response":{"type":"#,
+    r#""get_autocommit","is_autocommit":true}},"#,
+    r#"{"results":[{"type":"ok","response":{"type":"batch","result":{"step_results":[{"cols":[],"#,
+    r#""rows":[],"affected_row_count":0,"last_insert_rowid":null},{"cols":[{"name":"id","#,
+    r#""decltype":"INTEGER"},{"name":"","decltype":"TEXT"},{"name":"","decltype":null}],"rows":[[{"#,
+    r#""type":"integer","value":"1"},{"type":"text","value":""}]],"affected_row_count":1,"#,
+    r#""last_insert_rowid":null},null],"step_errors":[null,null,null,null,null]}}},{"type":"ok","#,
+    r#""response":{"type":"close"}}],"baton":null,"base_url":null}"#,
+)
+.as_bytes();
+
 thread_local! {
     // Setting up a context costs more than compressing a page.
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -60,7 +76,8 @@ pub(crate) fn decompress(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Dam
 }
 
 /// The length of `bytes` and their LZ4 block or, if they are many, what [`compress`] gives.
-pub(crate) fn compress_quickly(bytes: &[u8]) -> Vec<u8> {
+/// `words` are [`REPLY_WORDS`], or none.
+pub(crate) fn compress_quickly(bytes: &[u8], words: &[u8]) -> Vec<u8> {
     if bytes.len() > MAX_LZ4_BYTES {
         return compress(bytes);
     }
@@ -68,7 +85,8 @@ pub(crate) fn compress_quickly(bytes: &[u8]) -> Vec<u8> {
     let mut out = vec![0; len.len() + lz4::get_maximum_output_size(bytes.len())];
     let (head, block) = out.split_at_mut(len.len());
     head.copy_from_slice(&len);
-    let block_bytes = lz4::compress_into(bytes, block).expect("room was made for the worst case");
+    let block_bytes = lz4::compress_into_with_dict(bytes, block, words)
+        .expect("room was made for the worst case");
     out.truncate(len.len() + block_bytes);
     out
 }
@@ -88,7 +106,7 @@ pub(crate) fn decompress_either(packed: &[u8], max_bytes: usize) -> Result<Vec<u
         return decompress(packed, max_bytes);
     }
     let mut out = vec![0; stated];
-    match lz4::decompress_into(block, &mut out) {
+    match lz4::decompress_into_with_dict(block, &mut out, REPLY_WORDS) {
         Ok(len) if len == stated => Ok(out),
         _ => Err(Damage::Malformed),
     }
@@ -99,10 +117,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_reply_takes_few_bytes_by_words_that_never_change() {
+        assert_eq!(crc32fast::hash(REPLY_WORDS), 0xbef7_92d2);
+        let reply = br#"{"results":[{"type":"ok","response":{"type":"execute","result":{"cols":[],"rows":[],"affected_row_count":3,"last_insert_rowid":"77"}}}],"baton":null,"base_url":null}"#;
+        let [with, without] = [REPLY_WORDS, &[]].map(|words| compress_quickly(reply, words));
+        assert!(with.len() * 3 < without.len(), "{} and {}", with.len(), without.len());
+        for packed in [with, without] {
+            assert_eq!(decompress_either(&packed, reply.len()).unwrap(), reply);
+        }
+    }
+
+    #[test]
     fn bytes_come_back_on_both_sides_of_the_limit_and_never_from_a_part() {
         for len in [0, 1, MAX_LZ4_BYTES, MAX_LZ4_BYTES + 1] {
             let bytes: Vec<u8> = (0..len).map(|at| (at * at % 251) as u8).collect();
-            let packed = compress_quickly(&bytes);
+            let packed = compress_quickly(&bytes, REPLY_WORDS);
             assert_eq!(stated_len(&packed), Some(len));
             assert_eq!(decompress_either(&packed, len), Ok(bytes));
             assert!(decompress_either(&packed[..packed.len() - 1], len).is_err());

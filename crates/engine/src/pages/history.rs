@@ -95,6 +95,7 @@ pub struct History {
     cut_txid: TxId,
     /// The latest transaction that may have changed the planner's statistics, which moves no cookie.
     pub statistics_txid: TxId,
+    pub records_moves: bool,
 }
 
 impl History {
@@ -108,7 +109,7 @@ impl History {
             pages_written: 0,
             base,
         };
-        Self { head, base_txid: txid, cut_txid: txid, statistics_txid: txid }
+        Self { head, base_txid: txid, cut_txid: txid, statistics_txid: txid, records_moves: false }
     }
 
     pub fn head(&self) -> &Version {
@@ -143,7 +144,7 @@ impl History {
         head.page_count = page_count;
         head.content_txid = txid;
         head.pages_written += pages.len() as u64;
-        let mut changes = ChangesBuilder::new(page_count);
+        let mut changes = ChangesBuilder::new(page_count).with_moves(self.records_moves);
         for (number, page) in pages {
             match head.changed.get(number) {
                 Some(old) if old.txid > self.cut_txid => changes.ranges(number, &old.page, &page),

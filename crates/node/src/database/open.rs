@@ -94,6 +94,10 @@ impl OpenDatabase {
         let image = timeline.image();
         let DatabaseRecord { epoch, txid, replaced, page_count, .. } = image.record;
         let name = timeline.name().clone();
+        let engine = engine.open(name.clone(), epoch, txid, replaced, page_count, image.clone());
+        if timeline.has_life() {
+            engine.record_moves();
+        }
         let standing = Standing {
             last_used: now,
             request_gap: Duration::from_secs(1),
@@ -104,7 +108,7 @@ impl OpenDatabase {
         let mut charges = Charges::new(payer, &image);
         charges.inherit(timeline.footprint());
         Self {
-            engine: engine.open(name.clone(), epoch, txid, replaced, page_count, image),
+            engine,
             name,
             account: timeline.account.clone(),
             epoch,
