@@ -240,7 +240,8 @@ impl<T> Log<T> {
         let due = self.beat.due(gap, self.pending.len(), now);
         let next_beat = after(self.last_sent, due.after.max(caution));
         if now < next_beat {
-            return Step::Pace(next_beat.min(now + due.holds_for));
+            let next_look = after(self.last_sent, due.soonest).max(now + due.holds_for);
+            return Step::Pace(next_beat.min(next_look));
         }
         let chosen = self.choose(now);
         if is_wanted || chosen.iter().any(|&index| self.needs_segment(&self.pending[index], now)) {

@@ -59,6 +59,8 @@ pub(super) struct Due {
     pub after: Duration,
     /// It may have changed in this long.
     pub holds_for: Duration,
+    /// But no pressure can make it less than this.
+    pub soonest: Duration,
     gap: Duration,
     pressure: f64,
 }
@@ -79,16 +81,18 @@ impl Beat {
             + in_flight * PRESSURE_IN_FLIGHT;
         let is_watched = WATCHED_GAPS.contains(&gap) && self.usual_commits >= WATCHED_FROM_COMMITS;
         let mut shift = if self.fresh.is_any_late { HURRIED_SHIFT } else { 0.0 };
+        let most_shift = shift + MOST_SHIFT;
         if is_watched {
             let surplus = (pressure - self.usual_pressure) / self.usual_commits;
             shift += surplus.clamp(-MOST_SHIFT, MOST_SHIFT);
         }
         let (gap_s, unit_s) = (gap.as_secs_f64(), gap.min(LONGEST_UNIT).as_secs_f64());
         let instalment_s = (self.borrowed_s * INSTALMENT).clamp(-unit_s, unit_s);
-        let after_s = (gap_s + instalment_s - shift * unit_s).max(gap_s * LEAST_PART_OF_GAP);
-        let after = Duration::from_secs_f64(after_s);
+        let after_s =
+            |shift: f64| (gap_s + instalment_s - shift * unit_s).max(gap_s * LEAST_PART_OF_GAP);
+        let [after, soonest] = [shift, most_shift].map(after_s).map(Duration::from_secs_f64);
         let holds_for = if is_watched { gap / LOOKS_IN_A_GAP } else { super::SLOWEST_GAP };
-        Due { after, holds_for, gap, pressure }
+        Due { after, holds_for, soonest, gap, pressure }
     }
 
     /// The segment that was `due` has left, so long `after` the last.
