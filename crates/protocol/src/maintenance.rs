@@ -54,6 +54,11 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// Whether it is neither busy nor near enough to its sleep to be given one.
+    pub fn is_uneventful(&self, sleep_after: Duration) -> bool {
+        self.request_gap >= BUSY_GAP && self.idle < nearly_asleep(sleep_after)
+    }
+
     /// The least is the best to checkpoint.
     ///
     /// A checkpoint is worth the bytes that it frees times how long they would take to gather again, which
@@ -176,12 +181,16 @@ fn moves(awake: &[(usize, &Standing)], limits: &Limits) -> Vec<(usize, Job)> {
     moves
 }
 
+fn nearly_asleep(sleep_after: Duration) -> Duration {
+    sleep_after - sleep_after / DROWSY_AFTER_PARTS
+}
+
 /// The jobs that give back `bytes` of memory for the fewest writes.
 ///
 /// A database that is near the end of its wait for sleep goes first, since that write is all but certain to
 /// be made anyway. Sleeps any earlier would be followed by too many wakes: see journal/checkpoints.md.
 fn relief(awake: &[(usize, &Standing)], mut bytes: u64, limits: &Limits) -> Vec<(usize, Job)> {
-    let nearly_asleep = limits.sleep_after - limits.sleep_after / DROWSY_AFTER_PARTS;
+    let nearly_asleep = nearly_asleep(limits.sleep_after);
     let offers = awake.iter().take_while(|_| bytes > 0).filter_map(|&(index, it)| {
         let sleeps = it.may_sleep && it.idle >= nearly_asleep;
         let job = if sleeps { Job::Sleep } else { Job::Checkpoint };

@@ -4,21 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use roost_engine::Caller;
-use roost_format::{Format, IdempotencyRecord, RequestKey};
-use roost_protocol::maintenance::{self, Home, Job, Limits};
+use futures::StreamExt;
+use roost_format::Format;
+use roost_protocol::maintenance::{self, Job, Limits};
 
+use super::Term;
 use super::archiving::Archiver;
 use super::checkpoint::{checkpoint, has_large_merge_due, room_for};
 use super::handover::{QUIESCING, hand_over};
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::reclaim::reclaim;
-use super::{Term, foreign_keys};
+use super::stocktaking::Stocktaker;
 use crate::storage::store::Store;
-use crate::tenants::hoarding;
 use crate::timeline::Then;
 use crate::world::{Instant, Runtime};
 
@@ -27,10 +25,10 @@ const ROUND: Duration = Duration::from_millis(500);
 const MOVES_OF_SHARE: f64 = 0.35;
 
 pub(crate) async fn maintain(term: Arc<Term>) {
-    let archiver = Archiver::new();
+    let (mut stocktaker, archiver) = (Stocktaker::default(), Archiver::new());
     while !term.is_leaving.load(Ordering::Relaxed) {
         let planned = term.tasks.now();
-        let jobs = plan(&term, &archiver)
+        let jobs = plan(&term, &mut stocktaker, &archiver)
             .into_iter()
             .map(|(database, job)| begin(&term, database, job, planned));
         // A round's plan is stale by the next, but its first checkpoint must get its turn however late.
@@ -83,7 +81,11 @@ fn is_wanted_again(term: &Term, database: &OpenDatabase, planned: Instant) -> bo
 }
 
 /// Takes stock of every open database, and returns what is due.
-fn plan(term: &Term, archiver: &Archiver) -> Vec<(Arc<OpenDatabase>, Job)> {
+fn plan(
+    term: &Term,
+    stocktaker: &mut Stocktaker,
+    archiver: &Archiver,
+) -> Vec<(Arc<OpenDatabase>, Job)> {
     let (config, view, now) =
         (&term.service.config, term.service.cluster.roster.view(), term.tasks.now());
     let databases = term.databases.open_databases();
@@ -99,45 +101,8 @@ fn plan(term: &Term, archiver: &Archiver) -> Vec<(Arc<OpenDatabase>, Job)> {
         // The fleet has been upgraded. Each database takes two writes, a release and a claim.
         databases.iter().filter(|it| it.outdate()).take(moves_per_home(term, 3)).for_each(drop);
     }
-    let mut uncheckpointed_bytes = 0;
-    let take_stock = |database: &Arc<OpenDatabase>| {
-        foreign_keys::renew(term, database, now);
-        database.expire(now, config.retried_for());
-        let (standing, backlog) = (database.standing(now), database.timeline.backlog());
-        uncheckpointed_bytes += backlog.uncheckpointed_bytes;
-        let is_hoarding =
-            hoarding::keeps_awake(&database.quota, &database.timeline, || database.exists());
-        if is_hoarding {
-            hoarding::name_the_hoarder(&database.quota);
-            if backlog.uncheckpointed_bytes == 0 {
-                stay_in_log(term, database);
-            }
-        }
-        let must_end = database.must_end(now);
-        let home = view.home(&database.name);
-        let away = home.filter(|home| home.member.term != term.id && home.is_reachable());
-        maintenance::Standing {
-            idle: if must_end { Duration::MAX } else { now - standing.last_used },
-            request_gap: standing.request_gap,
-            since_swap: now - backlog.last_swap,
-            uncheckpointed_bytes: backlog.uncheckpointed_bytes,
-            owed_bytes: backlog.uncheckpointed_bytes + backlog.logged_bytes,
-            has_borrowed: backlog.has_borrowed,
-            is_expiry_overdue: database.timeline.is_expiry_overdue(&term.service.backend),
-            is_in_maintenance: standing.is_in_maintenance,
-            may_sleep: !standing.is_pinned
-                && (must_end || !database.engine.has_open_transactions())
-                && !is_hoarding,
-            home_elsewhere: away
-                .filter(|_| !standing.is_pinned && now >= standing.stays_until)
-                .filter(|_| !database.engine.has_temp_objects())
-                .map(|home| Home {
-                    term: home.member.term,
-                    is_assigned: view.is_assigned(&database.name),
-                }),
-        }
-    };
-    let standings: Vec<_> = databases.iter().map(take_stock).collect();
+    let standings = stocktaker.take(term, &databases, now);
+    let uncheckpointed_bytes: u64 = standings.iter().map(|it| it.uncheckpointed_bytes).sum();
     term.service.metrics.databases.set(databases.len() as i64);
     term.service.metrics.uncheckpointed_bytes.set(uncheckpointed_bytes as i64);
     archiver.begin(term, &databases, &standings);
@@ -171,15 +136,4 @@ fn moves_per_home(term: &Term, nodes: usize) -> usize {
     let by_all = writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
     let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
     (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize
-}
-
-/// For a database that is kept awake. If this term ends, its sweep finds only the databases in its
-/// log, so one that has just been checkpointed commits nothing.
-fn stay_in_log(term: &Term, database: &OpenDatabase) {
-    let key = RequestKey::made_up(term.tasks.random_bytes());
-    let record = IdempotencyRecord::new(key, 0, Bytes::from_static(b"null"));
-    let holder = term.service.memory.holder(&database.account);
-    let deadline = term.tasks.now() + term.service.config.patience;
-    // The next round tries again.
-    let _ = database.bind_key(term, record, (Caller::ANY_WRITER, &holder), deadline).now_or_never();
 }

@@ -10,7 +10,7 @@
 //! coming      home, wake, enter, succession
 //! going       checkpoint, on_demand, replace, handover, abandoned, orphans, visits, forks
 //! a request   commit, repeats, foreign_keys, execute, line, job, glance, serve, describe, admin, dispatch
-//! upkeep      archiving, reclaim, rebalance, maintenance, start
+//! upkeep      archiving, reclaim, rebalance, stocktaking, maintenance, start
 //! ```
 //!
 //! Invariants:
@@ -47,6 +47,7 @@ mod repeats;
 mod replace;
 mod serve;
 mod start;
+mod stocktaking;
 pub(crate) mod succession;
 mod table;
 mod term;

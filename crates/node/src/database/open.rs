@@ -72,6 +72,8 @@ pub(super) struct Standing {
     pub request_gap: Duration,
     /// A move has been called off, and is not to be tried again before this.
     pub stays_until: Instant,
+    /// When it was last told to [expire](OpenDatabase::expire) things.
+    pub expired_at: Instant,
     pub is_in_maintenance: bool,
     pub is_pinned: bool,
 }
@@ -102,6 +104,7 @@ impl OpenDatabase {
             last_used: now,
             request_gap: Duration::from_secs(1),
             stays_until: now,
+            expired_at: Instant::default(),
             is_in_maintenance: false,
             is_pinned: false,
         };
@@ -163,9 +166,10 @@ impl OpenDatabase {
         Standing { is_pinned: self.timeline.pins().expire(now), request_gap, ..state.standing }
     }
 
-    /// Drops what has been kept for long enough. Call it about once a second.
+    /// Drops what has been kept for long enough. Call it at least every few seconds.
     pub fn expire(&self, now: Instant, retried_for: Duration) {
         self.engine.expire_streams();
+        self.state.lock().standing.expired_at = now;
         let mut charges = self.charges();
         self.timeline.expire_replies(now, retried_for);
         charges.set_writes(self.timeline.footprint());
