@@ -14,6 +14,7 @@
 //! | [`layers`] | A layer that the record names is there. | |
 //! | [`forks`] | For format 4: a shared layer stays while a fork uses it or ever could, and no longer. | `layers` |
 //! | [`history`] | For format 4: expiry takes nothing that a restore names or a held export reads. | `layers` |
+//! | [`archives`] | For format 4: an archive outlasts the retention of every span in it, and its expiry passes for no damage. | |
 //!
 //! No model has a step for a crash or a pause. Any actor may take no further step, or take its next
 //! one arbitrarily late, and a write that it has sent may land all the same.
@@ -22,6 +23,7 @@
 //! `cargo test -p roost-model -- --nocapture` prints the shortest way to each failure, and
 //! `-- --ignored` runs larger sizes, which take minutes and gigabytes.
 
+pub mod archives;
 pub mod check;
 pub mod conformance;
 pub mod fence;
