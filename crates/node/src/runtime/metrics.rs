@@ -241,7 +241,11 @@ fn label_of(purpose: Purpose<'_>) -> usize {
     match purpose {
         Purpose::Lease => 0,
         Purpose::Seal => 1,
-        Purpose::Client(_) | Purpose::Called(_) | Purpose::Hurried(_) | Purpose::InTurn => 2,
+        Purpose::Client(_)
+        | Purpose::Called(_)
+        | Purpose::Hurried(_)
+        | Purpose::InTurn
+        | Purpose::Sleep => 2,
         Purpose::Recovery(_) => 3,
         Purpose::Upkeep | Purpose::Checkpoint(_) | Purpose::Background(_) => 4,
         Purpose::Cleanup => 5,

@@ -21,6 +21,8 @@ pub(crate) enum Purpose<'a> {
     Hurried(&'a Account),
     /// The same, for work that has had its turn, or that is too rare to need one.
     InTurn,
+    /// A release that has had its turn. A client may come to wait for it, but seldom does.
+    Sleep,
     /// Packs, and checkpoints and sweeps that have had their turn.
     Upkeep,
     /// A checkpoint's turn.
@@ -38,7 +40,8 @@ impl<'a> Purpose<'a> {
             | Self::Client(_)
             | Self::Called(_)
             | Self::Hurried(_)
-            | Self::InTurn => Runtime::Requests,
+            | Self::InTurn
+            | Self::Sleep => Runtime::Requests,
             Self::Upkeep | Self::Checkpoint(_) | Self::Background(_) | Self::Cleanup => {
                 Runtime::Background
             }
@@ -47,7 +50,7 @@ impl<'a> Purpose<'a> {
 
     pub fn priority(self) -> Priority {
         match self {
-            Self::Lease | Self::InTurn | Self::Upkeep => Priority::Vital,
+            Self::Lease | Self::InTurn | Self::Sleep | Self::Upkeep => Priority::Vital,
             Self::Seal => Priority::Seal,
             Self::Recovery(_) => Priority::Failover,
             Self::Client(_) | Self::Called(_) | Self::Hurried(_) => Priority::Client,

@@ -59,7 +59,8 @@ impl Then {
     /// or two, and a merge may need hundreds of reads.
     fn purposes(self, account: &Account) -> (Purpose<'_>, Purpose<'_>) {
         match self {
-            Self::Release | Self::HandOver => (Purpose::InTurn, Purpose::Client(account)),
+            Self::Release => (Purpose::Sleep, Purpose::Client(account)),
+            Self::HandOver => (Purpose::InTurn, Purpose::Client(account)),
             Self::Keep => (Purpose::Upkeep, Purpose::Background(account)),
         }
     }

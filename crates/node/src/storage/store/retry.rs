@@ -25,7 +25,8 @@ const MAX_COPIES: usize = 3;
 /// A download that has begun is judged over no less than this. Stalls mostly come before the first byte, and
 /// among the many reads of a seal on a narrow link, each gains little in a round trip.
 const PROGRESS_WINDOW: Duration = Duration::from_secs(1);
-/// While clients wait for tokens a copy takes another's turn, so only a stall gets one.
+/// While clients wait for tokens a copy takes another's turn, so only a stall gets one. The same goes
+/// for a sleep at any time, since its copy takes a segment from the log.
 const PATIENCE_WHEN_CROWDED: u32 = 3;
 pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(30);
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -213,7 +214,9 @@ impl Store {
         let slow = self.link().round_trip + self.transfer_time(cost.bytes);
         match why.runtime() {
             Runtime::Background => slow + UNHURRIED,
-            Runtime::Requests if self.rate_of(cost).clients_waiting() > 0 => {
+            Runtime::Requests
+                if why == Purpose::Sleep || self.rate_of(cost).clients_waiting() > 0 =>
+            {
                 slow * PATIENCE_WHEN_CROWDED
             }
             _ => slow,
