@@ -65,6 +65,16 @@ impl Changes {
         self.0.len() <= size_of::<u32>()
     }
 
+    /// How many pages it has whole. Every other that it changes has been changed before, since the last cut.
+    pub fn whole_pages(&self) -> usize {
+        let mut count = 0;
+        _ = self.walk(|_, edit| {
+            count += usize::from(matches!(edit, Edit::Whole(_)));
+            Ok(())
+        });
+        count
+    }
+
     /// Replays the commit on the pages changed since a cut, drops those past the database's new
     /// end, and returns its page count. After an error `pages` is as it was.
     pub fn apply(&self, pages: &mut BTreeMap<PageNo, Page>) -> Result<u32, BadChanges> {

@@ -181,7 +181,8 @@ fn moves(awake: &[(usize, &Standing)], limits: &Limits) -> Vec<(usize, Job)> {
     moves
 }
 
-fn nearly_asleep(sleep_after: Duration) -> Duration {
+/// From this much idleness on, a database may be put to sleep for its memory.
+pub fn nearly_asleep(sleep_after: Duration) -> Duration {
     sleep_after - sleep_after / DROWSY_AFTER_PARTS
 }
 

@@ -5,29 +5,38 @@ use std::time::Duration;
 
 use roost_format::{Format, TermId};
 use roost_protocol::archiving::Candidate;
-use roost_protocol::maintenance::Standing;
+use roost_protocol::maintenance::{Standing, nearly_asleep};
 use roost_protocol::suspicion::sweeper;
 use tokio::sync::Semaphore;
 
 use super::Term;
 use super::open::OpenDatabase;
 use crate::timeline::archives;
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
 /// One that stalls does not stop the others.
 const WRITTEN_AT_ONCE: usize = 3;
 /// The least and the most time between two collections.
 const COLLECTED_EVERY: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(600));
+/// A node that has had surplus memory within this long will soon have some again.
+const PRESSED_FOR: Duration = Duration::from_secs(10);
 
-pub(super) struct Archiver(Arc<Semaphore>);
+pub(super) struct Archiver {
+    writes: Arc<Semaphore>,
+    /// Until then, databases are expected to be put to sleep early.
+    pressed_until: Instant,
+}
 
 impl Archiver {
     pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(WRITTEN_AT_ONCE)))
+        Self {
+            writes: Arc::new(Semaphore::new(WRITTEN_AT_ONCE)),
+            pressed_until: Instant::default(),
+        }
     }
 
     /// Begins the archives that are due in this round of maintenance.
-    pub fn begin(&self, term: &Term, databases: &[Arc<OpenDatabase>], standings: &[Standing]) {
+    pub fn begin(&mut self, term: &Term, databases: &[Arc<OpenDatabase>], standings: &[Standing]) {
         let (service, config) = (&term.service, &term.service.config);
         if config.retain.keeps_nothing()
             || service.memory.is_short()
@@ -35,17 +44,25 @@ impl Archiver {
         {
             return;
         }
+        let now = term.tasks.now();
+        if service.memory.surplus_bytes() > 0 {
+            self.pressed_until = now + PRESSED_FOR;
+        }
+        let sleep_after = match now < self.pressed_until {
+            true => nearly_asleep(config.sleep_after),
+            false => config.sleep_after,
+        };
         let is_expected = |(_, it): &(_, &Standing)| {
             it.may_sleep
                 && !it.is_in_maintenance
-                && config.archives.expects_to_sleep(it.idle, config.sleep_after)
+                && config.archives.expects_to_sleep(it.idle, sleep_after)
         };
         let expected = databases.iter().zip(standings).filter(is_expected);
         let mut candidates = Vec::from_iter(expected.filter_map(|(database, standing)| {
             let bytes = database.timeline.bytes_to_archive()?;
-            Some(Candidate { database, sleeps_in: config.sleep_after - standing.idle, bytes })
+            Some(Candidate { database, sleeps_in: sleep_after - standing.idle, bytes })
         }));
-        while let Ok(permit) = self.0.clone().try_acquire_owned()
+        while let Ok(permit) = self.writes.clone().try_acquire_owned()
             && let chosen @ [_, ..] = &config.archives.next_archive(&mut candidates)[..]
         {
             let databases = Vec::from_iter(chosen.iter().map(|it| it.database.clone()));

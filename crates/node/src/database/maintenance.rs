@@ -25,10 +25,10 @@ const ROUND: Duration = Duration::from_millis(500);
 const MOVES_OF_SHARE: f64 = 0.35;
 
 pub(crate) async fn maintain(term: Arc<Term>) {
-    let (mut stocktaker, archiver) = (Stocktaker::default(), Archiver::new());
+    let (mut stocktaker, mut archiver) = (Stocktaker::default(), Archiver::new());
     while !term.is_leaving.load(Ordering::Relaxed) {
         let planned = term.tasks.now();
-        let jobs = plan(&term, &mut stocktaker, &archiver)
+        let jobs = plan(&term, &mut stocktaker, &mut archiver)
             .into_iter()
             .map(|(database, job)| begin(&term, database, job, planned));
         // A round's plan is stale by the next, but its first checkpoint must get its turn however late.
@@ -84,7 +84,7 @@ fn is_wanted_again(term: &Term, database: &OpenDatabase, planned: Instant) -> bo
 fn plan(
     term: &Term,
     stocktaker: &mut Stocktaker,
-    archiver: &Archiver,
+    archiver: &mut Archiver,
 ) -> Vec<(Arc<OpenDatabase>, Job)> {
     let (config, view, now) =
         (&term.service.config, term.service.cluster.roster.view(), term.tasks.now());

@@ -17,8 +17,8 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use roost_breaks::broken;
 use roost_engine::Cut;
 use roost_format::{
-    Age, Commit, CommitCipher, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, LayerId,
-    Life, LogRecord, MAX_INLINE_BYTES, RequestKey, Timestamp, TxId,
+    Age, Changes, Commit, CommitCipher, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock,
+    LayerId, Life, LogRecord, MAX_INLINE_BYTES, PAGE_BYTES, RequestKey, Timestamp, TxId,
 };
 use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::retention::first_end;
@@ -38,6 +38,9 @@ use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::warm::Opened;
 use crate::wal::Gate;
 use crate::world::{Instant, Version};
+
+/// With its place in the engine's map.
+const CHANGED_PAGE_BYTES: usize = PAGE_BYTES + 128;
 
 pub(crate) struct Timeline {
     /// The database, and who pays for its upkeep.
@@ -86,9 +89,10 @@ pub(super) struct Base {
 #[derive(Clone, Copy)]
 pub(crate) struct Backlog {
     pub last_swap: Instant,
-    /// The bytes of the commits since the last checkpoint, before compression. The changed pages
-    /// in memory take no more than this, as each was logged whole.
+    /// The bytes of the commits since the last checkpoint, before compression.
     pub uncheckpointed_bytes: u64,
+    /// The whole pages among them. The changed pages in memory take no more, as each was logged whole.
+    page_bytes: usize,
     /// The size of the log's records of those commits.
     pub logged_bytes: u64,
     /// The claim has borrowed commits, so the image has more than the record in the bucket.
@@ -98,8 +102,10 @@ pub(crate) struct Backlog {
 /// The memory that a timeline's commits take.
 #[derive(Clone, Copy)]
 pub(crate) struct Footprint {
-    /// The uncheckpointed commits, as changed pages.
+    /// The uncheckpointed commits, as a successor would replay them.
     pub uncheckpointed_bytes: usize,
+    /// The same commits, as changed pages.
+    pub page_bytes: usize,
     /// The same commits, as the log's records.
     pub logged_bytes: usize,
     /// The history's list of those records.
@@ -112,7 +118,7 @@ pub(crate) struct Footprint {
 impl Footprint {
     /// What a checkpoint would give back.
     pub fn commit_bytes(self) -> usize {
-        self.uncheckpointed_bytes + self.logged_bytes + self.history_bytes
+        self.page_bytes + self.logged_bytes + self.history_bytes
     }
 }
 
@@ -154,6 +160,7 @@ impl State {
     fn footprint(&self) -> Footprint {
         Footprint {
             uncheckpointed_bytes: self.backlog.uncheckpointed_bytes as usize,
+            page_bytes: self.backlog.page_bytes,
             logged_bytes: self.backlog.logged_bytes as usize,
             history_bytes: self.unsaved.memory_bytes(),
             reply_bytes: self.replies.memory_bytes(),
@@ -211,6 +218,7 @@ impl Timeline {
                 backlog: Backlog {
                     last_swap: now,
                     uncheckpointed_bytes,
+                    page_bytes: uncheckpointed_bytes as usize,
                     logged_bytes: 0,
                     has_borrowed,
                 },
@@ -305,8 +313,14 @@ impl Timeline {
         let uncheckpointed_bytes =
             state.backlog.uncheckpointed_bytes - saved.uncheckpointed_bytes as u64;
         let logged_bytes = state.backlog.logged_bytes - saved.logged_bytes as u64;
-        state.backlog =
-            Backlog { last_swap: now, uncheckpointed_bytes, logged_bytes, has_borrowed: false };
+        let page_bytes = state.backlog.page_bytes - saved.page_bytes;
+        state.backlog = Backlog {
+            last_swap: now,
+            uncheckpointed_bytes,
+            page_bytes,
+            logged_bytes,
+            has_borrowed: false,
+        };
     }
 
     /// Whether the swaps of this epoch have ruled out every reference to a layer, and nothing reads it.
@@ -448,6 +462,8 @@ impl Append<'_> {
         let Commit { age, idempotency_record, changes } = commit;
         state.backlog.uncheckpointed_bytes +=
             (changes.len() + idempotency_record.reply.len()) as u64;
+        state.backlog.page_bytes +=
+            Changes::from_bytes(changes.clone()).whole_pages() * CHANGED_PAGE_BYTES;
         state.replies.insert(idempotency_record.clone().of_commit(txid), *age);
         if state.base.image.record.life.is_some()
             && let list @ Some(_) = Life::unused_offs_in(idempotency_record)

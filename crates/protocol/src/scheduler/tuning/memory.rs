@@ -53,7 +53,11 @@ pub fn connections_bytes(ledger_bytes: usize) -> usize {
 
 /// The part of the ledger that no other use can take. Reads need the most, since a reply is
 /// built whole. More than a third is left to whichever use wants it.
+///
+/// Replies and checkpoints are no larger on a large node, so its reserves stop growing. What it would
+/// keep idle holds commits instead, which saves checkpoints.
 pub fn reserved_bytes(purpose: Use, ledger_bytes: usize) -> usize {
+    let ledger_bytes = ledger_bytes.min(4 << 30);
     match purpose {
         Use::Requests => ledger_bytes / 4,
         Use::Databases | Use::Writes | Use::Checkpoints => ledger_bytes / 8,
