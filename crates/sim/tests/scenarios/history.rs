@@ -450,6 +450,23 @@ fn a_commit_after_the_archive_is_kept_and_a_lost_archive_is_damage() {
 }
 
 #[test]
+fn a_deletion_leaves_no_key_to_what_an_archive_has() {
+    play_seeds(1, 1, archiving(DAY_S), async |stage| {
+        let txids = stage.write_versions(2, 1000, 0).await;
+        let runs = stage.audit.record(&name(0)).unwrap().history().open.clone().unwrap().runs;
+        let has_a_secret = |key: &String| {
+            stage.bucket.bytes(key).windows(32).any(|it| runs.iter().any(|run| run.secret().0 == it))
+        };
+        let holders = || stage.bucket.keys(layout::ALL).into_iter().filter(has_a_secret).count();
+        assert_eq!((stage.archives().len(), holders()), (2, 1));
+        stage.delete(0).await.unwrap();
+        assert_eq!(holders(), 0);
+        stage.write_version(9, 10).await;
+        assert_eq!(stage.version_at(txids[0]).await, Err(Failure::HISTORY_EXPIRED.into()));
+    });
+}
+
+#[test]
 fn a_node_with_a_shorter_retention_leaves_the_archives_of_others() {
     play_seeds(1, 1, archiving(1200), async |stage| {
         let txids = stage.write_versions(2, 1000, 0).await;
