@@ -455,7 +455,11 @@ fn a_deletion_leaves_no_key_to_what_an_archive_has() {
         let txids = stage.write_versions(2, 1000, 0).await;
         let runs = stage.audit.record(&name(0)).unwrap().history().open.clone().unwrap().runs;
         let has_a_secret = |key: &String| {
-            stage.bucket.bytes(key).windows(32).any(|it| runs.iter().any(|run| run.secret().0 == it))
+            stage
+                .bucket
+                .bytes(key)
+                .windows(32)
+                .any(|it| runs.iter().any(|run| run.secret().0 == it))
         };
         let holders = || stage.bucket.keys(layout::ALL).into_iter().filter(has_a_secret).count();
         assert_eq!((stage.archives().len(), holders()), (2, 1));

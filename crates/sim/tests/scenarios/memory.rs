@@ -581,7 +581,12 @@ fn checkpoints_on_a_crowded_node_leave_room_on_the_link_for_what_they_wait_for()
     play_seeds(1, 1, Config { memory_bytes: 16 << 30, ..config() }, async |stage| {
         let node = stage.node(NODE).unwrap();
         let crowd = node.memory().holder(&Account::own(&name(0)));
-        let _held = crowd.charge(Use::Databases, crowd.ledger_bytes() / 20 * 9);
+        let reserve = |purpose| {
+            roost_protocol::scheduler::tuning::memory::reserved_bytes(purpose, crowd.ledger_bytes())
+        };
+        let reserved: usize =
+            [Use::Requests, Use::Writes, Use::Checkpoints].map(reserve).iter().sum();
+        let _held = crowd.charge(Use::Databases, crowd.ledger_bytes() / 20 * 19 - reserved);
         assert!(node.memory().is_crowded());
         stage.bucket.set_climate(Climate { link_bytes_per_s: 5e6, ..Climate::steady(ROUND_TRIP) });
         let write = async |database| {
