@@ -3,9 +3,9 @@
 //! Each side first sends [`HELLO`]. Then come frames: a kind (1 byte), a call id (8) and a length (4),
 //! little-endian, and that many bytes. A reply bears the id of its call.
 
-use std::{io, iter};
+use std::io;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 
 /// Its last byte is the version of this framing.
 pub const HELLO: [u8; 8] = *b"roost\r\n\x04";
@@ -41,38 +41,34 @@ pub struct Header {
 }
 
 impl Header {
-    /// `None` if more bytes are needed.
-    pub fn parse(mut bytes: &[u8]) -> io::Result<Option<Self>> {
+    pub fn parse(bytes: &[u8; HEADER_BYTES]) -> io::Result<Self> {
         use Kind::*;
 
-        if bytes.len() < HEADER_BYTES {
-            return Ok(None);
-        }
+        let mut bytes = &bytes[..];
         let (code, id, len) = (bytes.get_u8(), bytes.get_u64_le(), bytes.get_u32_le() as usize);
         let kinds = [Whole, Part, LastPart, Ping, Pong, Declined, Abandoned, HungUp];
         match kinds.into_iter().find(|kind| *kind as u8 == code) {
-            Some(kind) if len <= PART_BYTES => Ok(Some(Self { kind, id: CallId(id), len })),
+            Some(kind) if len <= PART_BYTES => Ok(Self { kind, id: CallId(id), len }),
             _ => Err(garbage("not a frame")),
         }
     }
 }
 
-pub fn append(frames: &mut Vec<u8>, kind: Kind, id: CallId, payload: &[u8]) {
-    assert!(payload.len() <= PART_BYTES);
-    frames.reserve(HEADER_BYTES + payload.len());
-    frames.put_u8(kind as u8);
-    frames.put_u64_le(id.0);
-    frames.put_u32_le(payload.len() as u32);
-    frames.put_slice(payload);
+pub struct Frame {
+    pub header: [u8; HEADER_BYTES],
+    pub payload: Bytes,
 }
 
-/// The headers of frames made by [`append`].
-pub fn headers(mut frames: &[u8]) -> impl Iterator<Item = Header> {
-    iter::from_fn(move || {
-        let header = Header::parse(frames).expect("we wrote these frames")?;
-        frames.advance(HEADER_BYTES + header.len);
-        Some(header)
-    })
+impl Frame {
+    pub fn new(kind: Kind, id: CallId, payload: Bytes) -> Self {
+        assert!(payload.len() <= PART_BYTES);
+        let mut header = [0; HEADER_BYTES];
+        let mut rest = &mut header[..];
+        rest.put_u8(kind as u8);
+        rest.put_u64_le(id.0);
+        rest.put_u32_le(payload.len() as u32);
+        Self { header, payload }
+    }
 }
 
 pub fn garbage(what: &'static str) -> io::Error {

@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::{io, mem};
+use std::io::{self, IoSlice};
+use std::mem;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -13,7 +14,7 @@ use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::Notify;
 
-use super::frame::{self, CallId, Kind, MAX_MESSAGE_BYTES, PART_BYTES};
+use super::frame::{CallId, Frame, Header, Kind, MAX_MESSAGE_BYTES, PART_BYTES};
 use super::key::PeerStream;
 
 const MAX_QUEUED_SMALL_BYTES: usize = 32 << 20;
@@ -31,8 +32,9 @@ pub struct Outbox {
 
 #[derive(Default)]
 struct Queue {
-    /// Whole frames, of which no byte has been written.
-    small: Vec<u8>,
+    /// No byte of these has been written.
+    small: VecDeque<Frame>,
+    small_bytes: usize,
     /// What is left of each large message.
     large: VecDeque<(CallId, Bytes)>,
     large_bytes: usize,
@@ -44,7 +46,7 @@ struct Queue {
 impl Outbox {
     pub fn send(&self, id: CallId, message: Bytes) -> Result<(), Rejected> {
         if message.len() <= PART_BYTES {
-            return self.send_frame(Kind::Whole, id, &message);
+            return self.send_frame(Kind::Whole, id, message);
         }
         let mut queue = self.queue.lock();
         let fits = message.len() <= MAX_MESSAGE_BYTES
@@ -60,15 +62,16 @@ impl Outbox {
 
     /// Sends a frame that carries nothing but its kind.
     pub fn signal(&self, kind: Kind, id: CallId) -> Result<(), Rejected> {
-        self.send_frame(kind, id, &[])
+        self.send_frame(kind, id, Bytes::new())
     }
 
-    fn send_frame(&self, kind: Kind, id: CallId, payload: &[u8]) -> Result<(), Rejected> {
+    fn send_frame(&self, kind: Kind, id: CallId, payload: Bytes) -> Result<(), Rejected> {
         let mut queue = self.queue.lock();
-        if queue.closed || queue.small.len() >= MAX_QUEUED_SMALL_BYTES {
+        if queue.closed || queue.small_bytes >= MAX_QUEUED_SMALL_BYTES {
             return Err(Rejected);
         }
-        frame::append(&mut queue.small, kind, id, payload);
+        queue.small_bytes += size_of::<Frame>() + payload.len();
+        queue.small.push_back(Frame::new(kind, id, payload));
         self.begin_flush(queue);
         Ok(())
     }
@@ -97,7 +100,14 @@ impl Outbox {
                 tokio::task::yield_now().await;
             }
             while let Some(batch) = self.next_batch() {
-                socket.write_all(&batch).await?;
+                let slices = batch.iter().flat_map(|it| [&it.header[..], &it.payload]);
+                let mut rest = &mut Vec::from_iter(slices.map(IoSlice::new))[..];
+                while !rest.is_empty() {
+                    match socket.write_vectored(rest).await? {
+                        0 => return Err(io::ErrorKind::WriteZero.into()),
+                        written => IoSlice::advance_slices(&mut rest, written),
+                    }
+                }
                 socket.flush().await?;
             }
         }
@@ -107,14 +117,21 @@ impl Outbox {
         self.queue.lock().is_flushing
     }
 
-    /// Everything small, and then one part of a large message.
-    fn next_batch(&self) -> Option<Vec<u8>> {
+    /// Small frames of about as many bytes as a few parts have, and then one part of a large message.
+    fn next_batch(&self) -> Option<Vec<Frame>> {
         let mut queue = self.queue.lock();
         if queue.small.is_empty() && queue.large.is_empty() {
             queue.is_flushing = false;
+            queue.small.shrink_to(PART_BYTES / size_of::<Frame>());
             return None;
         }
-        let mut batch = mem::take(&mut queue.small);
+        let (mut batch, left_bytes) =
+            (Vec::new(), queue.small_bytes.saturating_sub(4 * PART_BYTES));
+        while queue.small_bytes > left_bytes {
+            let frame = queue.small.pop_front().expect("its bytes are counted");
+            queue.small_bytes -= size_of::<Frame>() + frame.payload.len();
+            batch.push(frame);
+        }
         if let Some((id, mut rest)) = queue.large.pop_front() {
             let part = rest.split_to(rest.len().min(PART_BYTES));
             queue.large_bytes -= part.len();
@@ -122,8 +139,7 @@ impl Outbox {
             if kind == Kind::Part {
                 queue.large.push_front((id, rest));
             }
-            drop(queue);
-            frame::append(&mut batch, kind, id, &part);
+            batch.push(Frame::new(kind, id, part));
         }
         Some(batch)
     }
@@ -137,7 +153,8 @@ impl Outbox {
     pub fn close(&self) -> Vec<CallId> {
         let closed = Queue { closed: true, ..Queue::default() };
         let queue = mem::replace(&mut *self.queue.lock(), closed);
-        let small = frame::headers(&queue.small).filter(|header| header.kind == Kind::Whole);
+        let small = queue.small.iter().map(|it| Header::parse(&it.header).expect("we wrote it"));
+        let small = small.filter(|header| header.kind == Kind::Whole);
         small.map(|header| header.id).chain(queue.large.iter().map(|(id, _)| *id)).collect()
     }
 }

@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_node::world::{HangUp, Line};
 use rustc_hash::FxHashMap;
@@ -161,14 +162,14 @@ where
         let (line, hang_up) = Line::open();
         caller.lines.lock().insert(id, line);
         let (reply, caller) = ((self.answer)(message, hang_up), caller.clone());
-        tokio::spawn(async move {
-            let reply = reply.await;
+        // An `async` block would have room for the answer's future twice.
+        tokio::spawn(reply.map(move |reply| {
             caller.lines.lock().remove(&id);
             if caller.outbox.send(id, reply).is_err() {
                 signal(&caller.outbox, Kind::Abandoned, id);
             }
             drop(permit);
-        });
+        }));
     }
 }
 

@@ -112,7 +112,7 @@ fn send(
 fn read_reply<T: DeserializeOwned>(
     cluster: &Arc<Cluster>,
     asked: TermId,
-    reply: &[u8],
+    reply: &Bytes,
 ) -> Result<T, CallError> {
     match decode(reply).ok_or(CallError::Broken)? {
         Ok(answer) => {
@@ -146,7 +146,7 @@ fn report_disowning(cluster: &Cluster, term: TermId) {
 }
 
 /// Returns the envelope if its message may be acted on, and otherwise the reply that refuses it.
-pub(crate) async fn open(cluster: &Arc<Cluster>, bytes: &[u8]) -> Result<Envelope, Reply> {
+pub(crate) async fn open(cluster: &Arc<Cluster>, bytes: &Bytes) -> Result<Envelope, Reply> {
     let refuse = |refusal| Err(Reply::refusing(refusal));
     let Some(envelope @ Envelope { from, to, .. }) = decode(bytes) else {
         return refuse(Refusal::Undecided);

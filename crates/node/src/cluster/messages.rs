@@ -1,5 +1,6 @@
 //! What nodes say to each other, inside an [envelope](super::envelope). None of it has to arrive.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -219,6 +220,7 @@ impl Work {
 pub(crate) struct Sql {
     pub caller: Caller,
     pub endpoint: Endpoint,
+    #[serde(deserialize_with = "shared")]
     pub body: Bytes,
     pub key: RequestKey,
     /// Otherwise the node that took the request made it up.
@@ -248,7 +250,10 @@ pub(crate) struct Ending {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     /// With the last transaction that the request made or saw, which an owner of an earlier build leaves out.
-    Reply(Bytes, #[serde(deserialize_with = "roost_format::appended")] Option<TxId>),
+    Reply(
+        #[serde(deserialize_with = "shared")] Bytes,
+        #[serde(deserialize_with = "roost_format::appended")] Option<TxId>,
+    ),
     Described(Description),
     Admin(Box<Answer>),
     Failed(Failure),
@@ -273,8 +278,21 @@ pub(super) fn encode(message: &impl Serialize) -> Bytes {
     encoded.expect("writing to memory cannot fail").into()
 }
 
-pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes).ok()
+thread_local! {
+    /// The message that is being decoded. Serde has no other way to tell a field of it.
+    static DECODING: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+}
+
+pub(super) fn decode<T: DeserializeOwned>(bytes: &Bytes) -> Option<T> {
+    DECODING.set(bytes.clone());
+    let decoded = postcard::from_bytes(bytes).ok();
+    DECODING.take();
+    decoded
+}
+
+/// For a field that is most of its message, and so keeps the message's memory in place of a copy.
+fn shared<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+    <&[u8]>::deserialize(from).map(|field| DECODING.with_borrow(|whole| whole.slice_ref(field)))
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -196,6 +196,6 @@ async fn deliver(cluster: Arc<Cluster>, to: Arc<Peer>, items: Vec<Item>) {
 }
 
 /// One piece of a bulletin. `None` if it is garbled, or of a later build.
-pub(crate) fn read_item(news: &[u8]) -> Option<Message> {
+pub(crate) fn read_item(news: &Bytes) -> Option<Message> {
     decode(news).filter(|it| !matches!(it, Message::Bulletin(_) | Message::Spread { .. }))
 }

@@ -145,7 +145,7 @@ impl Node {
                 Reply::of(&Box::pin(news::spread(&server.cluster, news, to)).await)
             }
             Message::Bulletin(items) => {
-                let messages = items.iter().filter_map(|item| news::read_item(item));
+                let messages = items.iter().filter_map(news::read_item);
                 messages.for_each(|message| self.hear(Envelope { from, to, message }));
                 Reply::of(&())
             }
