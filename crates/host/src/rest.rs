@@ -20,6 +20,9 @@ const ROUND_OF_SEVERAL: Duration = Duration::from_millis(4);
 /// A commit meets four rests, which must be small beside its wait for the bucket. So a round is at most
 /// this part of that wait, and on a quick store there are no rests.
 const ROUNDS_IN_A_COMMIT: u32 = 16;
+/// On a machine that is short of cores, each wake also evicts another thread from its caches, which makes
+/// the machine shorter still. So a round grows by this many times the usual wait for a core.
+const ROUND_PER_LATENESS: u32 = 4;
 /// Rests grow only while they gather enough work. On a quiet node they stay short, and so do those
 /// between the small steps of one request, such as its reads from the disk.
 const REST_PER_WORK: u32 = 8;
@@ -28,6 +31,8 @@ const SHORTEST: Duration = Duration::from_micros(500);
 
 thread_local! {
     static WOKE: Cell<Instant> = Cell::new(Instant::now());
+    /// For how long it has lately had to wait for a core after a rest.
+    static LATENESS: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// The microseconds that a commit usually waits for the bucket. Zero until the node has a log.
@@ -51,7 +56,10 @@ impl Rests {
             let Some(solo) = on_park.get().and_then(Weak::upgrade) else { return };
             let longest = if threads == 1 || solo.is_on() { ROUND_ALONE } else { ROUND_OF_SEVERAL };
             let work = WOKE.get().elapsed();
-            solo.end_work(work, rest_after(work, self.round().min(longest)));
+            let round = self.round().min(longest + LATENESS.get() * ROUND_PER_LATENESS);
+            if let Some(late) = solo.end_work(work, rest_after(work, round)) {
+                LATENESS.set(lateness_after(LATENESS.get(), late));
+            }
         });
         let runtime = builder.build()?;
         started.set(Arc::downgrade(&Solo::start(runtime.handle())?)).ok();
@@ -63,6 +71,11 @@ impl Rests {
     }
 }
 
+/// Any timer is a little late, and one long stall shows no shortage.
+fn lateness_after(usual: Duration, late: Duration) -> Duration {
+    (usual * 31 + late.saturating_sub(SHORTEST / 4).min(ROUND_OF_SEVERAL)) / 32
+}
+
 fn rest_after(work: Duration, round: Duration) -> Option<Duration> {
     let rest = round.checked_sub(work)?.min(work * REST_PER_WORK);
     (rest >= SHORTEST).then_some(rest)
@@ -71,6 +84,17 @@ fn rest_after(work: Duration, round: Duration) -> Option<Duration> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_lasting_wait_for_a_core_counts_as_a_shortage() {
+        let after = |late_us, rests| {
+            std::iter::repeat_n(Duration::from_micros(late_us), rests)
+                .fold(Duration::ZERO, lateness_after)
+        };
+        assert_eq!(after(100, 1000), Duration::ZERO);
+        assert!(after(10_000_000, 1) * ROUND_PER_LATENESS <= SHORTEST);
+        assert!(after(1000, 100) * ROUND_PER_LATENESS > ROUND_ALONE);
+    }
 
     #[test]
     fn a_thread_rests_neither_after_a_small_step_nor_when_it_is_needed_all_the_time() {

@@ -85,8 +85,9 @@ impl Solo {
         self.state.lock().working += 1;
     }
 
-    /// Blocks the thread for its `rest`, or for as long as it stands by.
-    pub fn end_work(&self, work: Duration, rest: Option<Duration>) {
+    /// Blocks the thread for its `rest`, or for as long as it stands by. Returns how late a rest has ended.
+    pub fn end_work(&self, work: Duration, rest: Option<Duration>) -> Option<Duration> {
+        let mut late = None;
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.handle_work(work, now);
         if state.working == 0 && state.resting > 0 && state.is_light {
@@ -99,9 +100,11 @@ impl Solo {
             state.resting += 1;
             self.rest_is_over.wait_for(&mut state, rest);
             state.resting -= 1;
+            late = now.elapsed().checked_sub(rest);
         }
         drop(state);
         self.nudge();
+        late
     }
 
     /// The first to stand by keeps watch for all.
