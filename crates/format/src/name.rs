@@ -2,17 +2,19 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 
 const MAX_BYTES: usize = 128;
 const INTERNAL: &str = ".roost.";
 
 /// A name that is known to be valid, and so safe inside a bucket key. Cheap to clone.
+///
+/// A short one lies in place, so that the tables which are searched for each request follow no pointer to compare it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
-pub struct DatabaseName(Arc<str>);
+pub struct DatabaseName(SmolStr);
 
 /// A name with no allocation of its own, for what must be `Copy`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
