@@ -21,7 +21,7 @@ pub use bucket::{
 };
 pub use descriptors::leave_shared_descriptors;
 pub use disk::ScratchFile;
-pub use memory::{machine_memory_bytes, memory_limit_bytes};
+pub use memory::{machine_memory_bytes, memory_limit_bytes, resident_bytes};
 pub use network::{MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, TcpNetwork};
 pub use port::{Listener, Port};
 pub use runtimes::{Handles, Runtimes};

@@ -1,7 +1,20 @@
 //! How much memory this process may use.
 
-use std::fs::read_to_string;
+use std::fs::{File, read_to_string};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::LazyLock;
+
+/// What this process holds, or zero if the system does not say. It is asked many times a second.
+pub fn resident_bytes() -> u64 {
+    static SIZES: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let pages = SIZES.as_ref().and_then(|file| {
+        let mut text = [0; 64];
+        let len = file.read_at(&mut text, 0).ok()?;
+        str::from_utf8(&text[..len]).ok()?.split(' ').nth(1)?.parse::<u64>().ok()
+    });
+    pages.unwrap_or(0) * rustix::param::page_size() as u64
+}
 
 /// The tightest limit of the process's cgroup and those above it, or else the machine's memory.
 /// `None` on a system that does not say.

@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
-use roost_node::world::{BoxFuture, Host, Instant, Runtime, Usage};
+use roost_node::world::{BoxFuture, Host, Instant, Runtime, Usage, Waiters};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{self, Builder, Handle};
 use tokio::sync::oneshot;
@@ -70,7 +70,7 @@ impl Runtimes {
             background: Threads::start(Runtime::Background, background_threads, &rests)?,
             offload: Offload::new()?,
             rests,
-            _lookout: timers::Lookout::start()?,
+            _lookout: timers::Lookout::start(since_origin)?,
         })
     }
 
@@ -192,10 +192,14 @@ impl Handles {
     }
 }
 
+fn since_origin() -> Duration {
+    let reading = clock_gettime(CLOCK);
+    Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32)
+}
+
 impl Host for Handles {
     fn now(&self) -> Instant {
-        let reading = clock_gettime(CLOCK);
-        Instant::from_origin(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
+        Instant::from_origin(since_origin())
     }
 
     fn thread_time(&self) -> Option<Duration> {
@@ -212,13 +216,11 @@ impl Host for Handles {
 
     fn usage(&self) -> Usage {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-        let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-        let pages: u64 = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0);
         let requests = self.requests.metrics();
         let threads = 0..requests.num_workers();
         Usage {
             cpu,
-            resident_bytes: pages * rustix::param::page_size() as u64,
+            resident_bytes: crate::resident_bytes(),
             request_threads: threads.len() as u32,
             request_threads_busy: threads.map(|it| requests.worker_total_busy_duration(it)).sum(),
         }
@@ -227,14 +229,14 @@ impl Host for Handles {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         // The timer is made at the first poll, so that it belongs to the runtime that waits for it.
         let deadline = tokio::time::Instant::now().checked_add(duration);
-        let is_deferred = self.defers_timers;
         Box::pin(async move {
             let Some(deadline) = deadline else { return std::future::pending().await };
-            if is_deferred {
-                timers::until_near(deadline).await;
-            }
             tokio::time::sleep_until(deadline).await;
         })
+    }
+
+    fn distant_timers(&self) -> Option<&Waiters<Duration>> {
+        self.defers_timers.then(|| &*timers::DISTANT)
     }
 
     fn yield_now(&self) -> BoxFuture<'static, ()> {
@@ -263,6 +265,7 @@ impl Host for Handles {
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+    use std::task::Poll;
 
     use super::*;
 
@@ -319,9 +322,14 @@ mod tests {
         let runtimes = Runtimes::start(NonZeroUsize::MIN).unwrap();
         let (_release, stuck) = mpsc::channel::<()>();
         runtimes.handles().spawn(Runtime::Log, Box::pin(async move { _ = stuck.recv() }));
-        let (began, time) = (std::time::Instant::now(), Duration::from_millis(600));
-        runtimes.block_on(runtimes.handles().sleep(time));
-        assert!(began.elapsed() >= time);
+        let (handles, due) = (runtimes.handles(), since_origin() + Duration::from_millis(300));
+        let (mut waiting, mut polls) = (handles.distant_timers().unwrap().waiting(), 0);
+        runtimes.block_on(poll_fn(|context| {
+            waiting.join(due, context.waker());
+            polls += 1;
+            if polls > 1 { Poll::Ready(()) } else { Poll::Pending }
+        }));
+        assert!(since_origin() >= due);
     }
 
     #[test]

@@ -80,6 +80,10 @@ impl WireValue<'_> {
     fn read(self) -> Result<Value, &'static str> {
         match self.kind {
             Kind::Null => Ok(Value::Null),
+            Kind::Integer if let Some(Ok(integer)) = unescaped(self.value).map(str::parse) => {
+                Ok(Value::Integer(integer))
+            }
+            Kind::Text if let Some(text) = unescaped(self.value) => Ok(Value::Text(text.into())),
             Kind::Integer => match text(self.value) {
                 Some(Value::Text(digits)) => {
                     digits.parse().map(Value::Integer).or(Err("an integer must fit in 64 bits"))
@@ -96,6 +100,12 @@ impl WireValue<'_> {
                 .ok_or("a blob's `base64` is a string in base64"),
         }
     }
+}
+
+/// What is between a string's quotes, if it has no escape and so needs no second reading.
+fn unescaped(json: &str) -> Option<&str> {
+    let text = json.strip_prefix('"')?.strip_suffix('"')?;
+    memchr::memchr(b'\\', text.as_bytes()).is_none().then_some(text)
 }
 
 /// `None` unless `json` is a string.

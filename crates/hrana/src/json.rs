@@ -40,11 +40,18 @@ fn parse_without_quoting<T: DeserializeOwned>(json: &str) -> Result<T, serde_jso
     serde_json::from_str(json)
 }
 
-/// How many objects and arrays are opened. Serde reads a struct from either.
+/// How many objects and arrays are opened, or a few more. Serde reads a struct from either.
 pub(crate) fn count_containers(json: &[u8]) -> usize {
+    /// Up to so many brackets are not worth telling from those inside strings.
+    const FEW: usize = 64;
+    let brackets =
+        |text: &[u8]| b"{[".iter().map(|&it| memchr::memchr_iter(it, text).count()).sum();
+    if let count @ ..=FEW = brackets(json) {
+        return count;
+    }
     let (mut count, mut from) = (0, 0);
     for string in strings(json).chain(iter::once(json.len()..json.len())) {
-        count += json[from..string.start].iter().filter(|byte| b"{[".contains(byte)).count();
+        count += brackets(&json[from..string.start]);
         from = string.end;
     }
     count

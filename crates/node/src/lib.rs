@@ -60,7 +60,6 @@ pub use roost_engine::{
 pub use roost_protocol::retention::Retention;
 pub use roost_protocol::rules::{Edit, InForce, QuotaChange};
 pub use roost_protocol::scheduler::Account;
-pub use runtime::waiters::{Waiters, Waiting};
 pub use server::Node;
 pub use server::observe::{
     DatabaseUsage, Fleet, FleetNode, Headroom, Heaviest, Levels, Load, Point, Rates, State, Survey,

@@ -168,6 +168,7 @@ impl Failure {
         matches!(self, Self::BadRequest { code, .. } if codes.contains(&code.as_str()))
     }
 
+    #[cold]
     pub(crate) fn bad_request(code: &str, message: impl Into<String>) -> Self {
         Self::BadRequest { code: code.into(), message: message.into() }
     }
@@ -255,6 +256,7 @@ impl Failure {
     }
 
     /// It may be final, so it is only for an owner, which can bind the request's key to it.
+    #[cold]
     pub(crate) fn out_of_memory(refusal: OverShare) -> Self {
         let Cause::TooLarge { most_bytes } = refusal.cause else { return refusal.into() };
         let message = format!(
@@ -311,14 +313,17 @@ impl Failure {
         Self::bad_request(code, message)
     }
 
+    #[cold]
     pub(crate) fn retry(why: impl std::fmt::Display) -> Self {
         Self::Retry(format!("{why}. {SEND_AGAIN}"))
     }
 
+    #[cold]
     pub(crate) fn overloaded(why: &str) -> Self {
         Self::Overloaded(format!("{why}. {SEND_AGAIN}"))
     }
 
+    #[cold]
     pub(crate) fn unknown(why: &str) -> Self {
         Self::OutcomeUnknown(format!(
             "{why}. The request may have committed: send it again with the same Idempotency-Key, or look."

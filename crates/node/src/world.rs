@@ -3,6 +3,8 @@
 //!
 //! Any future here may be dropped at any time. That never undoes what was already sent.
 
+mod waiters;
+
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +16,8 @@ use futures::channel::oneshot;
 pub use futures::future::BoxFuture;
 pub use roost_protocol::Instant;
 use serde::{Deserialize, Serialize};
+
+pub use self::waiters::{Waiters, Waiting};
 
 #[derive(Clone)]
 pub struct World {
@@ -49,6 +53,11 @@ pub trait Host: Send + Sync {
         None
     }
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// A list for time limits that are far off, since a request sets several and meets none. Several times
+    /// a second, the host wakes those whose times, since the clock's origin, have come.
+    fn distant_timers(&self) -> Option<&Waiters<Duration>> {
+        None
+    }
     /// Lets the runtime's other tasks, and its I/O, have a turn.
     fn yield_now(&self) -> BoxFuture<'static, ()>;
     fn spawn(&self, runtime: Runtime, task: BoxFuture<'static, ()>);

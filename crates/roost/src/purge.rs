@@ -7,7 +7,6 @@ use std::{io, thread};
 
 use roost_engine::Recycler;
 use roost_host::Handles;
-use roost_node::world::Host;
 use roost_protocol::scheduler::memory::Ledger;
 use roost_protocol::scheduler::tuning::memory::purge_above_bytes;
 
@@ -18,18 +17,17 @@ const PERIOD: Duration = Duration::from_millis(50);
 pub fn start(host: Handles, ledger: Arc<Ledger>, process_bytes: u64) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
-        let host = host.clone();
         let gather = move || roost_host::huge_pages::keep_gathering(&host, process_bytes);
         thread::Builder::new().name("huge-pages".to_owned()).spawn(gather)?;
     }
     let watch = move || {
         loop {
             thread::sleep(PERIOD);
-            let mut resident_bytes = host.usage().resident_bytes;
+            let mut resident_bytes = roost_host::resident_bytes();
             let is_tight = resident_bytes > purge_above_bytes(process_bytes);
             Recycler::purge(is_tight);
             if is_tight {
-                resident_bytes = host.usage().resident_bytes;
+                resident_bytes = roost_host::resident_bytes();
             }
             ledger.handle_resident(resident_bytes, process_bytes);
         }

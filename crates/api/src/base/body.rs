@@ -73,11 +73,9 @@ pub async fn read(
         return Err(Problem::TooLarge);
     }
     let mut charge = holder.charge(Use::Requests, 0);
-    let bytes = tokio::select! {
-        biased;
-        bytes = collect(connection, body, &mut charge) => bytes?,
-        () = sleep(BODY_TIMEOUT) => return Err(Problem::BodyTooSlow),
-    };
+    // Boxed, or the request's task would have room for it to the end.
+    let collected = Box::pin(timeout(BODY_TIMEOUT, collect(connection, body, &mut charge)));
+    let bytes = collected.await.or(Err(Problem::BodyTooSlow))??;
     charge.resize(bytes.len());
     Ok((bytes, charge))
 }

@@ -25,7 +25,7 @@ use crate::cluster::messages::{Call, Outcome, Sql};
 use crate::request::Failure;
 use crate::runtime::scheduler::{Run, Scheduler, Ticket};
 use crate::runtime::tasks::unless;
-use crate::world::{HangUp, Instant};
+use crate::world::HangUp;
 
 /// How long a call waits for a read lease before it goes back to its router, which sends it again if its
 /// client is still there. In a stall of the bucket, every waiting request costs a call this often.
@@ -44,10 +44,10 @@ pub(super) async fn run(
     origin: Origin,
     feedback: &mut Feedback,
 ) -> Result<Outcome, Absent> {
-    let arrived = term.tasks.now();
+    let (arrived, metrics) = (term.tasks.now(), &term.service.metrics);
     let account = call.account();
     let holder = term.service.memory.holder(&account);
-    // A peer's call is here twice, as it came and decoded. Our own client's body is charged already.
+    // A peer's call may lie in a buffer of twice its size. Our own client's body is charged already.
     let (copies, charged_bytes, hang_up) = match origin {
         Origin::Peer(hang_up) => (2, 0, hang_up),
         Origin::Here(hang_up) => (0, sql.body.len(), hang_up),
@@ -74,7 +74,8 @@ pub(super) async fn run(
         if glance::is_worth_trying(term, call, &request) {
             let read = Box::pin(glance::read(term, (call, sql), &request, if_unused, feedback));
             if let Some((reply, txid)) = unless(&mut hang_up, read).await.ok_or_else(hung_up)?? {
-                count_answer(term, &account, false, arrived);
+                metrics.by_account.count(&account, |it| it.requests += 1);
+                metrics.read_waits.observe((term.tasks.now() - arrived).as_secs_f64());
                 return Ok(Outcome::Reply(reply, Some(txid)));
             }
         }
@@ -145,16 +146,12 @@ pub(super) async fn run(
     };
     // A commit and a strict read each wait for a segment of their own, which a sealed log refuses.
     let needs_confirmation = call.needs_confirmation && !committed && !sql.strict;
+    // Now, while the account's counts are still in the processor's cache.
+    metrics.by_account.count(&account, |it| it.requests += 1);
     pass_gate(term, &database, needs, read_lease, needs_confirmation).await;
-    count_answer(term, &account, committed, arrived);
-    Ok(outcome)
-}
-
-fn count_answer(term: &Term, account: &Account, committed: bool, arrived: Instant) {
-    let metrics = &term.service.metrics;
-    metrics.by_account.count(account, |it| it.requests += 1);
     let waits = if committed { &metrics.commit_waits } else { &metrics.read_waits };
     waits.observe((term.tasks.now() - arrived).as_secs_f64());
+    Ok(outcome)
 }
 
 fn hung_up() -> Failure {
@@ -249,6 +246,7 @@ pub(super) async fn pass_gate(
     read_lease: read_lease::Needed,
     needs_confirmation: bool,
 ) {
+    let was_marked = database.timeline.marked.is_cancelled();
     if needs_confirmation {
         // Boxed, or every request's task would have room for it.
         Box::pin(term.wal.confirm_unsealed()).await;
@@ -260,7 +258,7 @@ pub(super) async fn pass_gate(
     }
     // Without the marker a successor may abandon an empty database, and the loss of the record would
     // make commits look as if they had never been.
-    if !database.timeline.marked.is_cancelled() && (needs > Some(TxId(0)) || database.exists()) {
+    if !was_marked && (needs > Some(TxId(0)) || database.exists()) {
         Box::pin(database.timeline.marked.cancelled()).await;
     }
     term.wal.log.until_leased(read_lease).await;

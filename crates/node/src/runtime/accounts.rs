@@ -14,7 +14,7 @@ pub(crate) struct AccountCounts([Mutex<FxHashMap<Account, Counts>>; SHARDS]);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Counts {
-    /// Answered here, as the owner.
+    /// Run here, as the owner.
     pub requests: u64,
     /// Of this node's own clients, for load or for a quota.
     pub refusals: u64,

@@ -6,4 +6,3 @@ pub(crate) mod purpose;
 pub(crate) mod scheduler;
 pub(crate) mod steps;
 pub(crate) mod tasks;
-pub(crate) mod waiters;

@@ -10,8 +10,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pin_project_lite::pin_project;
 
-use super::waiters::Waiters;
-use crate::world::{BoxFuture, Host, Instant, Runtime, Usage};
+use crate::world::{BoxFuture, Host, Instant, Runtime, Usage, Waiters, Waiting};
+
+/// A limit waits among the host's [distant timers](Host::distant_timers) until it is this near.
+const NEAR: Duration = Duration::from_millis(400);
 
 /// A group of tasks that end together. Each term has one, so nothing begun under one term can
 /// finish under the next.
@@ -162,7 +164,7 @@ impl Tasks {
 
     /// `None` if the time ran out. Work that is ready at once sets no timer.
     pub fn within<W: Future>(&self, limit: Duration, work: W) -> Within<'_, W> {
-        Within { work, host: &*self.host, limit, timer: None }
+        Within { work, host: &*self.host, limit, distant: None, timer: None }
     }
 }
 
@@ -179,6 +181,8 @@ pin_project! {
         work: W,
         host: &'a dyn Host,
         limit: Duration,
+        // With the time at which it is due, since the clock's origin.
+        distant: Option<(Duration, Waiting<'a, Duration>)>,
         timer: Option<BoxFuture<'static, ()>>,
     }
 }
@@ -199,6 +203,19 @@ impl<W: Future> Future for Within<'_, W> {
         let this = self.project();
         if let Poll::Ready(output) = this.work.poll(context) {
             return Poll::Ready(Some(output));
+        }
+        if *this.limit > NEAR
+            && let Some(list) = this.host.distant_timers()
+        {
+            let now = this.host.now().since_origin();
+            let begin = || (now.saturating_add(*this.limit), list.waiting());
+            let (due, waiting) = this.distant.get_or_insert_with(begin);
+            if now + NEAR < *due {
+                // If this just misses a look, the next finds it.
+                waiting.join(*due - NEAR, context.waker());
+                return Poll::Pending;
+            }
+            *this.limit = due.saturating_sub(now);
         }
         let timer = this.timer.get_or_insert_with(|| this.host.sleep(*this.limit));
         timer.as_mut().poll(context).map(|()| None)

@@ -155,7 +155,12 @@ fn date() -> HeaderValue {
     let now = HttpDate::from(SystemTime::now());
     LATEST.with_borrow_mut(|latest| {
         latest.take_if(|(second, _)| *second != now);
-        let write = || (now, now.to_string().try_into().expect("a date is printable"));
+        let write = || {
+            let mut date = HeaderValue::try_from(now.to_string()).expect("a date is printable");
+            // Or the table of headers would fill with old dates, and each reply would search them all.
+            date.set_sensitive(true);
+            (now, date)
+        };
         latest.get_or_insert_with(write).1.clone()
     })
 }
