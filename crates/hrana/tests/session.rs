@@ -59,6 +59,28 @@ fn assert_releases(session: &mut Session) {
 }
 
 #[test]
+fn a_stream_that_is_opened_with_its_first_statement_is_answered_with_it_and_once() {
+    for fails in [false, true] {
+        let mut session = Session::default();
+        send(&mut session, json!({"type": "open_stream", "stream_id": 0})).unwrap();
+        execute(&mut session, "SELECT 1");
+        let call = session.poll_call().unwrap();
+        assert!(session.poll_answer().is_none());
+        execute(&mut session, "SELECT 2");
+        if fails {
+            session.handle_outcome(call.stream, Err(Refusal::new("RETRY", "")), |_| false);
+            assert!(session.poll_call().is_none());
+            assert_eq!(answers(&mut session), ["open_stream", "RETRY", "STREAM_CLOSED"]);
+        } else {
+            answer(&mut session, &call, Some("free"));
+            let call = session.poll_call().unwrap();
+            answer(&mut session, &call, Some("free"));
+            assert_eq!(answers(&mut session), ["open_stream", "execute", "execute"]);
+        }
+    }
+}
+
+#[test]
 fn nothing_runs_behind_a_begin_that_was_not_answered() {
     for code in ["RETRY", "OVERLOADED", "OUTCOME_UNKNOWN"] {
         let mut session = session();

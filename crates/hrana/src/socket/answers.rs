@@ -15,11 +15,18 @@ pub fn hello_answer(outcome: Result<(), &Refusal>) -> Vec<u8> {
 
 /// Responses that are ready to be sent.
 #[derive(Default)]
-pub struct Answers(VecDeque<Vec<u8>>);
+pub struct Answers(VecDeque<(RequestId, Vec<u8>)>);
 
 impl Answers {
     pub fn pop(&mut self) -> Option<Vec<u8>> {
-        self.0.pop_front()
+        self.0.pop_front().map(|(_, answer)| answer)
+    }
+
+    /// Takes back the answer to an `open_stream`. False if that has been sent.
+    pub fn withdraw_opening(&mut self, request: RequestId) -> bool {
+        let is_opening = |answer: &[u8]| answer.ends_with(br#"{"type":"open_stream"}}"#);
+        let place = self.0.iter().position(|(id, answer)| *id == request && is_opening(answer));
+        place.and_then(|place| self.0.remove(place)).is_some()
     }
 
     /// A response that is only its `kind`, such as `open_stream`.
@@ -50,6 +57,6 @@ impl Answers {
         out.extend(field.as_bytes());
         pieces.iter().for_each(|piece| out.extend(*piece));
         out.push(b'}');
-        self.0.push_back(out);
+        self.0.push_back((request, out));
     }
 }

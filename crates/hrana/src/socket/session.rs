@@ -42,6 +42,8 @@ struct Entry {
     stream: Stream,
     cursor: Option<CursorId>,
     is_closing: bool,
+    /// The request that opened it, until its first call. During that call, only if the answer is held back.
+    opening: Option<RequestId>,
 }
 
 impl Session {
@@ -124,6 +126,9 @@ impl Session {
         outcome: Result<Bytes, Refusal>,
         holds: impl FnOnce(&str) -> bool,
     ) {
+        if let Some(opening) = self.streams.get_mut(&stream).and_then(|it| it.opening.take()) {
+            self.answers.plain(opening, "open_stream");
+        }
         self.change(stream, |stream, answers| stream.handle_outcome(outcome, holds, answers));
         self.stirred.insert(stream);
         self.note_dropped_state(stream);
@@ -162,7 +167,12 @@ impl Session {
     pub fn poll_call(&mut self) -> Option<Call> {
         while let Some(id) = self.stirred.pop_first() {
             let cursors_are_full = self.load.cursor_bytes >= MAX_CURSOR_BYTES;
-            match self.change(id, |stream, answers| stream.advance(id, answers)) {
+            let progress = self.change(id, |stream, answers| stream.advance(id, answers));
+            if let (Progress::Call(_), Some(entry)) = (&progress, self.streams.get_mut(&id)) {
+                // A client that has not waited for its stream to open gets both answers in one write.
+                entry.opening.take_if(|opening| !self.answers.withdraw_opening(*opening));
+            }
+            match progress {
                 Progress::Call(call) if call.endpoint == Endpoint::Cursor && cursors_are_full => {
                     let message = "this socket's open cursors hold too much, so the request was \
                         not executed; close some, and send it on a new stream";
@@ -188,7 +198,8 @@ impl Session {
             return Err(CloseCode::Protocol.because("that stream is open already"));
         }
         if self.streams.len() < MAX_STREAMS {
-            self.streams.entry(stream).or_default().stream.lacks = self.dropped.take();
+            let entry = self.streams.entry(stream).or_default();
+            (entry.stream.lacks, entry.opening) = (self.dropped.take(), Some(id));
             self.answers.plain(id, "open_stream");
         } else {
             let message = format!("a socket may have {MAX_STREAMS} streams; close some");
