@@ -93,17 +93,42 @@ fn main() {
     let vectors = ["sqlite-vec-0.1.9", "sqlite-vec"].map(|name| crates.join(name));
     let vectors = vectors.iter().find(|path| path.exists()).expect("sqlite-vec has been fetched");
 
-    cc::Build::new()
-        .file(patched(&sqlite, "sqlite3.c", PATCHES))
-        .file(patched(vectors, "sqlite-vec.c", VECTOR_PATCHES))
+    let mut build = cc::Build::new();
+    build
         .includes([&sqlite, vectors])
         .flags(BUNDLED_FLAGS.split_whitespace().chain(OWN_FLAGS.split_whitespace()))
         .define("SQLITE_VEC_OMIT_FS", None)
         // Or no public function is inlined into another.
         .flag_if_supported("-fno-semantic-interposition")
-        .warnings(false)
+        .warnings(false);
+    let source = patched(&sqlite, "sqlite3.c", PATCHES);
+    let objects = guided(build.clone()).file(source).compile_intermediates();
+    build
+        .objects(objects)
+        .file(patched(vectors, "sqlite-vec.c", VECTOR_PATCHES))
         .link_lib_modifier("+whole-archive")
         .compile("roost_sqlite");
+}
+
+/// Has GCC follow the profile that `scripts/train` wrote, or make a new one. It ignores the profile of
+/// another version, and that of a function which has changed.
+fn guided(mut build: cc::Build) -> cc::Build {
+    if env::var("OPT_LEVEL").as_deref() != Ok("3") || !build.get_compiler().is_like_gnu() {
+        return build;
+    }
+    println!("cargo::rerun-if-env-changed=ROOST_TRAINING");
+    if env::var_os("ROOST_TRAINING").is_some() {
+        println!("cargo::rustc-link-lib=gcov");
+        build.flag("-fprofile-generate");
+    } else if build.is_flag_supported("-fprofile-partial-training").unwrap_or(false) {
+        println!("cargo::rerun-if-changed=profile/sqlite3.gcda");
+        build.flags(["-fprofile-use", "-fprofile-partial-training", "-fprofile-correction"]);
+        build.flag("-Wno-coverage-mismatch");
+    } else {
+        return build;
+    }
+    build.flags(["-dumpdir", "profile/", "-dumpbase", "sqlite3"]);
+    build
 }
 
 fn directory(variable: &str) -> PathBuf {
@@ -121,6 +146,8 @@ fn patched(stock: &Path, name: &str, patches: &[&str]) -> PathBuf {
         println!("cargo::rerun-if-changed={path}");
     }
     let copy = directory("OUT_DIR").join(name);
-    fs::write(&copy, source).expect("the build directory can be written");
+    // A profile knows a function by its file too, so that must be the same in every checkout.
+    fs::write(&copy, format!("#line 1 \"{name}\"\n{source}"))
+        .expect("the build directory can be written");
     copy
 }
