@@ -1,0 +1,39 @@
+# Checking format 4
+
+Format 4 became the default with history, shared forks and archives. The check of the promises outlasted no retention, named no state by its time, started no node on a backup,
+and ended before deleted layers were collected. A model that wrote none of the product added [`past.py`](../tests/promises/README.md#history-forks-deletion-and-backups) for those, ran the older checks in the new format, and read the changes to tests.
+
+## How a state is judged
+
+The older client of history sends one request at a time, so no restore ever met a write. Here each write reads the id of the write before it and leaves its own.
+The writes then form a tree, from which the judge computes every row of any state. A restore or a fork is right if the next write's parent is the state that it named.
+A time can name any commit that was in flight within 10 ms of it.
+
+## Runs
+
+Each row is one run. *Starved* is 20 shared cores with a load average of 80 to 260. No run had a lost write, or a stale or wrong answer.
+
+| build | what | cores | result |
+|---|---|---|---|
+| `74782726` | the whole audit, seed 101: 58,418 writes, databases of up to 64 MB | starved | all 32 checks held. The longest failover took 9.6 s |
+| `74782726` | the short audits of gray failures, hostile input, shares and greed | starved | passed |
+| `6b23fa79` | `check.py --more-faults`, seed 102: 133,352 writes, 36 faults | 10 | all 85 held. The longest wait was 12.1 s |
+| `6b23fa79` | `past.py` with no crowd of sleepers, seed 202: 35,440 writes, 105 restores, 258 forks, 854 exports, 26 faults | starved | **one of 225 `export --bucket` gave up,** in a stall of 23 s. The last layer went 66 s after the last deletion |
+| `6b23fa79` | the same with `--older d96828e8`, seed 203: 33,397 writes, 98 restores, 228 forks, 688 exports, 32 faults | starved | held, but the bucket's emptying was not judged: the checker did not retry a listing |
+
+Three runs were void. One had its binary replaced under it, one shared its record with another, and one expected a txid from a build that gives none.
+The first times that the clients named were those of acknowledgements, within the judge's 10 ms. An export one write behind would have passed, which showed when no such lie could be made.
+So seeds 202 and 203 check times only to within a write.
+
+**Not covered:** wrong clocks, nodes with different retentions, and whether a deleted database's bytes can be decrypted. The simulator has those.
+
+## Tests that had been changed
+
+| test | verdict |
+|---|---|
+| Scenarios of garbage and of forks that ran only with no history | Weaker, since none ran as users do. They now run with a history too. |
+| Scenarios of kept replies under a quota, likewise | Weaker: by reading, history kept such replies for the retention. Large replies are now left out of it. Three run with the default retention and seven with 60 s; the one in `memory.rs` still has none. |
+| Four tests of what an HTTP/2 connection is charged | Three have successors as strict. That of reset streams was weaker: its successors bound the ledger, and not what the library really holds. |
+| `a_layer_in_parts…`, which waited for the successor's layer | Weaker, since it no longer killed a successor that was borrowing. |
+| Two scenarios of forks that are copied, which moved to format 3 | Weaker, since a restore and a fork of an earlier state still upload in format 4. |
+| Bounds that leave out a record's padding; 64 shards as one listing; `history_is_gone` with expired archives; the crowding in `checkpoints_on_a_crowded_node…` | As strict. |
