@@ -79,9 +79,7 @@ pub(crate) async fn handle_ending(
     term.tasks.clone().spawn(Runtime::Requests, async move {
         let heir = Heir { term: &term, ending: &ending, packs: &packs, is_certain };
         let get_ready = term.tasks.within(RECORDS_KEPT, heir.get_ready()).map(|_| drop(done));
-        let logs = &term.service.backend.recovery_logs;
-        let last_packs = logs.read_each_foretold(ending.member.term, |it| heir.read_last_pack(it));
-        join(get_ready, term.tasks.within(EXPECTED_WITHIN, last_packs)).await;
+        join(get_ready, term.tasks.within(RECORDS_KEPT, heir.read_later_packs())).await;
     });
     let _ = ended.await;
 }
@@ -147,8 +145,23 @@ impl Heir<'_> {
         }
     }
 
-    /// Reads this node's pieces of a pack that a sealer has told of.
-    async fn read_last_pack(&self, pack: PackRef) {
+    /// Reads this node's pieces of the packs that the term or its sealer has added. It never ends.
+    async fn read_later_packs(&self) {
+        let (Service { backend, cluster, .. }, ending) =
+            (&*self.term.service, self.ending.member.term);
+        let published = async {
+            self.ending.over.cancelled().await;
+            let mut packs = cluster.roster.record(ending).map_or(Vec::new(), |it| it.packs.clone());
+            packs.retain(|pack| !self.packs.contains(pack));
+            join_all(Vec::from_iter(packs.into_iter().map(|pack| self.read_pieces(pack)))).await;
+        };
+        let last = backend
+            .recovery_logs
+            .read_each_foretold(&cluster.tasks, ending, |pack| self.read_pieces(pack));
+        join(published, last).await;
+    }
+
+    async fn read_pieces(&self, pack: PackRef) {
         let Service { backend, store, .. } = &*self.term.service;
         let Ok(index) = backend.recovery_logs.index(store, Purpose::InTurn, &pack).await else {
             return;

@@ -81,7 +81,7 @@ async fn write(failover: &Arc<Failover>, term: TermId, records: &[LogRecord]) ->
 /// Lets successors read a term's last pack while the seal that will name it is finished. With its head
 /// they need one round trip for that, and otherwise two.
 fn foretell(failover: &Arc<Failover>, pack: PackRef, head: &Bytes) {
-    failover.service.backend.recovery_logs.expect(pack, head);
+    failover.service.backend.recovery_logs.expect(pack, head, failover.tasks.now());
     let is_small = head.len() * failover.cluster.roster.view().ring.len() <= MOST_FORETOLD_BYTES;
     let head = if is_small { head.clone() } else { Bytes::new() };
     tell_all(&failover.cluster, Message::LastPack(pack, head), None);

@@ -1,12 +1,15 @@
-//! What can be done for a seal while its watcher is still waiting out the silence.
+//! What can be done for a seal while its term is still open.
 //!
-//! It writes only a pack that no record names, so a peer that turns out to be well loses nothing by it.
+//! A watcher that is waiting out a silence writes only a pack that no record names, so a peer that turns
+//! out to be well loses nothing by it.
 
 use std::sync::Arc;
 
 use futures::future::join;
 use parking_lot::Mutex;
 use roost_format::{Format, Slot, TermId, TermRecord};
+use roost_protocol::log::WINDOW;
+use roost_protocol::seal::Tail;
 use roost_protocol::suspicion::Sighting;
 
 use super::Failover;
@@ -14,8 +17,8 @@ use super::last_pack::Draft;
 use crate::cluster::messages::Message;
 use crate::cluster::news::tell_all;
 use crate::database::succession;
-use crate::wal::look;
 use crate::wal::taker::EarlyReads;
+use crate::wal::{Wal, look};
 
 /// A log that has gained more than this between two looks was not just landing its last writes.
 const LAST_WRITES: u64 = 6;
@@ -71,4 +74,18 @@ async fn draft_last_pack(failover: &Arc<Failover>, record: &TermRecord, rehearse
     if !records.is_empty() && !failover.store.is_congested() {
         *rehearsed.draft.lock() = Some(Draft::begin(failover, record.member.term, records));
     }
+}
+
+/// For a holder that drains, has frozen its record, and has only to wait for its last segments to land.
+/// It seals the slots after those, and drafts its last pack, in the same round trip.
+pub(super) fn seal_ahead(failover: &Arc<Failover>, wal: &Wal, rehearsed: &Rehearsed) {
+    let (record, records) = (wal.lease.published().0, wal.log.hush());
+    let (look, remembered) = wal.log.recall(record.watermark);
+    for (&slot, when) in look.free.range(remembered.in_flight.end..).take(WINDOW as usize) {
+        rehearsed.segments.seal(&failover.cluster, &record, slot, when.clone());
+    }
+    let mut tail = Tail::new(wal.id, record.ring, record.watermark, None);
+    tail.handle_remembered(Vec::new(), records);
+    *rehearsed.draft.lock() =
+        Some(Draft::begin(failover, wal.id, tail.records().cloned().collect()));
 }

@@ -17,7 +17,7 @@ use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::suspicion::Reason;
 
 use super::Failover;
-use super::rehearsal::Rehearsed;
+use super::rehearsal::{Rehearsed, seal_ahead};
 use super::rescue::SEAL_TIME;
 use super::slots::fence;
 use crate::cluster::news::{announce, say_still_sealing};
@@ -37,6 +37,8 @@ const DRAIN: Duration = Duration::from_millis(600);
 const WARNING: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(5));
 /// It waits less than the most if it would otherwise have under this many slow round trips left for its seal.
 const DRAIN_ROUND_TRIPS: u32 = 10;
+/// On a slower bucket a drain begins its seal once its last commits have been sent, and before they land.
+const SLOW_ROUND_TRIP: Duration = Duration::from_secs(1);
 const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
 
 /// What a sealer knows before it begins. Every write is conditional, so what has gone out of date
@@ -293,15 +295,28 @@ pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason
     let last_renewal = term.tasks.within(DRAIN + round_trip, term.wal.lease.stop_renewing());
     // With every commit durable, the last pack is written from memory and at once.
     let commit_time = if reason == Reason::Draining { round_trip * 5 / 4 } else { Duration::ZERO };
-    join(term.tasks.within(DRAIN.max(commit_time), term.admission.close()), last_renewal).await;
+    // One that has been out of touch may have been sealed and swept, and would only leave garbage.
+    let is_frozen = || {
+        let unheard = failover.tasks.now() - term.wal.lease.rested_at().max(term.began);
+        term.wal.lease.is_frozen() && unheard < failover.config.lease
+    };
+    let mut leads = Leads::default();
+    let meanwhile = async {
+        if reason == Reason::Draining && round_trip > SLOW_ROUND_TRIP {
+            term.tasks.sleep(DRAIN.max(round_trip * 2 / 5)).await;
+            if is_frozen() && !term.tasks.has_ended() {
+                seal_ahead(failover, &term.wal, &leads.rehearsed);
+            }
+        }
+        std::future::pending::<()>().await;
+    };
+    let emptied = term.tasks.within(DRAIN.max(commit_time), term.admission.close());
+    unless(meanwhile, join(emptied, last_renewal)).await;
     term.wal.log.renounce();
     term.tasks.end();
-    let mut leads = Leads::default();
     // A term that the bucket has contradicted does not trust its memory.
     if reason == Reason::Draining {
-        // One that has been out of touch may have been sealed and swept, and would only leave garbage.
-        let unheard = failover.tasks.now() - term.wal.lease.rested_at().max(term.began);
-        leads.is_frozen = term.wal.lease.is_frozen() && unheard < failover.config.lease;
+        leads.is_frozen = is_frozen();
         let (mut record, version) = term.wal.lease.published();
         let (look, remembered) = term.wal.log.recall(record.watermark);
         // What is remembered leaves out the commits that were checkpointed since the last renewal.

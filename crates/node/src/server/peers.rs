@@ -38,7 +38,7 @@ impl Node {
                 Reply::of(&())
             }
             Message::LastPack(pack, head) => {
-                server.service.backend.recovery_logs.expect(pack, &head);
+                server.service.backend.recovery_logs.expect(pack, &head, server.tasks.now());
                 Reply::of(&())
             }
             Message::Abandoned(fork) => {

@@ -144,6 +144,18 @@ pub(crate) async fn prefetch(storage: Arc<Storage>) {
     join(urgent, later.work(&storage, Urgency::Later)).await;
 }
 
+fn purpose(storage: &Storage, account: &Account, urgency: Urgency) -> fn(&Account) -> Purpose<'_> {
+    let is_inherited = || matches!(storage.for_client(account), Purpose::Recovery(_));
+    match urgency {
+        // Behind a failover's other reads it would wait for seconds, in which each chunk took a read of its own.
+        Urgency::Now if is_inherited() && !storage.store.is_rationed() => {
+            |it| Purpose::Recovery(it)
+        }
+        Urgency::Now => |it| Purpose::Background(it),
+        Urgency::Later => |_| Purpose::Cleanup,
+    }
+}
+
 impl Queue {
     fn extend(&self, more: Vec<(Weak<Layer>, Range<usize>)>) {
         if !more.is_empty() {
@@ -156,10 +168,6 @@ impl Queue {
 
     async fn work(&self, storage: &Storage, urgency: Urgency) {
         let Storage { prefetcher, tasks, caches, .. } = storage;
-        let why: fn(&Account) -> Purpose<'_> = match urgency {
-            Urgency::Now => |account| Purpose::Background(account),
-            Urgency::Later => |_| Purpose::Cleanup,
-        };
         loop {
             until(&self.added, || self.spans.lock().front().map(|_| ())).await;
             if urgency == Urgency::Later {
@@ -181,6 +189,7 @@ impl Queue {
                         || storage.route_carries(loading + bytes)
                 };
                 if let Some(allowance) = prefetcher.allow(bytes, fits) {
+                    let why = purpose(storage, &layer.account, urgency);
                     if !layer.prefetch(missing, allowance, why).await {
                         self.spans.lock().retain(|(other, _)| !other.ptr_eq(&wanted));
                     }

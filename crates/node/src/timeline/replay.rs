@@ -3,10 +3,16 @@
 //! The log is read only once its term is fenced, when its content is fixed. The replay returns only
 //! once the term is sealed, when its holder can no longer answer reads. So a swap that follows the
 //! replay has every acknowledged commit, and begins an epoch that overlaps no other.
+//!
+//! While it waits for the fence, a claim replays the commits that it expects onto a copy of the record.
+//! That copy is used only if the fenced log then gives the very same commits.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{OptionFuture, join};
+use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Damage, DatabaseRecord, LogRecord, TermId, TermRecord, TermState, keys};
 use roost_protocol::scheduler::Account;
@@ -20,9 +26,14 @@ use crate::runtime::tasks::{Tasks, unless, until};
 use crate::storage::record::{read_record, replay};
 use crate::storage::store::Store;
 use crate::wal::recovery::Unreadable;
+use crate::world::{BoxFuture, Runtime};
 
 /// About what the checkpoint or the replay that holds the memory takes.
 const ASK_FOR_MEMORY_AGAIN: Duration = Duration::from_millis(100);
+
+/// The commits that a claim expects, and a copy of its record once they have been replayed.
+type EarlyReplay = (Arc<[LogRecord]>, BoxFuture<'static, Option<DatabaseRecord>>);
+type Foresight = Mutex<Option<EarlyReplay>>;
 
 #[derive(Default)]
 pub(crate) struct Replayed {
@@ -45,18 +56,28 @@ pub(crate) async fn inherit(
     let Some(owner) = dead.or(record.owner.filter(|_| !record.borrowed.is_empty())) else {
         return Ok(Replayed::default());
     };
+    let foresight = Foresight::default();
     let (commits, reading) = if dead.is_some() {
-        read_log(backend, why, owner, record, steps).await?
+        read_log(backend, why, owner, record, &foresight, steps).await?
     } else {
         // An earlier claim of this term's, which served nothing.
         let borrowed = backend.recovery_logs.following(&backend.store, why, owner, record, vec![]);
         (Box::pin(borrowed).await?, Duration::ZERO)
     };
     steps.end("packs");
-    let payer = why.account().cloned().unwrap_or_else(|| Account::own(&record.name));
-    let memory = memory_to_replay(&backend.tasks, &backend.memory.holder(&payer), &commits).await;
-    let replayed = replay(&backend.tasks, record, &commits).await;
-    drop(memory);
+    let foreseen = foresight.into_inner().filter(|(expected, _)| **expected == *commits);
+    let replayed = match OptionFuture::from(foreseen.map(|(_, copy)| copy)).await.flatten() {
+        Some(copy) => {
+            *record = copy;
+            Ok(())
+        }
+        None => {
+            let payer = why.account().cloned().unwrap_or_else(|| Account::own(&record.name));
+            let holder = backend.memory.holder(&payer);
+            let _memory = memory_to_replay(&backend.tasks, &holder, &commits).await;
+            replay(&backend.tasks, record, &commits).await
+        }
+    };
     steps.end("replay");
     replayed.map_err(|damage| Unreadable::Damaged(Damaged { key: keys::packs(owner), damage }))?;
     let replayed = Replayed { commits: commits.len(), reading };
@@ -68,9 +89,30 @@ pub(crate) async fn inherit(
     Ok(replayed)
 }
 
-/// Waits for room to replay these commits, which are held unpacked and as pages.
+/// Commits are held unpacked and as pages.
+fn bytes_to_replay(commits: &[LogRecord]) -> usize {
+    2 * commits.iter().map(LogRecord::plain_bytes).sum::<usize>()
+}
+
+/// Unless memory is scarce. The replay ends when the result is dropped.
+fn replay_early(
+    backend: &Backend,
+    account: &Account,
+    record: &DatabaseRecord,
+    commits: Arc<[LogRecord]>,
+) -> Option<EarlyReplay> {
+    let holder = backend.memory.holder(account);
+    (!commits.is_empty() && holder.has_plenty()).then_some(())?;
+    let memory = holder.try_charge(Use::Checkpoints, bytes_to_replay(&commits)).ok()?;
+    let (tasks, mut copy, log) = (backend.tasks.clone(), record.clone(), commits.clone());
+    let replayed = backend.tasks.start(Runtime::Requests, async move {
+        replay(&tasks, &mut copy, &log).await.ok().map(|()| (copy, memory))
+    });
+    Some((commits, replayed.map(|replayed| Some(replayed??.0)).boxed()))
+}
+
 async fn memory_to_replay(tasks: &Tasks, holder: &Holder, commits: &[LogRecord]) -> Charge {
-    let bytes = 2 * commits.iter().map(LogRecord::plain_bytes).sum::<usize>();
+    let bytes = bytes_to_replay(commits);
     loop {
         match holder.try_charge_oversized(Use::Checkpoints, bytes) {
             Ok(charge) => return charge,
@@ -85,6 +127,7 @@ async fn read_log(
     why: Purpose<'_>,
     dead: TermId,
     record: &DatabaseRecord,
+    foresight: &Foresight,
     steps: &mut Steps<'_>,
 ) -> Result<(Vec<LogRecord>, Duration), Unreadable> {
     let Some(known) = backend.cluster.roster.record(dead) else {
@@ -97,11 +140,16 @@ async fn read_log(
     };
     // It goes on beside the read that counts, which would otherwise begin its fetches anew.
     let read_ahead = async {
-        if known.state == TermState::Sealing && matches!(why, Purpose::Recovery(_)) {
-            backend
-                .recovery_logs
-                .read_ahead(&backend.cluster, &backend.pieces, why, &known, record)
-                .await;
+        if let (TermState::Sealing, Purpose::Recovery(account)) = (known.state, why) {
+            let Backend { recovery_logs, cluster, pieces, .. } = backend;
+            let foresee = async {
+                let likely =
+                    recovery_logs.likely_commits(cluster, pieces, why, &known, record).await;
+                *foresight.lock() =
+                    likely.and_then(|it| replay_early(backend, account, record, it.into()));
+            };
+            let read = recovery_logs.read_ahead(cluster, pieces, why, &known, record);
+            Box::pin(join(read, foresee)).await;
         }
         std::future::pending::<()>().await;
     };

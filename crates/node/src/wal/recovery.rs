@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -21,9 +22,10 @@ use super::pieces::Pieces;
 use crate::cluster::Cluster;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
-use crate::runtime::tasks::{unless, until};
+use crate::runtime::tasks::{Tasks, unless, until};
 use crate::storage::cache;
 use crate::storage::store::Store;
+use crate::world::Instant;
 
 /// Every claim looks in all of its dead term's indexes, so those of a whole zone must fit: eight busy
 /// logs have 700 packs, with three million runs. A run takes about 100 bytes.
@@ -32,12 +34,14 @@ const RUNS_KEPT: u64 = 3 << 20;
 const INDEXES_KEPT: usize = 2048;
 /// Enough for the largest tail.
 const EXPECTED_OF_A_TERM: usize = 16;
+/// An older one was drafted for a false alarm, and every claim would look for it in vain.
+const EXPECTED_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct RecoveryLogs {
     /// Of the packs that have been read lately. Each is fetched once however many want it.
     indexes: cache::Memory<PackId, Arc<Shares>, ByRuns>,
-    /// The last packs that sealers have told of.
-    expected: cache::Memory<TermId, Vec<PackRef>, UnitWeighter>,
+    /// The last packs that sealers have told of, and when.
+    expected: cache::Memory<TermId, Vec<(PackRef, Instant)>, UnitWeighter>,
     foretold: Notify,
     pub mending: Attempts,
 }
@@ -70,24 +74,35 @@ impl Default for RecoveryLogs {
 
 impl RecoveryLogs {
     /// `head` is held against the same checksums and label as one that is read from the bucket.
-    pub fn expect(&self, last_pack: PackRef, head: &[u8]) {
+    pub fn expect(&self, last_pack: PackRef, head: &[u8], now: Instant) {
         if let Ok(Index { label, runs, .. }) = Index::decode(head)
             && label == Label::Pack(last_pack.id)
         {
             self.indexes.insert(last_pack.id, Arc::new(Shares::new(runs)));
         }
         let mut expected = self.expected.get(&last_pack.id.term).unwrap_or_default();
-        expected.insert(0, last_pack);
+        expected.insert(0, (last_pack, now));
         expected.truncate(EXPECTED_OF_A_TERM);
         self.expected.insert(last_pack.id.term, expected);
         self.foretold.notify_waiters();
     }
 
+    fn expected_of(&self, term: TermId, now: Instant) -> Vec<PackRef> {
+        let all = self.expected.get(&term).unwrap_or_default().into_iter();
+        all.filter(|&(_, told)| now - told < EXPECTED_FOR).map(|(pack, _)| pack).collect()
+    }
+
     /// Begins a `read` of each last pack of `term` that a sealer has told of, or comes to. It never ends.
-    pub async fn read_each_foretold<F: Future>(&self, term: TermId, read: impl Fn(PackRef) -> F) {
+    pub async fn read_each_foretold<F: Future>(
+        &self,
+        tasks: &Tasks,
+        term: TermId,
+        read: impl Fn(PackRef) -> F,
+    ) {
         let (mut begun, mut reads) = (Vec::new(), FuturesUnordered::new());
         loop {
-            let new = || self.expected.get(&term)?.into_iter().find(|it| !begun.contains(it));
+            let new =
+                || self.expected_of(term, tasks.now()).into_iter().find(|it| !begun.contains(it));
             let go_on = async {
                 while reads.next().await.is_some() {}
                 std::future::pending::<()>().await;
@@ -112,8 +127,30 @@ impl RecoveryLogs {
         let frozen = self.packed(store, pieces, why, sealing, database);
         let read =
             |pack| async move { drop(self.records(store, pieces, why, &pack, database).await) };
-        let last = self.read_each_foretold(sealing.member.term, read);
+        let last = self.read_each_foretold(&cluster.tasks, sealing.member.term, read);
         let _ = join(frozen, last).await;
+    }
+
+    /// What [`Self::commits`] will probably give, once a sealer has told of the last packs. It is only a guess.
+    pub async fn likely_commits(
+        &self,
+        Cluster { store, tasks, .. }: &Cluster,
+        pieces: &Pieces,
+        why: Purpose<'_>,
+        sealing: &TermRecord,
+        database: &DatabaseRecord,
+    ) -> Option<Vec<LogRecord>> {
+        let term = sealing.member.term;
+        let told = || Some(self.expected_of(term, tasks.now())).filter(|packs| !packs.is_empty());
+        let last = until(&self.foretold, told).await;
+        let read = |pack| self.records(store, Some(pieces), why, pack, database);
+        let reads = Vec::from_iter(last.iter().chain(&sealing.packs).map(read));
+        let records = try_join_all(reads).await.ok()?.concat();
+        // No cache holds those, so they would be read twice.
+        let takes_reads =
+            !database.borrowed.is_empty() || records.iter().any(|it| it.overflow().is_some());
+        (!takes_reads).then_some(())?;
+        self.run_after(store, why, term, database.last_txid(), records).await.ok()
     }
 
     /// The commits that follow `database` in `dead`'s packs.

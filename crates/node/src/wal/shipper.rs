@@ -55,9 +55,19 @@ struct State {
     cut_to: Slot,
     /// While the shipper keeps its pace, appending needs to wake no thread.
     idle: bool,
+    is_hushed: bool,
 }
 
 impl State {
+    /// Those that neither a published pack nor a checkpoint holds.
+    fn unpublished_records(&self) -> Vec<LogRecord> {
+        let unpublished = self.unpublished.iter().filter(|_| !broken!(ADrainForgetsAPack));
+        let unpacked = self.unpacked.iter().map(|(_, record)| record);
+        let recent = unpublished.flat_map(|roll| roll.iter()).chain(unpacked);
+        let needed = recent.filter(|logged| is_needed(logged));
+        needed.map(|(record, _)| record.clone()).collect()
+    }
+
     fn wants_pack(&self) -> bool {
         // A commit that waits for room gets it from a roll that is under way.
         let needs_room = self.intake.is_full() && self.unpublished.is_empty();
@@ -76,6 +86,7 @@ impl Shipper {
                 unpublished: VecDeque::new(),
                 cut_to: Slot(0),
                 idle: false,
+                is_hushed: false,
             }),
             cells: Cells::new(record.member.term, record.ring),
             read_lease: Mutex::new(ReadLease::new(config.lease)),
@@ -131,6 +142,13 @@ impl Shipper {
     pub fn need_read_lease(&self, strict: bool) -> Needed {
         let landed_to = if strict { self.want_segment() } else { Slot(0) };
         Needed { arrived: self.tasks.now(), landed_to }
+    }
+
+    /// Sends no further segment, though those in flight still open gates. Returns what a last pack would hold.
+    pub fn hush(&self) -> Vec<LogRecord> {
+        let mut state = self.state.lock();
+        state.is_hushed = true;
+        state.unpublished_records()
     }
 
     /// See [`Log::want_segment`].
@@ -240,11 +258,7 @@ impl Shipper {
         let in_flight = watermark..state.log.next_slot();
         let mut remembered = Remembered { in_flight, ..Remembered::default() };
         if state.log.is_all_durable() {
-            let unpublished = state.unpublished.iter().filter(|_| !broken!(ADrainForgetsAPack));
-            let unpacked = state.unpacked.iter().map(|(_, record)| record);
-            let recent = unpublished.flat_map(|roll| roll.iter()).chain(unpacked);
-            let needed = recent.filter(|logged| is_needed(logged));
-            remembered.records = needed.map(|(record, _)| record.clone()).collect();
+            remembered.records = state.unpublished_records();
             remembered.landed = landed;
         }
         (Look { sighting, free }, remembered)
@@ -288,6 +302,9 @@ pub(super) async fn ship(wal: Arc<Wal>) {
         let link = wal.cluster.store.link_for_the_log();
         let step = {
             let mut state = shipper.state.lock();
+            if state.is_hushed {
+                return;
+            }
             state.intake.set_link(link);
             state.log.set_link(link);
             let step = state.log.poll(now, gap);

@@ -73,6 +73,20 @@ impl EarlyReads {
         }
     }
 
+    /// For a holder that will not use `slot`. A seal that has won is also what its slot holds for good.
+    pub fn seal(&self, cluster: &Cluster, record: &TermRecord, slot: Slot, when: Condition) {
+        let (store, key, bytes) =
+            (cluster.store.clone(), record.key_of(slot), seal_for(record, slot, &when));
+        let write = async move {
+            let written = store.write(Purpose::Seal, &key, bytes.clone(), when).await;
+            let Written::Won(version) = written else { return None };
+            Some(Object::undated(bytes, version))
+        };
+        let (write, seal) = write.remote_handle();
+        cluster.tasks.spawn(Runtime::Log, write);
+        self.0.lock().insert(slot, seal.shared());
+    }
+
     /// One copy of each commit in the segments that have been sent for, in a tail's order.
     pub async fn records(&self, record: &TermRecord) -> Arc<[LogRecord]> {
         let mut tail = Tail::new(record.member.term, record.ring, record.watermark, None);
@@ -152,6 +166,9 @@ impl Taker<'_> {
     /// alone would lose a round trip if it guessed wrong. The segment may land between the two, so a
     /// second read follows soon.
     async fn take(&self, slot: Slot) -> Object {
+        if let Some(content) = self.early.take(slot).await {
+            return content;
+        }
         if !self.is_used(slot) || !self.free.contains_key(&slot) {
             return self.seal_unless_full(slot).await;
         }
@@ -201,9 +218,6 @@ impl Taker<'_> {
 
     async fn read(&self, slot: Slot, key: &str) -> Held {
         let store = &self.cluster.store;
-        if let Some(segment) = self.early.take(slot).await {
-            return Held::Content(segment);
-        }
         if !self.is_used(slot) {
             let head = store.get(Purpose::Seal, key, Some(0..Label::BYTES)).await;
             if let nothing @ Held::Nothing(_) = self.judge(slot, head) {
