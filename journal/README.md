@@ -92,6 +92,7 @@ When you add a file, add its line here.
 - [ranges-of-keys](ranges-of-keys.md): A node infers which ranges of keys are throttled, and a new fleet of format 4 puts the hash first.
 - [listings](listings.md): Up to 64 listings at once, and deleting by idleness on the condition of a `txid`.
 - [cpu-per-request](cpu-per-request.md): Three rounds of cutting a request's CPU.
+- [guided-builds](guided-builds.md): The layout of the code decides a fifth of a request's CPU, so every release build follows a profile.
 - [cores](cores.md): Work is kept on warm cores, and off the locks that all of them share.
 - [ceilings](ceilings.md): The most that one database, one node and one fleet carry.
 - [host](host.md): Threads, peer connections and the bucket client.
