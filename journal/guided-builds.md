@@ -102,7 +102,7 @@ Half of it, on databases of 0.1 to 1 MB and with a larger share of the bucket, s
 | `6b23fa79` | 263; 248; 231 | 255; 231; 260 | 259; 266; 279 |
 | guided | 195; 189; 178 | 185; 169; 184 | 207; 213; 221 |
 
-Writing to sockets took 13%, since each database has its own, and parsing twice 5%. So the answer to an `open_stream` now leaves with that of the statement which came with it. The guided build has that change.
+Writing to sockets took 13%, since each database has its own, and parsing twice 5%. So the answer to an `open_stream` now leaves with that of the statement which came with it. Neither build above has that change.
 
 ## Its size
 
