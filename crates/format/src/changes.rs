@@ -17,7 +17,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::page::MAX_PAGES;
-use crate::{PAGE_BYTES, Page, PageNo};
+use crate::{Lines, PAGE_BYTES, Page, PageNo};
 
 /// The most pages that one commit changes.
 pub const MAX_CHANGED_PAGES: usize = 16_384;
@@ -25,8 +25,6 @@ pub const MAX_CHANGED_PAGES: usize = 16_384;
 pub const MAX_CHANGES_BYTES: usize = 4 + MAX_CHANGED_PAGES * (6 + PAGE_BYTES);
 
 const WORD_BYTES: usize = 8;
-/// Most of a changed page is unchanged, and is skipped in blocks that compare as vectors.
-const BLOCK_BYTES: usize = 64;
 const MOVE_FLAG: u16 = 0x8000;
 /// A move takes six bytes, and splits a range in two.
 const SHORTEST_MOVE_BYTES: usize = 16;
@@ -164,7 +162,12 @@ pub struct ChangesBuilder {
 
 impl ChangesBuilder {
     pub fn new(page_count: u32) -> Self {
-        let mut out = Vec::with_capacity(1024);
+        Self::with_room(page_count, 0)
+    }
+
+    /// It need not grow for as many as `changed_pages`.
+    pub fn with_room(page_count: u32, changed_pages: usize) -> Self {
+        let mut out = Vec::with_capacity(4 + changed_pages * (6 + PAGE_BYTES));
         out.extend(page_count.to_le_bytes());
         Self { out, page_count, previous: PageNo(0), may_move: false }
     }
@@ -182,6 +185,17 @@ impl ChangesBuilder {
 
     /// Records where `new` differs from `old`: nothing if nowhere, the whole page if that is shorter.
     pub fn ranges(&mut self, number: PageNo, old: &[u8; PAGE_BYTES], new: &[u8; PAGE_BYTES]) {
+        self.ranges_within(Lines::differing(old, new), number, old, new);
+    }
+
+    /// The same, for a caller that has found the `differing` lines already.
+    pub fn ranges_within(
+        &mut self,
+        differing: Lines,
+        number: PageNo,
+        old: &[u8; PAGE_BYTES],
+        new: &[u8; PAGE_BYTES],
+    ) {
         let entry = self.out.len();
         self.begin_entry(number);
         let body = self.out.len();
@@ -194,7 +208,7 @@ impl ChangesBuilder {
             (count, moved) = (1, to);
         }
         let mut from = 0;
-        while let Some(Range { start, end }) = next_difference(old, new, from) {
+        while let Some(Range { start, end }) = next_difference(differing, old, new, from) {
             from = end.next_multiple_of(WORD_BYTES);
             let around = [start..end.min(moved.start), start.max(moved.end)..end];
             for range in around.into_iter().filter(|range| !range.is_empty()) {
@@ -251,6 +265,7 @@ fn shifted_pointers(
 
 /// The next run of differing words at or after the word boundary `from`, trimmed to differing bytes.
 fn next_difference(
+    differing: Lines,
     old: &[u8; PAGE_BYTES],
     new: &[u8; PAGE_BYTES],
     from: usize,
@@ -259,13 +274,14 @@ fn next_difference(
         let word = |page: &[u8]| page[at..].first_chunk().copied().map_or(0, u64::from_le_bytes);
         word(old) ^ word(new)
     };
-    let (old_blocks, _) = old[from..].as_chunks::<BLOCK_BYTES>();
-    let (new_blocks, _) = new[from..].as_chunks::<BLOCK_BYTES>();
-    let same_blocks = old_blocks.iter().zip(new_blocks).take_while(|(a, b)| a == b).count();
-
-    let mut words = (from + same_blocks * BLOCK_BYTES..PAGE_BYTES).step_by(WORD_BYTES);
-    let first = words.find(|&at| differing_bits(at) != 0)?;
-    let last = words.take_while(|&at| differing_bits(at) != 0).last().unwrap_or(first);
+    let mut first = differing.first_offset_from(from)?;
+    while differing_bits(first) == 0 {
+        first = differing.first_offset_from(first + WORD_BYTES)?;
+    }
+    let mut last = first;
+    while differing_bits(last + WORD_BYTES) != 0 {
+        last += WORD_BYTES;
+    }
     let start = first + differing_bits(first).trailing_zeros() as usize / 8;
     let end = last + WORD_BYTES - differing_bits(last).leading_zeros() as usize / 8;
     Some(start..end)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_format::{Changes, ChangesBuilder, Page, PageNo, TxId};
+use roost_format::{Changes, ChangesBuilder, Lines, Page, PageNo, TxId};
 
 use super::header::SchemaCookie;
 use super::map::{Changed, PageMap};
@@ -144,14 +144,21 @@ impl History {
         head.page_count = page_count;
         head.content_txid = txid;
         head.pages_written += pages.len() as u64;
-        let mut changes = ChangesBuilder::new(page_count).with_moves(self.records_moves);
+        let mut changes =
+            ChangesBuilder::with_room(page_count, pages.len()).with_moves(self.records_moves);
         for (number, page) in pages {
-            match head.changed.get(number) {
-                Some(old) if old.txid > self.cut_txid => changes.ranges(number, &old.page, &page),
-                _ => changes.whole(number, &page),
-            }
-            let overwrite = |slot: &mut _| Overwritten::by(Changed { txid, page }, slot);
-            undo.pages.push((number, head.changed.edit(number, overwrite)));
+            let overwritten = head.changed.edit(number, |slot| match slot {
+                Some(old) if old.txid > self.cut_txid => {
+                    let differing = Lines::differing(&old.page, &page);
+                    changes.ranges_within(differing, number, &old.page, &page);
+                    Overwritten::by(Changed { txid, page }, old, differing)
+                }
+                _ => {
+                    changes.whole(number, &page);
+                    Overwritten::Whole(slot.replace(Changed { txid, page }))
+                }
+            });
+            undo.pages.push((number, overwritten));
         }
         (changes.finish(), undo)
     }
