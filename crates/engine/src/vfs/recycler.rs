@@ -3,29 +3,53 @@
 //! A request allocates and frees about a hundred kilobytes, most of it for SQLite's copies of pages.
 //! The allocator beneath hands out all the other free blocks of an arena before it reuses one, and
 //! each of those is a miss.
+//!
+//! The commits of one segment all end together, often on other threads than they began on. What a thread then
+//! has too much of goes to a *depot*, in batches, for the next that runs out. The allocator would link those
+//! blocks through themselves, and wait for each link in turn.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::c_long;
 use std::ptr;
 
+use arrayvec::ArrayVec;
 use mimalloc::MiMalloc;
+use parking_lot::Mutex;
+
+use super::prefetch::prefetch_line;
 
 const SMALLEST_BYTES: usize = 64;
 const LARGEST_BYTES: usize = 64 << 10;
-const ALIGNMENT: usize = 16;
+/// Each has classes of its own. The second is that of tokio's tasks.
+const ALIGNMENTS: [usize; 2] = [16, 128];
 /// Classes for each doubling of size. The common allocators round up in the same way.
 const STEPS: usize = 4;
-const CLASSES: usize = 1 + STEPS * (LARGEST_BYTES / SMALLEST_BYTES).ilog2() as usize;
-/// For each class. In all, a thread holds less than 4 MiB.
+const SIZES: usize = 1 + STEPS * (LARGEST_BYTES / SMALLEST_BYTES).ilog2() as usize;
+const CLASSES: usize = SIZES * ALIGNMENTS.len();
+/// For each class. In all, a thread holds less than 4 MiB of each alignment.
 const MAX_SPARE_BLOCKS: usize = 64;
 const MAX_SPARE_BYTES: usize = 128 << 10;
+/// The same for the depot, which holds a block only for a moment.
+const MAX_DEPOT_BLOCKS: usize = 4096;
+const MAX_DEPOT_BYTES: usize = 1 << 20;
+/// Each purge frees this part of the depot.
+const PURGED_PART: usize = 16;
 /// mimalloc waits four times as long with whole regions.
 const PURGE_DELAY_MS: c_long = 5_000;
 
 thread_local! {
     static SPARES: Spares = const { Spares([const { Stack::new() }; CLASSES]) };
 }
+
+/// Nothing waits for these locks, since that could allocate.
+static DEPOT: [Mutex<ArrayVec<Spare, MAX_DEPOT_BLOCKS>>; CLASSES] =
+    [const { Mutex::new(ArrayVec::new_const()) }; _];
+
+struct Spare(*mut u8);
+
+// SAFETY: nobody else has the block, and mimalloc takes it back on any thread.
+unsafe impl Send for Spare {}
 
 /// mimalloc, behind a few spare blocks of each size for each thread.
 pub struct Recycler;
@@ -44,6 +68,14 @@ impl Recycler {
     /// Gives the system the memory that has been free for long enough, or with `at_once` all of it.
     /// The allocator would otherwise look only when it is next busy.
     pub fn purge(at_once: bool) {
+        for (class, depot) in (0..).map(Class).zip(&DEPOT) {
+            let Some(mut depot) = depot.try_lock() else { continue };
+            let count = if at_once { depot.len() } else { depot.len().div_ceil(PURGED_PART) };
+            // SAFETY: it was allocated with this layout, and nobody else has it.
+            depot
+                .drain(..count)
+                .for_each(|Spare(block)| unsafe { MiMalloc.dealloc(block, class.layout()) });
+        }
         mimalloc::collect(at_once);
     }
 }
@@ -55,7 +87,8 @@ unsafe impl GlobalAlloc for Recycler {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = Class::of(layout);
-        let spare = class.and_then(|class| SPARES.try_with(|all| all.0[class.0].pop()).ok()?);
+        let spare =
+            class.and_then(|class| SPARES.try_with(|all| all.0[class.0].take(class)).ok()?);
         let layout = class.map_or(layout, Class::layout);
         // SAFETY: neither layout is empty.
         spare.unwrap_or_else(|| checked(unsafe { MiMalloc.alloc(layout) }))
@@ -113,30 +146,47 @@ fn checked(block: *mut u8) -> *mut u8 {
     block
 }
 
-/// The number of a size in the series 64, 80, 96, 112, 128, 160 and so on.
+/// The number of a size in the series 64, 80, 96, 112, 128, 160 and so on, once for each alignment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Class(usize);
 
 impl Class {
     fn of(layout: Layout) -> Option<Self> {
-        if layout.size() > LARGEST_BYTES || layout.align() > ALIGNMENT {
+        if layout.size() > LARGEST_BYTES || layout.align() > ALIGNMENTS[1] {
             return None;
         }
+        let first = if layout.align() > ALIGNMENTS[0] { SIZES } else { 0 };
         let Some(beyond) = layout.size().checked_sub(1).filter(|&last| last >= SMALLEST_BYTES)
         else {
-            return Some(Self(0));
+            return Some(Self(first));
         };
         let doublings = (beyond / SMALLEST_BYTES).ilog2() as usize;
         let steps = (beyond >> doublings) / (SMALLEST_BYTES / STEPS) - STEPS + 1;
-        Some(Self(doublings * STEPS + steps))
+        Some(Self(first + doublings * STEPS + steps))
     }
 
-    fn bytes(self) -> usize {
-        (SMALLEST_BYTES / STEPS * (STEPS + self.0 % STEPS)) << (self.0 / STEPS)
+    fn most_spares(self) -> usize {
+        // A division would take longer than the rest of a call.
+        static MOST: [u8; CLASSES] = {
+            let (mut most, mut class) = ([MAX_SPARE_BLOCKS as u8; CLASSES], 0);
+            while class < CLASSES {
+                if Class(class).bytes() * MAX_SPARE_BLOCKS > MAX_SPARE_BYTES {
+                    most[class] = (MAX_SPARE_BYTES / Class(class).bytes()) as u8;
+                }
+                class += 1;
+            }
+            most
+        };
+        MOST[self.0].into()
+    }
+
+    const fn bytes(self) -> usize {
+        let size = self.0 % SIZES;
+        (SMALLEST_BYTES / STEPS * (STEPS + size % STEPS)) << (size / STEPS)
     }
 
     fn layout(self) -> Layout {
-        Layout::from_size_align(self.bytes(), ALIGNMENT).expect("it is small")
+        Layout::from_size_align(self.bytes(), ALIGNMENTS[self.0 / SIZES]).expect("it is small")
     }
 }
 
@@ -170,15 +220,49 @@ impl Stack {
         self.blocks.get(self.count.get()).map(Cell::get)
     }
 
+    fn take(&self, class: Class) -> Option<*mut u8> {
+        self.pop().or_else(|| self.refill(class))
+    }
+
+    #[cold]
+    fn refill(&self, class: Class) -> Option<*mut u8> {
+        let mut depot = DEPOT[class.0].try_lock()?;
+        let left = depot.len().saturating_sub(class.most_spares() / 2);
+        self.count.set(depot.len() - left);
+        for (slot, Spare(block)) in self.blocks.iter().zip(depot.drain(left..)) {
+            slot.set(block);
+        }
+        drop(depot);
+        self.blocks[..self.count.get()].iter().for_each(|block| prefetch_line(block.get().addr()));
+        self.pop()
+    }
+
     /// Returns whether there was room.
     fn push(&self, block: *mut u8, class: Class) -> bool {
-        let count = self.count.get();
-        let has_room = count < MAX_SPARE_BLOCKS && (count + 1) * class.bytes() <= MAX_SPARE_BYTES;
+        let has_room = self.count.get() < class.most_spares() || self.spill(class);
         if has_room {
-            self.blocks[count].set(block);
-            self.count.set(count + 1);
+            self.blocks[self.count.get()].set(block);
+            self.count.update(|count| count + 1);
         }
         has_room
+    }
+
+    /// Moves the older half of a full stack to the depot, if that has room.
+    #[cold]
+    fn spill(&self, class: Class) -> bool {
+        let (older, newer) = self.blocks[..self.count.get()].split_at(self.count.get() / 2);
+        let most = MAX_DEPOT_BLOCKS.min(MAX_DEPOT_BYTES / class.bytes());
+        let mut depot = DEPOT[class.0].try_lock().filter(|depot| depot.len() + older.len() <= most);
+        for block in older.iter().map(Cell::get) {
+            match &mut depot {
+                Some(depot) => depot.push(Spare(block)),
+                // SAFETY: it was allocated with this layout, and nobody else has it.
+                None => unsafe { MiMalloc.dealloc(block, class.layout()) },
+            }
+        }
+        self.blocks.iter().zip(newer).for_each(|(slot, block)| slot.set(block.get()));
+        self.count.set(newer.len());
+        true
     }
 }
 
@@ -197,7 +281,35 @@ mod tests {
             assert_eq!(Class::of(layout(bytes)), Some(smallest.unwrap()));
         }
         assert_eq!(Class::of(layout(LARGEST_BYTES + 1)), None);
-        assert_eq!(Class::of(layout(64).align_to(2 * ALIGNMENT).unwrap()), None);
+        assert_eq!(Class::of(layout(64).align_to(2 * ALIGNMENTS[1]).unwrap()), None);
+    }
+
+    #[test]
+    fn blocks_that_pass_between_threads_are_aligned_and_have_one_user() {
+        let layout_of = |n: usize| layout([8, 700, 40_000][n % 3]).align_to(8 << (n % 5)).unwrap();
+        let handed_on = Mutex::new(Vec::new());
+        let work = |thread: usize| {
+            for round in 0..50 {
+                let marks = (0..600).map(|n| (thread * 50 + round) * 600 + n);
+                // SAFETY: each block has room for its mark, and is freed once with its layout.
+                let made = Vec::from_iter(marks.map(|mark| unsafe {
+                    let block = Recycler.alloc(layout_of(mark));
+                    assert!(block.addr().is_multiple_of(layout_of(mark).align()));
+                    block.cast::<usize>().write(mark);
+                    (mark, Spare(block))
+                }));
+                let taken = std::mem::replace(&mut *handed_on.lock(), made);
+                // SAFETY: as above.
+                taken.into_iter().for_each(|(mark, Spare(block))| unsafe {
+                    assert_eq!(block.cast::<usize>().read(), mark);
+                    Recycler.dealloc(block, layout_of(mark));
+                });
+                Recycler::purge(round % 10 == 0);
+            }
+        };
+        std::thread::scope(|scope| {
+            (0..4).for_each(|thread| drop(scope.spawn(move || work(thread))))
+        });
     }
 
     #[test]

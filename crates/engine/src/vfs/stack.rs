@@ -85,7 +85,10 @@ fn has_reached(base: usize, depth_bytes: usize) -> bool {
     }
     // SAFETY: the probe is inside a mapped stack, and well below any frame that is live.
     let read = |at| unsafe { ptr::with_exposed_provenance::<u64>(at).read_volatile() };
-    probe.step_by(size_of::<u64>()).map(read).any(|word| word != 0)
+    // With no early exit, the loop is unrolled.
+    (0..PROBE_BYTES / size_of::<u64>())
+        .fold(0, |bits, word| bits | read(probe.start + word * size_of::<u64>()))
+        != 0
 }
 
 fn map() -> io::Result<DefaultStack> {

@@ -19,6 +19,7 @@ mod pages;
 mod passing;
 mod protocol;
 mod regexp;
+mod returning;
 mod runaway;
 mod sandbox;
 mod sharing;
