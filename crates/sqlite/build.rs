@@ -61,7 +61,6 @@ const PATCHES: &[&str] = &[
     "patches/alter-column.patch",
     "patches/short-statements.patch",
     "patches/one-returned-row.patch",
-    "patches/blocks.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -41,16 +41,8 @@ pub(crate) struct Shared {
     pub turn: Arc<TurnQueue>,
     /// A permit for each writer that may keep its stack while it waits for a client.
     pub seats: Semaphore,
-    /// Of the requests that look like writes, and of those that look like reads.
-    habits: Box<[vfs::Habit; 2]>,
     /// Never held while SQL runs or anything is awaited.
     pub state: Mutex<State>,
-}
-
-impl Shared {
-    fn habit_of(&self, request: &Request) -> &vfs::Habit {
-        &self.habits[usize::from(request.looks_like_a_read())]
-    }
 }
 
 pub(crate) struct State {
@@ -88,7 +80,6 @@ impl Database {
             replaced,
             turn,
             seats,
-            habits: Box::default(),
             state: Mutex::new(state),
         }))
     }
@@ -132,20 +123,6 @@ impl Database {
             let waiter = RequestId { key, body_hash: request.body_hash }.waiter(request);
             turn = Some(Box::pin(Turn::wait_aside(&self.0, waiter, deadline)).await?);
         }
-    }
-
-    /// Asks the processor for what any call will read.
-    pub fn prefetch(&self) {
-        vfs::prefetch(&*self.0);
-    }
-
-    /// The same for all that `request` is likely to. It is wasted on a database that is in the caches.
-    pub fn prefetch_for(&self, request: &Request) {
-        self.prefetch();
-        let habit = self.0.habit_of(request);
-        vfs::prefetch(habit);
-        vfs::prefetch_pointees(&*self.0);
-        habit.prefetch();
     }
 
     /// Whether the writer's turn is with a request that is running, and not with an interactive transaction.
@@ -196,16 +173,7 @@ impl Database {
                 let Common { allowances, limits, .. } = &*shared.engine;
                 let allowance = || allowances.of(request.holder.account(), limits);
                 let request = request.clone();
-                let run = move || {
-                    let shared = ticket.shared.clone();
-                    let habit = shared.habit_of(&request);
-                    let is_learning = habit.begin_learning();
-                    let executed = stream::run(&request, ticket, held, turn);
-                    if is_learning {
-                        habit.end_learning();
-                    }
-                    executed
-                };
+                let run = move || stream::run(&request, ticket, held, turn);
                 vfs::run(&shared.engine, allowance, offload, memory, run)
                     .await
                     .or(Err(ExecuteError::Busy))?

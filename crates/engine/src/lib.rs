@@ -42,10 +42,7 @@ pub use limits::Limits;
 pub use outside::{Environment, Offload, PageReader, PageSource, SourceError, Spool};
 pub use pages::{Cut, Passable};
 pub use stream::{Executed, KeysNews, StreamId, Write, baton_holds_connection, continues_a_stream};
-pub use vfs::{
-    Recycler, initialize as initialize_sqlite, note_use, prefetch, prefetch_pointees,
-    report_crash_with,
-};
+pub use vfs::{Recycler, initialize as initialize_sqlite, report_crash_with};
 
 /// Whether this is a test build, in which SQL can crash the process on purpose.
 pub const HAS_DELIBERATE_CRASHES: bool = cfg!(feature = "deliberate-crashes");

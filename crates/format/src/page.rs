@@ -53,11 +53,6 @@ impl Page {
         Self(Arc::new(Box::new(*bytes)))
     }
 
-    /// What is read on the way to its bytes.
-    pub fn link(&self) -> &impl Sized {
-        &*self.0
-    }
-
     /// `None` if it is shared.
     pub fn get_mut(&mut self) -> Option<&mut [u8; PAGE_BYTES]> {
         Arc::get_mut(&mut self.0).map(|bytes| &mut **bytes)

@@ -64,18 +64,6 @@ unsafe extern "C" {
     /// Burns fuel for a function's work, which may call the progress handler. Not zero if the function must stop.
     pub fn sqlite3_spend(call: *mut sqlite3_context, work: i64) -> c_int;
 
-    /// Tells `visit` the address and the size of each block that every transaction reads.
-    pub fn sqlite3_blocks_of_connection(
-        db: *mut sqlite3,
-        visit: extern "C" fn(*const c_void, usize),
-    );
-
-    /// The same for a run of the statement.
-    pub fn sqlite3_blocks_of_statement(
-        statement: *mut sqlite3_stmt,
-        visit: extern "C" fn(*const c_void, usize),
-    );
-
     /// Makes a statement that is at a row fail at its next step, which undoes what it wrote.
     pub fn sqlite3_refuse_row(statement: *mut sqlite3_stmt);
 

@@ -41,10 +41,8 @@ impl PageMap {
         let mut height = self.height;
         loop {
             match node {
-                Node::Branch(children) => {
-                    node = used(&children[digit(number, height)]).as_deref()?
-                }
-                Node::Leaf(entries) => return used(&entries[digit(number, 0)]).as_ref(),
+                Node::Branch(children) => node = children[digit(number, height)].as_deref()?,
+                Node::Leaf(entries) => return entries[digit(number, 0)].as_ref(),
             }
             height -= 1;
         }
@@ -115,11 +113,6 @@ impl Node {
             }
         }
     }
-}
-
-fn used<T>(slot: &T) -> &T {
-    crate::vfs::note_use(slot);
-    slot
 }
 
 fn digit(number: PageNo, height: u32) -> usize {

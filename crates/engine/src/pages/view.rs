@@ -198,17 +198,12 @@ impl View {
 
     /// Lends a page that exists to `copy`, waiting for it if need be.
     pub fn read(&mut self, number: PageNo, copy: impl FnOnce(&[u8])) -> Result<(), Refusal> {
-        let copy = |page: &Page| {
-            vfs::note_use(page.link());
-            vfs::note_use(&page[0]);
-            copy(&page[..]);
-        };
         let snapshot = self.snapshot.as_ref().expect("SQLite reads under its shared lock");
         let changed = (self.uncommitted.iter().chain(&self.committed))
             .find_map(|overlay| overlay.pages.get(&number))
             .or_else(|| snapshot.changed.get(number).map(|changed| &changed.page));
         if let Some(page) = changed {
-            copy(page);
+            copy(&page[..]);
             return Ok(());
         }
         self.base_reads = self.base_reads.saturating_add(1);
@@ -216,7 +211,7 @@ impl View {
             self.reader.get_or_insert_with(|| snapshot.base.clone().reader()).scan(number)
         });
         if let Some(page) = scanned.flatten().or_else(|| snapshot.base.cached(number)) {
-            copy(&page);
+            copy(&page[..]);
         } else {
             let mut reader = self.reader.take().unwrap_or_else(|| snapshot.base.clone().reader());
             let began = self.shared.engine.env.now();
@@ -224,7 +219,7 @@ impl View {
             self.reader = Some(reader);
             let page = fetched.map_err(|error| self.fail(error.into()))?;
             self.count_page_wait(self.shared.engine.env.now().saturating_sub(began))?;
-            copy(&page);
+            copy(&page[..]);
         }
         Ok(())
     }

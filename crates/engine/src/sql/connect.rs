@@ -27,7 +27,6 @@ pub fn connect(
     let pooled = || may_share.then(|| shared.state.lock().pool.take(settings.flags())).flatten();
     let connection = match spare.or_else(pooled) {
         Some(connection) => {
-            connection.note_use();
             // It remembers its schema, and virtual tables and the planner remember some of the data too.
             let seen = connection.context().view.seen();
             connection.context().view = View::new(shared.clone(), seen);

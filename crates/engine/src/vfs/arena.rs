@@ -58,13 +58,6 @@ impl Arena {
         }
     }
 
-    /// Of the two headers between which the next block is linked.
-    pub fn note_use(&self) {
-        // SAFETY: the ring holds live blocks.
-        let headers = unsafe { [self.0.as_ref(), &*self.0.as_ref().next] };
-        headers.into_iter().for_each(super::note_use);
-    }
-
     /// For the length of any call into SQLite that may allocate.
     pub fn enter(&self) -> Entered<'_> {
         Entered { outer: swap_current(self.0.as_ptr()), _arena: PhantomData }

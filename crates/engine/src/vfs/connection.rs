@@ -11,8 +11,8 @@ use rusqlite::ffi::{self, SQLITE_OK};
 use super::arena::Arena;
 use super::crash::{self, Noted};
 use super::file::{File, VFS_NAME};
+use super::hooks;
 use super::statement::StatementCache;
-use super::{hooks, prefetch};
 use crate::Limits;
 use crate::sql::{ChangeCounts, Context};
 
@@ -105,17 +105,6 @@ impl Connection {
         #[cfg(feature = "deliberate-crashes")]
         super::deliberate::install(&connection);
         Ok(connection)
-    }
-
-    /// See [`prefetch::note_use`].
-    pub fn note_use(&self) {
-        if prefetch::is_learning() {
-            prefetch::note_use(&*self.context);
-            prefetch::note_use(&self.statements.borrow()[..]);
-            self.arena.note_use();
-            // SAFETY: the connection is open.
-            unsafe { roost_sqlite::sqlite3_blocks_of_connection(self.db, prefetch::note_block) };
-        }
     }
 
     /// Callbacks borrow it too, so it must be given back before the next call into SQLite.

@@ -24,7 +24,6 @@ use roost_sqlite::Guard;
 use tokio::sync::oneshot;
 
 use super::heap::Heap;
-use super::prefetch::Uses;
 use super::{arena, stack};
 use crate::Offload;
 use crate::allowance::Allowance;
@@ -39,7 +38,6 @@ thread_local! {
 pub(super) struct Fiber<'a> {
     pub engine: Arc<Common>,
     pub heap: Heap,
-    pub uses: Uses,
     patterns: Cell<Patterns>,
     /// SQLite gets no memory while it is below its mark.
     pub stack: stack::Depth,
@@ -233,7 +231,6 @@ impl<T: Send + 'static> Suspended<T> {
         let enter = move |yielder: &Yielder<Resume, Pause>, resume: Resume| {
             let fiber = Fiber {
                 heap: Heap::new(memory, engine.limits.memory_bytes),
-                uses: Uses::default(),
                 patterns: Cell::default(),
                 engine,
                 stack: depth,

@@ -13,7 +13,6 @@ mod functions;
 mod guard;
 mod heap;
 mod hooks;
-mod prefetch;
 mod recycler;
 pub mod spools;
 mod stack;
@@ -32,7 +31,6 @@ pub use heap::{
     allow_overdraft, hold_columns, hold_pages, hold_reply, hold_scratch, hold_script, is_overdrawn,
     may_keep_memory, refusal, renew_limit, return_memory, take_growth, wait_if_owed,
 };
-pub use prefetch::{Habit, note_use, prefetch, prefetch_pointees};
 pub use recycler::Recycler;
 pub use rusqlite::ffi as codes;
 pub use statement::Statement;

@@ -17,8 +17,6 @@ use arrayvec::ArrayVec;
 use mimalloc::MiMalloc;
 use parking_lot::Mutex;
 
-use super::prefetch::prefetch_line;
-
 const SMALLEST_BYTES: usize = 64;
 const LARGEST_BYTES: usize = 64 << 10;
 /// Each has classes of its own. The second is that of tokio's tasks.
@@ -146,6 +144,16 @@ fn checked(block: *mut u8) -> *mut u8 {
     block
 }
 
+/// A miss that is waited for costs ten times as much as one among many.
+fn prefetch(_block: *mut u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every such processor has the instruction, which accepts any address.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(_block.cast());
+    }
+}
+
 /// The number of a size in the series 64, 80, 96, 112, 128, 160 and so on, once for each alignment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Class(usize);
@@ -233,7 +241,7 @@ impl Stack {
             slot.set(block);
         }
         drop(depot);
-        self.blocks[..self.count.get()].iter().for_each(|block| prefetch_line(block.get().addr()));
+        self.blocks[..self.count.get()].iter().for_each(|block| prefetch(block.get()));
         self.pop()
     }
 
@@ -285,6 +293,7 @@ mod tests {
     }
 
     #[test]
+    #[expect(clippy::disallowed_methods, reason = "it needs real threads")]
     fn blocks_that_pass_between_threads_are_aligned_and_have_one_user() {
         let layout_of = |n: usize| layout([8, 700, 40_000][n % 3]).align_to(8 << (n % 5)).unwrap();
         let handed_on = Mutex::new(Vec::new());

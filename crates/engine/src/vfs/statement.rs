@@ -7,7 +7,7 @@ use std::slice;
 use roost_hrana::{Column, Value, ValueRef};
 use rusqlite::ffi;
 
-use super::{Connection, SqliteError, prefetch};
+use super::{Connection, SqliteError};
 use crate::blame::Reach;
 use crate::sql::{Kind, Pace};
 
@@ -43,19 +43,6 @@ impl Connection {
         let mut cache = self.statements.borrow_mut();
         let index = cache.iter().rposition(|(text, _)| **text == *sql)?;
         let (text, compiled) = cache.remove(index);
-        if prefetch::is_learning() {
-            prefetch::note_use(&*text);
-            if !compiled.integers.is_empty() {
-                prefetch::note_use(&compiled.integers[..]);
-            }
-            // SAFETY: the statement is live.
-            unsafe {
-                roost_sqlite::sqlite3_blocks_of_statement(
-                    compiled.raw.as_ptr(),
-                    prefetch::note_block,
-                )
-            };
-        }
         Some(Statement { connection: self, compiled: Some(compiled), cache_as: Some(text) })
     }
 

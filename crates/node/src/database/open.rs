@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use roost_engine::{Database, Engine, ExecuteError, SourceError, prefetch, prefetch_pointees};
+use roost_engine::{Database, Engine, ExecuteError, SourceError};
 use roost_format::{Age, DatabaseName, DatabaseRecord, Epoch, RequestKey, Tenant};
 use roost_protocol::maintenance::move_backoff;
 use roost_protocol::scheduler::Account;
@@ -27,8 +27,6 @@ use crate::timeline::{NextBase, Timeline};
 use crate::world::Instant;
 
 const GAPS_AVERAGED: u32 = 8;
-/// A database that has had no request for this long has left the processor's caches.
-const COLD_AFTER: Duration = Duration::from_millis(2);
 
 pub(super) struct OpenDatabase {
     pub name: DatabaseName,
@@ -154,30 +152,6 @@ impl OpenDatabase {
         }
         state.executing += 1;
         Ok(Executing(self))
-    }
-
-    /// Asks the processor at once for what `request` would miss piece by piece.
-    pub fn prefetch_for(&self, request: &roost_engine::Request, now: Instant) {
-        prefetch(self);
-        if now - self.state.lock().standing.last_used >= COLD_AFTER {
-            self.engine.prefetch();
-            prefetch_pointees(self);
-            self.engine.prefetch_for(request);
-            prefetch_pointees(&*self.keys);
-        }
-    }
-
-    /// For a round over all of them, which finds each one cold.
-    pub fn prefetching(all: &[Arc<Self>]) -> impl Iterator<Item = &Arc<Self>> {
-        const AT_ONCE: usize = 8;
-        all.chunks(AT_ONCE).flat_map(|next| {
-            next.iter().for_each(|database| prefetch(&**database));
-            for database in next {
-                database.engine.prefetch();
-                prefetch(database.name.as_str());
-            }
-            next
-        })
     }
 
     pub fn note_request(&self, now: Instant) {

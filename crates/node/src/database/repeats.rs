@@ -178,7 +178,6 @@ pub(super) async fn recall(
     sql: &Sql,
     request: &Request,
 ) -> Result<Recalled, Failure> {
-    database.prefetch_for(request, term.tasks.now());
     let (step, issued) = request.transaction_step().unzip();
     let looks_like_a_write = !sql.caller.read_only && !request.looks_like_a_read();
     // A step that is newer than the wake has left no record in the layers that the wake found.

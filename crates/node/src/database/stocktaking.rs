@@ -85,7 +85,7 @@ impl Stocktaker {
                 ..skimmed
             }
         };
-        let standings = Vec::from_iter(OpenDatabase::prefetching(databases).map(look));
+        let standings = Vec::from_iter(databases.iter().map(look));
         self.has_moves = standings.iter().any(|it| it.home_elsewhere.is_some());
         standings
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_engine::{PageReader, PageSource, SourceError, note_use};
+use roost_engine::{PageReader, PageSource, SourceError};
 use roost_format::{Damage, DatabaseRecord, PackedPage, Page, PageNo, keys};
 use roost_protocol::misses::{Misses, Urgency};
 use roost_protocol::scan::Spot;
@@ -102,9 +102,6 @@ impl Image {
         }
         let mut layers = self.layers.iter().enumerate();
         layers.find_map(|(layer, found)| {
-            note_use(found);
-            note_use(&found.index);
-            note_use(&*found.index);
             Some(Place::InLayer(Spot { layer, position: found.index.position(number)? }))
         })
     }
@@ -163,7 +160,6 @@ impl From<Damaged> for SourceError {
 
 impl PageSource for Image {
     fn cached(&self, number: PageNo) -> Option<Page> {
-        note_use(&self.first_reads);
         let mut first_reads = self.first_reads.lock();
         if first_reads.len() < FIRST_READS && !first_reads.contains(&number) {
             first_reads.push(number);
