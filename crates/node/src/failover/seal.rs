@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join3};
 use roost_breaks::broken;
 use roost_format::{SealNote, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
@@ -39,6 +39,8 @@ const WARNING: (Duration, Duration) = (Duration::from_millis(200), Duration::fro
 const DRAIN_ROUND_TRIPS: u32 = 10;
 /// On a slower bucket a drain begins its seal once its last commits have been sent, and before they land.
 const SLOW_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// For replies to leave once their commits have landed.
+const LAST_REPLIES: Duration = Duration::from_millis(50);
 const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
 
 /// What a sealer knows before it begins. Every write is conditional, so what has gone out of date
@@ -282,7 +284,8 @@ pub(crate) async fn drain(failover: &Arc<Failover>, term: &Term, limit: Duration
         // Some stores would refuse the seal's swap, which is about a round trip away, so soon after a renewal.
         tasks.sleep((wal.lease.rested_at() - tasks.now()).saturating_sub(round_trip)).await;
     };
-    if failover.service.is_serving() {
+    // On a slow bucket it serves although its read leases are never fresh.
+    if failover.service.is_serving() || round_trip > SLOW_ROUND_TRIP {
         unless(tasks.ended(), get_ready).await;
     }
     resign(failover, term, Reason::Draining).await;
@@ -301,17 +304,19 @@ pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason
         term.wal.lease.is_frozen() && unheard < failover.config.lease
     };
     let mut leads = Leads::default();
+    let emptied = |limit| term.tasks.within(limit, term.admission.close());
     let meanwhile = async {
         if reason == Reason::Draining && round_trip > SLOW_ROUND_TRIP {
-            term.tasks.sleep(DRAIN.max(round_trip * 2 / 5)).await;
+            emptied(DRAIN.max(round_trip * 2 / 5)).await;
             if is_frozen() && !term.tasks.has_ended() {
                 seal_ahead(failover, &term.wal, &leads.rehearsed);
+                // Any slot whose answer is not awaited has to be read.
+                term.tasks.within(commit_time, term.wal.log.until_all_landed()).await;
+                emptied(LAST_REPLIES).await;
             }
         }
-        std::future::pending::<()>().await;
     };
-    let emptied = term.tasks.within(DRAIN.max(commit_time), term.admission.close());
-    unless(meanwhile, join(emptied, last_renewal)).await;
+    join3(emptied(DRAIN.max(commit_time)), last_renewal, meanwhile).await;
     term.wal.log.renounce();
     term.tasks.end();
     // A term that the bucket has contradicted does not trust its memory.

@@ -56,6 +56,7 @@ struct State {
     /// While the shipper keeps its pace, appending needs to wake no thread.
     idle: bool,
     is_hushed: bool,
+    writes_under_way: usize,
 }
 
 impl State {
@@ -87,6 +88,7 @@ impl Shipper {
                 cut_to: Slot(0),
                 idle: false,
                 is_hushed: false,
+                writes_under_way: 0,
             }),
             cells: Cells::new(record.member.term, record.ring),
             read_lease: Mutex::new(ReadLease::new(config.lease)),
@@ -149,6 +151,11 @@ impl Shipper {
         let mut state = self.state.lock();
         state.is_hushed = true;
         state.unpublished_records()
+    }
+
+    /// Returns once no write is under way, unless the last to end has failed.
+    pub async fn until_all_landed(&self) {
+        until(&self.landed, || (self.state.lock().writes_under_way == 0).then_some(())).await;
     }
 
     /// See [`Log::want_segment`].
@@ -309,6 +316,7 @@ pub(super) async fn ship(wal: Arc<Wal>) {
             state.log.set_link(link);
             let step = state.log.poll(now, gap);
             tasks.expect_commits_to_wait(state.log.usual_wait());
+            state.writes_under_way += usize::from(matches!(step, Step::Send(_)));
             state.idle = matches!(step, Step::Idle(_));
             step
         };
@@ -335,7 +343,9 @@ pub(super) async fn watch_target(wal: Arc<Wal>, target: Duration) {
 
 async fn send(wal: Arc<Wal>, segment: Segment) {
     let slot = segment.slot;
-    match wal.log.cells.write(&wal.cluster.store, segment).await {
+    let fate = wal.log.cells.write(&wal.cluster.store, segment).await;
+    wal.log.state.lock().writes_under_way -= 1;
+    match fate {
         Fate::Landed => wal.log.handle_landed(slot),
         Fate::Failed => {
             wal.log.state.lock().log.handle_failed(slot);

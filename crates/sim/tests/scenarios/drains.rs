@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Machine};
 
@@ -38,6 +39,33 @@ fn a_drain_on_a_slow_bucket_is_left_to_one_sealer_and_ends_in_time() {
         assert!(wait < seconds(20), "too late for P5: {wait:?}");
         assert_eq!(stage.sim.times_reached(RESCUED), 0);
         stage.read_back(DATABASES).await;
+    });
+}
+
+#[test]
+fn a_drain_on_a_slow_bucket_places_its_seals_while_its_last_commits_land() {
+    play_seeds(3, 3, config(), async |stage| {
+        // The seal of a log that has not been round its ring takes a listing too.
+        while stage.times(Moment::CellReused) < 100 {
+            stage.write_all(1, Manner::DOGGED).await;
+        }
+        let (leaver, delay) = (stage.owner(0), seconds(2));
+        let _slow =
+            stage.bucket.inject(None, BucketFault::SlowRoute { by: delay, over: seconds(10) });
+        let manner = Manner { via: Some(stage.all_but(leaver)[0]), ..Manner::DOGGED };
+        let write = async |number: u32| {
+            stage.sim.sleep(ROUND_TRIP * 2 * number).await;
+            stage.write_all(1, manner).await
+        };
+        let drain = async {
+            stage.sim.sleep(seconds(25)).await;
+            stage.drain(leaver).await;
+        };
+        let ((), waits) = join(drain, join_all((0..160).map(&write))).await;
+        let longest = waits.into_iter().max().unwrap();
+        println!("WAIT {longest:?}");
+        assert!(longest < (delay + ROUND_TRIP) * 6, "{longest:?}");
+        stage.read_back(1).await;
     });
 }
 
