@@ -196,6 +196,93 @@ fn specimens() -> Vec<(String, Bytes)> {
     ]
 }
 
+fn encrypted_layer(number: u64) -> NewLayer {
+    let (id, secret) = (LayerId { epoch: Epoch(1), number }, Some(Secret([number as u8; 32])));
+    NewLayer::with_key_table(id, secret, pages(), blocks(), Some(blocks()))
+}
+
+fn fork() -> ForkId {
+    ForkId { parent: name(), child: "child".parse().unwrap(), epoch: Epoch(3) }
+}
+
+/// It moves bytes within a page, and its reply is of the dictionary's words.
+fn stamped_commit(at: u64) -> (Stamp, PackedCommit) {
+    let page = |first_cell: u16| {
+        let mut page = [0; PAGE_BYTES];
+        (page[0], page[4]) = (10, 40 - first_cell as u8);
+        let cells = Vec::from_iter((first_cell..40).flat_map(u16::to_be_bytes));
+        page[8..][..cells.len()].copy_from_slice(&cells);
+        page
+    };
+    let mut changes = ChangesBuilder::new(2).with_moves(true);
+    changes.ranges(PageNo(2), &page(1), &page(0));
+    let reply = r#"{"type":"close"}}],"baton":null,"base_url":null}"#.into();
+    let idempotency_record = IdempotencyRecord { reply, ..idempotency_record() };
+    let commit = Commit { age: AGE, idempotency_record, changes: changes.finish().as_bytes().clone() };
+    let stamp = Stamp { at: Timestamp(at), is_kept: true };
+    (stamp, commit.pack(Some(stamp)))
+}
+
+const ARCHIVE: ArchiveId = ArchiveId { due: Timestamp(201), until: Timestamp(200), number: 202 };
+
+/// A record with spans and runs in every kind of place, and the last objects that it names.
+fn with_a_history() -> (DatabaseRecord, Vec<(String, Bytes)>) {
+    let layer = encrypted_layer(2);
+    let lent = layer.reference.lent(&"parent".parse().unwrap(), Epoch(1), 1).unwrap();
+    let mut record = DatabaseRecord { layers: vec![layer.reference, lent], ..database() };
+    record.idempotency_records = vec![IdempotencyBlock::pack(&[idempotency_record().of_commit(TxId(3))], AGE)];
+    let (mut life, mut objects) = (Life::drawn(|| 4), Vec::new());
+    life.keep_maps([(layer.reference.id, &layer.index)]);
+    life.forks.pin(&fork(), &record.layers);
+    life.forks.add_loan("parent".parse().unwrap(), Epoch(1));
+    life.forks.lost_up_to = Some(Epoch(5));
+    (life.has_plain_past, life.unused_offs) = (true, Some("offs".into()));
+
+    let (history, mut archive) = (&mut life.history, NewArchive::new(ARCHIVE, 0));
+    // The eighteenth flush is the first that makes a group.
+    for span in 1..=20 {
+        history.begin(Span::new(&record, Timestamp(span)));
+        history.extend(&record, vec![stamped_commit(span + 1)]);
+        record.txid = record.txid.next();
+        if span <= 18 {
+            let behind = |sections| NewObject::behind(&mut encrypted_layer(span), sections, PART_BYTES);
+            let parts = history.flush(|| Secret([6; 32]), behind).parts();
+            objects = parts.map(|(part, bytes)| (keys::part(&name(), part), bytes)).collect();
+        } else if span == 19 {
+            history.archive(&mut archive, Timestamp(0), || Secret([7; 32]));
+        }
+    }
+    (history.visit_due, history.quiet_until) = (Timestamp(8), Timestamp(1 << 40));
+    history.unchanged = Some((Moment { txid: TxId(9), at: Timestamp(10) }, TxId(11)));
+    objects.push((keys::archive(ARCHIVE), archive.finish()));
+    (DatabaseRecord { life: Some(life), ..record }, objects)
+}
+
+/// What format 4 adds, under the keys of a fleet that began in it.
+fn specimens_of_format_4() -> Vec<(String, Bytes)> {
+    let (layout, (record, mut specimens)) = (keys::Layout::HashFirst, with_a_history());
+    let borrowed = vec![Borrowed { term: TermId(8), epoch: Epoch(9), last: TxId(99) }];
+    let mut announcing = DatabaseRecord { borrowed, ..record.clone() };
+    announcing.announce_deletion();
+    let sleeper = DatabaseRecord { owner: None, ..record.clone() };
+    let cipher = CommitCipher::new(&Secret([1; 32]), Epoch(1), 2);
+    let commit = LogRecord::under(Some(&cipher), name(), Epoch(1), TxId(3), &stamped_commit(4).1);
+    let verdicts = Verdicts { is_abandoned: false, has_lent: true };
+    let seats = vec![Seat { node: "node".into(), zone: Some("zone".into()), handicap: 5 }];
+    specimens.extend([
+        (keys::FLEET.into(), FleetRecord { secret: [1; 32], format: Format::V4, layout }.encode()),
+        (keys::PLACEMENT.into(), PlacementRecord { seats, ..placement() }.encode()),
+        (keys::pack(pack_id()), bundle::encode(Label::Pack(pack_id()), [commit].iter())),
+        (keys::creation_marker(&name()), CreationMarker { verdicts, ..Default::default() }.encode()),
+        (keys::ARCHIVE_CUTOFF.into(), ArchiveCutoff(ARCHIVE).encode()),
+        search(Subject::Visits(vec![name()])),
+        search(Subject::NewFork { parent: name(), child: fork().child }),
+        search(Subject::ReturnedLoan(fork())),
+    ]);
+    specimens.extend([record, announcing, sleeper].map(|it| (keys::database(&name()), it.encode())));
+    specimens.into_iter().map(|(key, bytes)| (layout.stored(&key).into_owned(), bytes)).collect()
+}
+
 #[test]
 fn a_terms_record_that_ends_before_its_needless_versions_has_none() {
     let record = TermRecord { needless: Vec::new(), ..term() };
@@ -233,7 +320,7 @@ fn a_fences_seal_is_newer_to_whoever_does_not_look_behind_it() {
 #[test]
 fn no_layout_changes_unnoticed() {
     let mut found = String::new();
-    for (key, bytes) in specimens() {
+    for (key, bytes) in specimens().into_iter().chain(specimens_of_format_4()) {
         writeln!(found, "{key}:{bytes:x}").unwrap();
     }
     // Saves writing the stored layouts by hand; there is no figure to measure. Off because the test
@@ -247,8 +334,8 @@ fn no_layout_changes_unnoticed() {
     let changed: Vec<_> = changed.filter_map(|line| line.split(':').next()).collect();
     assert!(
         changed.is_empty(),
-        "the bytes of {changed:?} have changed. Raise VERSION in src/envelope.rs, unless no build \
-         has been handed out since that was last raised, or only a compressor's output differs. \
+        "the bytes of {changed:?} have changed. Add a Format in src/envelope.rs, unless no build \
+         has been handed out since the last was added, or only a compressor's output differs. \
          Give any new field a value in this file, update docs/formats.md, and then run \
          `RENEW_LAYOUTS=1 cargo test --workspace --test layouts`."
     );
