@@ -44,9 +44,10 @@ class Recording:
         self.fleet = Fleet()
         self.requests: list[dict[str, Any]] = []
         self.rows: dict[str, list[str]] = {}
-        self.past: str | None = None
+        self.past: dict[str, str] = {}
         self.roost("token keygen")
         self.has_tenants = "--tenant" in self.roost("token create --help")
+        self.has_history = "--retain" in self.roost("serve --help")
 
     def roost(self, words: str) -> str:
         command = [BIN / "roost", *words.split()]
@@ -60,8 +61,10 @@ class Recording:
         self.roost(f"{words} --url {url} --token {self.token(ADMIN)}")
 
     def start(self) -> None:
+        # An archive's key says when it expires, and a stored bucket is opened for years.
+        retain = ["--retain", "100y"] * self.has_history
         for node in range(2):
-            self.fleet.start(node, "--keys", self.fleet.dir / "roost.pub")
+            self.fleet.start(node, "--keys", self.fleet.dir / "roost.pub", *retain)
 
     def send(self, method: str, path: str, body: bytes = b"", caller: str = ADMIN) -> None:
         key = f"key-{len(self.requests)}"
@@ -98,6 +101,17 @@ class Recording:
             for row in self.run(db, *EVERY_ROW)
         ]
 
+    def describe(self, db: str) -> dict[str, Any]:
+        headers = {"Authorization": f"Bearer {self.token(ADMIN)}"}
+        return json.loads(self.fleet.http(0, "GET", f"/db/{db}", None, headers)[1])
+
+    def remember(self, db: str) -> int:
+        """Has the test export the present state from the history. Returns its txid."""
+        self.read_rows(db)
+        name, txid = f"past-{len(self.past)}", self.describe(db)["txid"]
+        self.past[name], self.rows[name] = f"{db} --txid={txid}", self.rows[db]
+        return txid
+
     def fetch(self, path: str) -> bytes:
         with urlopen(f"http://127.0.0.1:{self.fleet.bucket_port}/repro{path}") as reply:
             return reply.read()
@@ -125,19 +139,35 @@ def sqlite_file() -> bytes:
     return file.serialize()
 
 
-def add_history_and_a_shared_fork(it: Recording) -> None:
-    """The test imports the state that `past` names as the database `past`."""
+def add_archived_histories(it: Recording) -> None:
+    """A node writes an archive only when many of its databases fall asleep together."""
+    sleepers = [f"sleeper-{number}" for number in range(50)]
+    for db in sleepers:
+        it.run(db, *SCHEMA, f"INSERT INTO notes (body) VALUES ('a note of {db}')")
+    for db in sleepers[:2]:
+        it.remember(db)
+        it.run(db, "INSERT INTO notes (body) VALUES ('a later note')")
+        it.read_rows(db)
+    time.sleep(70)
+    assert len(it.object_keys(layout.ARCHIVES)) >= 2
+
+
+def add_restores_and_shared_forks(it: Recording) -> None:
     it.send("POST", "/db/acme.layered/fork", b'{"to": "parent"}')
     it.send("POST", "/db/parent/fork", b'{"to": "orphan"}')
     it.send("DELETE", "/db/parent")
+    it.remember("acme.layered")
+    good = it.remember("orphan")
+    it.write("orphan", "DELETE FROM notes WHERE id < 3")
+    it.remember("orphan")
+    it.send("POST", "/db/orphan/restore", json.dumps({"txid": good}).encode())
     it.read_rows("orphan")
-    headers = {"Authorization": f"Bearer {it.token(ADMIN)}"}
-    txid = json.loads(it.fleet.http(0, "GET", "/db/acme.layered", None, headers)[1])["txid"]
-    it.past, it.rows["past"] = f"acme.layered --txid={txid}", it.rows["orphan"]
 
 
 def run_until_a_clean_stop(it: Recording) -> None:
     it.start()
+    if it.has_history:
+        add_archived_histories(it)
     if it.has_tenants:
         it.operate("tenant quota acme --databases 4 --storage 1GiB")
         it.operate("tenant suspend idle")
@@ -151,8 +181,8 @@ def run_until_a_clean_stop(it: Recording) -> None:
         "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 43) "
         f"INSERT INTO notes (body) SELECT x'{os.urandom(3900).hex()}' FROM n",
     )
-    if it.fetch("/fleet")[4] >= 4:
-        add_history_and_a_shared_fork(it)
+    if it.has_history:
+        add_restores_and_shared_forks(it)
     it.send("PUT", "/db/imported/file", sqlite_file())
     it.send("POST", "/db/acme.asleep/fork", b'{"to": "forked"}')
     for db in ["deleted", "reborn"]:
@@ -174,6 +204,8 @@ def run_until_killed(it: Recording) -> None:
     older_terms = {key.split("/")[-2] for key in it.object_keys(layout.PACKS)}
     for db in ["acme.awake", "acme.layered"]:
         it.add_notes(db, "in a pack")
+        if it.has_history:
+            it.remember(db)
     while all(key.split("/")[-2] in older_terms for key in it.object_keys(layout.PACKS)):
         time.sleep(0.1)
     it.write("acme.new", *SCHEMA)

@@ -109,15 +109,15 @@ async fn open(name: &str) {
         stored.upload(&fleet.objects()).await;
     }
     fleet.roost(&["verify"]).await.ok();
-    let past = stored.manifest["past"].as_str();
-    if let Some(past) = past {
-        let bucket = fleet.setting("ROOST_BUCKET").unwrap();
-        fleet.operate(&format!("export {past} past --bucket {bucket}")).await.ok();
+    let past = || stored.manifest["past"].as_object().into_iter().flatten();
+    for (file, state) in past() {
+        let (state, bucket) = (state.as_str().unwrap(), fleet.setting("ROOST_BUCKET").unwrap());
+        fleet.operate(&format!("export {state} {file} --bucket {bucket}")).await.ok();
     }
 
     fleet.add_nodes(2).await;
-    if past.is_some() {
-        fleet.operate("import past past").await.ok();
+    for (file, _) in past() {
+        fleet.operate(&format!("import {file} {file}")).await.ok();
     }
     let admin = issuer.token("--admin").await;
     stored.check_rows(&fleet, &admin, &[]).await;
