@@ -158,3 +158,8 @@ async fn a_bucket_of_format_2_opens() {
 async fn a_bucket_of_format_3_opens() {
     open("format-3-d96828e8").await;
 }
+
+#[tokio::test]
+async fn a_bucket_of_format_4_opens() {
+    open("format-4-d2c3ce81").await;
+}
