@@ -442,7 +442,8 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
 async fn idle_databases_are_shown_and_deleted_only_when_told() {
     let fleet = Fleet::start(1).await;
     for name in ["trial-1", "trial-2", "other"] {
-        let record = DatabaseRecord::unused(name.parse().unwrap());
+        let life = Some(Life::drawn(|| 1));
+        let record = DatabaseRecord { life, ..DatabaseRecord::unused(name.parse().unwrap()) };
         fleet.objects().set(&keys::database(&record.name), Some(record.encode().into())).await;
     }
     fleet.db(0, "trial-busy").create_notes().await;

@@ -228,7 +228,7 @@ async fn verify_finds_a_database_that_only_sqlite_can_tell_is_damaged() {
     let mut file = file_of_notes("", 20);
     file[4096..8192].fill(0xff);
     for (key, bytes) in
-        roost_format::seed::objects(Format::V3, &"broken".parse().unwrap(), &file, || 1)
+        roost_format::seed::objects(Format::V4, &"broken".parse().unwrap(), &file, || 1)
     {
         fleet.objects().set(&key, Some(bytes.into())).await;
     }
