@@ -38,7 +38,7 @@ When you add a file, add its line here.
 - [dumps](dumps.md): A dump is run on the client and imported as a file, and a script goes in batches.
 - [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.
 - [timeline](timeline.md): One type owns a database's storage, and knows nothing of tenants or requests.
-- [format-4](format-4.md): The design of the next format: history, shared forks, a key for each life of a database, and keys that begin with a hash.
+- [format-4](format-4.md): The design of format 4, and making it the default: history, shared forks, a key for each life of a database, and keys that begin with a hash.
 - [forks](forks.md): A fork in four round trips at any size.
 - [history](history.md): Keeping every commit for a day: where the code left the design, and what it costs.
 - [large-transfers](large-transfers.md): Exports, imports and restores of 50 MB, timed and made wider.

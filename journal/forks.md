@@ -51,9 +51,22 @@ With that mended, the thousand had a p50 of 555 ms and a p99 of 838, in a debug 
 
 ## What review and tests found
 
-- **A refused fork kept its pin** for as long as its name was kept awake, since a pin goes only once the child's epoch has ended. `refused_import_stays.py` showed it. The child's owner now ends the epoch at a refusal, or when a reviewer asks. The layers then go in about 140 s, and the script allows 60.
+- **A refused fork kept its pin** for as long as its name was kept awake, since a pin goes only once the child's epoch has ended. `refused_import_stays.py` showed it. The child's owner now ends the epoch at a refusal, or when a reviewer asks. The layers then went in about 140 s, where the script allows 60: earlier transfers kept the epoch open past the first review. The owner now reviews the pin itself, once the epoch is over.
 - **Notes were made one at a time, and a chain took a note for each link,** 15 to 45 s apart. One parent's notes now share a swap, and a review goes on up the chain.
 - **A fork of a backup's copy** would have read its layers under the original parent's name. A backup gives each fork its own copy of what it has on loan, so a thousand forks take a thousand times the room there.
+
+## Two breaks that no seed caught
+
+The simulator's clients had two names each, so no chain had a middle to delete. And a fork is undecided for one round trip, while reviews come tens of seconds apart.
+`clients/pair/lineage.rs` forks three names into each other, and in three forks of ten has the bucket hold the child's swap for 10 to 50 s.
+
+| of seeds 0 to 63, in format 4 | caught by |
+|---|---|
+| `a-loan-ends-while-it-is-lent-on` | 15 |
+| `a-pin-goes-before-its-fork-is-decided` | 3, the first seed 8 |
+| `a-loan-ends-before-its-history` | 2, the first seed 8 |
+
+With no break, seeds 0 to 199 passed.
 
 ## Limits
 

@@ -362,7 +362,8 @@ They do not cover encryption, the upgrade, notes and visits, or a pin on a span 
 | Objects are under `data/`, and their keys and the logs' indexes have the life's id | Both are as in format 3, so `jumps/` stays | A log's bundles are then the same in both formats, and an upgrade changes no term's record |
 | A chunk of 64 pages is encrypted as one | Each page is, and a map has a byte for its length | The disk's cache reads single pages |
 | Key tables are sections, and replies lie only in runs | Both are still in layers | A wake reads the head of each layer that has live keys, with its pages |
-| A claim always borrows | It borrows on a slow link, or if its commits would add over 256 KB of history to the record | See [below](#always-borrowing) |
+| A claim always borrows | It borrows on a slow or full link, or if its commits would add over 256 KB of history to the record | See [below](#always-borrowing) |
+| A life has an id | It has only its key | Nothing read the id, since a commit of another life fails to decrypt |
 | A fork may pin layers of format 3 | It copies them | See [forks](forks.md) |
 
 ## Against format 3, measured
@@ -394,35 +395,39 @@ The last two rows are history's price: each commit is written once more, and wai
 | 400 KB; 40 MB/s | 2.62 s; 276 | the same, since both borrow |
 
 On a wide link it takes two or three times the writes and gains nothing, so it was not made the rule. But the third row shows that the rule is wrong for many middling logs on a narrow link:
-it asks for 1 MB in one database, and should ask whether the link is full.
+it asked for 1 MB in one database, and not whether the link was full.
+
+A claim that would save 64 KB now also borrows if the link is congested, or if its record finds no room in the link's window in time. Its wait for a token does not count, since borrowing costs writes.
+The turn's size had left the record's history out, and now has it.
+
+| 100 KB in each log: back in; writes | 1 GB/s | 4 MB/s |
+|---|---|---|
+| as it was | 2.65 s; 92 | 8.72 s; 139 |
+| waiting one round trip for room | 2.64 s; 184 | 2.63 s; 276 |
+| **and 400 ms more** | 2.73 s; 92 | 2.63 s; 276 |
+
+One round trip was too short: even on a wide link, a crowd of claims takes several to get through a window of 8 MB.
 
 ### The upgrade, on real nodes
 
 `tests/upgrade/run.py` replaced four nodes of `d96828e8` one at a time under 700 commits a second, upgraded the fleet, and then killed and wiped two nodes.
 There was no violation in 136,265 requests, and none of the sleepers' 464 objects changed. The longest wait was 3.1 s, on a very busy machine.
 
-## Before it becomes the default
+## Making it the default
 
-The branch `default-4` has the change and the manual. It has never been compiled.
+Eleven Rust tests failed in format 4 alone. `ROOST_TEST_FORMAT=3` stays, hidden, for the tests of fleets that have not been upgraded. One seed in three has format 3, and half of the others upgrade from it.
 
-**To decide.**
+| test | cause | what changed |
+|---|---|---|
+| The scrubber's two | It listed one shard in a step, so an empty fleet's round took 21 minutes for layers and 64 for logs | The system: a step is one listing that runs on from shard to shard. Listing 64 shards at once would have broken its one request in 10 s |
+| `stalls::a_large_upload_is_tried_…`, 3.2 s against 3 | By arithmetic: a new fleet's first nodes made 64 listings to learn that it had no terms, and those samples moved their estimate of the link | The system: that check takes one listing. So the test's 3 s rests on a fresh node's estimate |
+| Two that bound a record's length | Padding | They leave it out of the count |
+| Two forks that must be slow | A fork no longer copies | They run in format 3, and as forks of an earlier state in format 4 |
+| Two that plant records | A listing believes their lengths | They plant padded ones |
+| `a_layer_in_parts_…` | The claim borrows, so the layer comes with its checkpoint | It waits for that, after both kills |
+| `few_of_one_tokens_listings_…` | One listing is 64 requests | It counts listings |
 
-- `steady` misses its mark for bytes written, as above.
-- History is outside quotas, so a tenant can keep any amount for up to twice the retention. The scenarios in which layers or replies go at once now run with no history (`forgetful`), and nobody else has checked that change.
+`overlaps::a_peer_that_falls_silent_…` took 11.16 s against 10 on one draft, and passed on the next with no fix aimed at it. The rule of health that it tests has since been [replaced](health-by-race.md).
+A review found that the stories of garbage, which ran with no history, no longer tested the default. They now run with a retention of 60 s too, which found no leak.
 
-**To mend.** Under `ROOST_TEST_FORMAT=4`, 51 of the 1,187 tests that involve a node or a format failed at `2a6f52da`. Those were run again after fixes, and these are left:
-
-| test | cause |
-|---|---|
-| `garbage::the_scrubber_finds_a_late_layer_that_nothing_leads_to`, `whatever_a_swept_term_wrote_goes_again_however_late_it_lands` | The scrubber lists one shard in a step, so even an empty fleet's round takes 21 minutes for layers and 64 for logs |
-| `stalls::a_large_upload_is_tried_as_soon_as_it_is_overdue_…` | 3.2 s against 3. Not traced. `a_node_whose_narrow_link_begins_to_swallow_…` (20.06 s) and `large::a_seal_whose_reads_crowd_…` failed at `2a6f52da` and pass now, with no fix aimed at them |
-| `repeats::large_replies_do_not_stay_in_the_bucket_under_a_quota`, and probably `expired_replies_do_not_stay_beside_pages_…` | They bound a record's length, and it is padded |
-| `repeats::a_fork_ends_on_a_narrow_link`, `nor_does_one_that_is_still_writing_…` | They expect a fork to copy |
-| `client_commands::a_listing_goes_through_many_pages_…` | It plants records with no padding |
-| `stored_data::a_layer_in_parts_outlives_two_owners_…` | It found no layer in the record, probably since the claim had borrowed |
-
-Of `tests/repro`, `refused_import_stays` [still fails](forks.md#what-review-and-tests-found), probably since earlier transfers keep the name awake past the first review. `late_layer` and `replies_escape_quota` failed, and have fixes that they have not been run on. `too_many_small` and two cases of `fault_workload` failed on an overloaded machine, and need a quiet one.
-The deliberate breaks `a-pin-goes-before-its-fork-is-decided` and `a-loan-ends-while-it-is-lent-on` **have never been caught,** in two short campaigns. `scripts/breaks --common` leaves them out, and the seeds need clients that reach them. The seven others of lives and forks were, by seed 46 at the latest.
-Seeds 0 to 299 passed in format 4.
-
-**Not run in format 4:** the audit, the check of the promises, and the clients' whole suites. `tests/stored` and `layouts.rs` have no specimen of it; `make.py` is ready to write one.
+At `bf52065a` with the new rule for borrowing, the upgrade test had no violation in 135,920 requests, and its longest wait was 2.2 s.

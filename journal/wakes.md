@@ -45,3 +45,15 @@ In [a quarter of `steady`](checkpoints.md), with the look in the background stil
 | wake | 429, 430 / 1,093, 976 | 385 / 700 |
 | creation | 451, 453 / 905, 993 | 370 / 729 |
 | reads of the bucket a second | 27 | 34 |
+
+## In format 4
+
+One run each of `74782726` with `ROOST_TEST_FORMAT=4` and seed 1, on four cores of a machine whose others were building. Neither had a violation. Nothing in a wake was changed for these.
+
+| | wake p50; p99 (350; 700) | reads of the bucket a second; wakes and creations |
+|---|---|---|
+| `wake`, whole | 322; 634 | 65.5; 20 |
+| `compact --scale 0.5 --stored agents=10000`, 100 + 200 s | 329; 645 | 70.0; 22 |
+
+`wake` met all five of its marks. All reads together are 3.3 for a wake. That includes the raced copies of the record, which a node sends only while it has reads to spare.
+The whole of `compact`, on `6b23fa79` and ten cores of another machine, had 318 and 631 ms, and creations of 328.

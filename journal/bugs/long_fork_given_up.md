@@ -15,4 +15,4 @@
 **What failed.** At first it waited for as long as any node lived, and so for ever if a proxy had lost the reply. The attack on the fix found that.
 
 **What is left.** The case that showed this still fails, later. The node gives each layer a limit of time, and one that misses it throws the whole copy away, with 503.
-`a_fork_ends_on_a_narrow_link`, in the simulator's `repeats.rs`, is expected to fail. No fix was tried.
+`a_fork_that_is_copied_ends_on_a_narrow_link` and `a_fork_of_an_earlier_state_…`, in the simulator's `repeats.rs`, are expected to fail. A fork that shares is not affected. No fix was tried.
