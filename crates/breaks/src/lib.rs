@@ -211,7 +211,7 @@ breaks! {
     ASleeperIsNotVisited,
     /// A span takes commits that are later than its archive allows.
     ASpanOutlastsItsArchive,
-    /// A checkpoint uses an archived history though the database has committed since.
+    /// A checkpoint uses an archived history, and leaves out the commits since.
     AStaleArchiveIsUsed,
     /// An archive is collected whatever its age.
     AnArchiveExpiresAtOnce,

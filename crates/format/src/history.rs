@@ -174,6 +174,11 @@ impl Span {
         self.runs.iter().filter_map(StoredRun::archive)
     }
 
+    pub fn can_last_until(&self, end: Timestamp) -> bool {
+        self.archives().all(|archive| end <= archive.until)
+            || roost_breaks::broken!(ASpanOutlastsItsArchive)
+    }
+
     /// Whether every one of its states needs an archive, and no other run.
     fn is_all_archived(&self) -> bool {
         self.tail.is_empty() && !self.runs.is_empty() && self.archives().count() == self.runs.len()
@@ -258,10 +263,7 @@ impl History {
 
     /// Begins a span at `record`, if the open one could not last until `end` because of an archive.
     pub fn make_last_until(&mut self, record: &DatabaseRecord, end: Timestamp) {
-        let open = self.open.iter().filter(|open| open.last == record.txid);
-        if open.flat_map(Span::archives).any(|archive| archive.until < end)
-            && !roost_breaks::broken!(ASpanOutlastsItsArchive)
-        {
+        if self.open.as_ref().is_some_and(|it| it.last == record.txid && !it.can_last_until(end)) {
             self.begin(Span::new(record, self.written_at));
         }
     }
@@ -276,22 +278,31 @@ impl History {
             return;
         };
         if commits.iter().all(|(stamp, _)| stamp.is_kept) {
-            let after = |count: usize| TxId(record.txid.0 + count as u64);
-            let base = Moment { txid: record.txid, at: self.written_at_or(first.before()) };
-            let changed = match commits.iter().rposition(|(_, commit)| !commit.changes_nothing()) {
-                Some(rank) => Moment { txid: after(rank + 1), at: commits[rank].0.at },
-                None => self.same_since(base),
-            };
-            let unchanged =
-                Some((changed, after(commits.len()))).filter(|(since, until)| since.txid < *until);
             self.make_last_until(record, last.at);
-            let open = self.open_at(record, first.before());
-            commits.into_iter().for_each(|(_, commit)| open.push(commit.without_a_large_reply()));
-            self.unchanged = unchanged;
+            self.open_at(record, first.before());
+            self.append(commits);
         } else {
             self.clear();
+            self.written_at = last.at;
         }
-        self.written_at = last.at;
+    }
+
+    /// Adds the commits that follow the open span to that span, which must be able to last until their time.
+    pub fn append(&mut self, commits: Vec<(Stamp, PackedCommit)>) {
+        let (Some(&(first, _)), Some(&(last, _))) = (commits.first(), commits.last()) else {
+            return;
+        };
+        let mut open = self.open.take().expect("a span is open");
+        let base = Moment { txid: open.last, at: self.written_at_or(first.before()) };
+        let after = |count: usize| TxId(base.txid.0 + count as u64);
+        let changed = match commits.iter().rposition(|(_, commit)| !commit.changes_nothing()) {
+            Some(rank) => Moment { txid: after(rank + 1), at: commits[rank].0.at },
+            None => self.same_since(base),
+        };
+        self.unchanged =
+            Some((changed, after(commits.len()))).filter(|(since, until)| since.txid < *until);
+        commits.into_iter().for_each(|(_, commit)| open.push(commit.without_a_large_reply()));
+        (self.open, self.written_at) = (Some(open), last.at);
     }
 
     /// Drops every span. Returns whether they may have named objects.

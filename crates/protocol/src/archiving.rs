@@ -1,14 +1,20 @@
 //! Whose history goes into the next [archive](roost_format::ArchiveId), and when that is written.
 //!
-//! An archive is written shortly before its databases fall asleep, so no release waits for it. One that
-//! is late, or whose database commits again, is not used, and the release keeps the history in the record.
+//! An archive is written ahead of the checkpoints that will name it, so none waits for it. If it is late,
+//! they keep the history in their records. Usually its databases are about to fall asleep. On a node that
+//! is pressed for memory any may be checkpointed often, and its history would fill its record and the memory.
 
+use std::cmp::Reverse;
 use std::time::Duration;
+
+use crate::maintenance::{Standing, nearly_asleep};
 
 /// As large as a pack.
 const ARCHIVE_BYTES: usize = 16 << 20;
 /// More is worth an object of its own, whose bytes also go as soon as its database is deleted.
 const LARGEST_HISTORY_BYTES: usize = 2 << 20;
+/// While a database stays in use, less is not worth a run, since a reader needs a request for each.
+const SMALLEST_EARLY_RUN_BYTES: usize = 24 << 10;
 /// An archive is begun this long before the first of its databases is due to sleep.
 const TIME_TO_LAND: Duration = Duration::from_secs(2);
 
@@ -26,7 +32,14 @@ impl Default for ArchiveLimits {
     }
 }
 
-/// A database that is [expected to sleep](ArchiveLimits::expects_to_sleep).
+#[derive(Clone, Copy, Debug)]
+pub struct Outlook {
+    pub sleep_after: Duration,
+    /// The node has lately had to give memory back.
+    pub is_pressed: bool,
+}
+
+/// A database that is expected to be checkpointed soon.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate<T> {
     pub database: T,
@@ -36,14 +49,28 @@ pub struct Candidate<T> {
 }
 
 impl ArchiveLimits {
-    pub fn expects_to_sleep(self, idle: Duration, sleep_after: Duration) -> bool {
-        idle < sleep_after && idle.div_duration_f64(sleep_after) >= self.idle_part
+    pub fn candidate<T>(
+        self,
+        database: T,
+        it: &Standing,
+        outlook: Outlook,
+    ) -> Option<Candidate<T>> {
+        let Outlook { sleep_after, is_pressed } = outlook;
+        let (bytes, sleeps_at) = (
+            it.unarchived_bytes,
+            if is_pressed { nearly_asleep(sleep_after) } else { sleep_after },
+        );
+        let is_expected = it.may_sleep && it.idle.div_duration_f64(sleeps_at) >= self.idle_part
+            || is_pressed && bytes >= SMALLEST_EARLY_RUN_BYTES;
+        let is_in_time = it.idle < sleep_after && !it.is_in_maintenance;
+        let sleeps_in = if is_pressed { Duration::ZERO } else { sleeps_at.saturating_sub(it.idle) };
+        (is_expected && is_in_time && (1..=LARGEST_HISTORY_BYTES).contains(&bytes))
+            .then_some(Candidate { database, sleeps_in, bytes })
     }
 
     /// Takes out those whose archive should be written now: none, if it can wait for more.
     pub fn next_archive<T>(self, candidates: &mut Vec<Candidate<T>>) -> Vec<Candidate<T>> {
-        candidates.retain(|it| it.bytes <= LARGEST_HISTORY_BYTES);
-        candidates.sort_by_key(|it| it.sleeps_in);
+        candidates.sort_by_key(|it| (it.sleeps_in, Reverse(it.bytes)));
         let mut bytes = 0;
         let last = candidates.iter().position(|it| {
             bytes += it.bytes;
@@ -63,11 +90,27 @@ impl ArchiveLimits {
 mod tests {
     use super::*;
 
+    fn chosen_if(is_pressed: bool, count: u64, first_sleeps_in_s: u64, bytes: usize) -> Vec<u64> {
+        let (limits, sleep_after) = (ArchiveLimits::default(), Duration::from_secs(60));
+        let candidate = |rank| {
+            let idle = sleep_after - Duration::from_millis(first_sleeps_in_s * 1000 + rank);
+            let it =
+                Standing { idle, may_sleep: true, unarchived_bytes: bytes, ..Standing::default() };
+            limits.candidate(rank, &it, Outlook { sleep_after, is_pressed })
+        };
+        let candidates = &mut (0..count).rev().filter_map(candidate).collect();
+        limits.next_archive(candidates).iter().map(|it| it.database).collect()
+    }
+
     fn chosen(count: u64, first_sleeps_in_s: u64, bytes: usize) -> Vec<u64> {
-        let sleeps_in = |rank| Duration::from_millis(first_sleeps_in_s * 1000 + rank);
-        let candidate = |database| Candidate { database, sleeps_in: sleeps_in(database), bytes };
-        let candidates = &mut (0..count).rev().map(candidate).collect();
-        ArchiveLimits::default().next_archive(candidates).iter().map(|it| it.database).collect()
+        chosen_if(false, count, first_sleeps_in_s, bytes)
+    }
+
+    #[test]
+    fn databases_in_use_are_archived_only_for_their_memory() {
+        assert_eq!(chosen_if(false, 40, 55, 50_000).len(), 0);
+        assert_eq!(chosen_if(true, 40, 55, 50_000).len(), 40);
+        assert_eq!(chosen_if(true, 40, 55, 5_000).len(), 0);
     }
 
     #[test]

@@ -41,6 +41,8 @@ pub struct Standing {
     pub uncheckpointed_bytes: u64,
     /// Those bytes and the log's records of them: what a successor would replay, and what it would read.
     pub owed_bytes: u64,
+    /// Its history that could go to an [archive](crate::archiving).
+    pub unarchived_bytes: usize,
     /// A dead term cannot be swept until it has been checkpointed.
     pub has_borrowed: bool,
     /// Its history has waited too long for a checkpoint that would expire it.
@@ -182,7 +184,7 @@ fn moves(awake: &[(usize, &Standing)], limits: &Limits) -> Vec<(usize, Job)> {
 }
 
 /// From this much idleness on, a database may be put to sleep for its memory.
-pub fn nearly_asleep(sleep_after: Duration) -> Duration {
+pub(crate) fn nearly_asleep(sleep_after: Duration) -> Duration {
     sleep_after - sleep_after / DROWSY_AFTER_PARTS
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_format::{Format, TermId};
-use roost_protocol::archiving::Candidate;
-use roost_protocol::maintenance::{Standing, nearly_asleep};
+use roost_protocol::archiving::Outlook;
+use roost_protocol::maintenance::Standing;
 use roost_protocol::suspicion::sweeper;
 use tokio::sync::Semaphore;
 
@@ -23,7 +23,7 @@ const PRESSED_FOR: Duration = Duration::from_secs(10);
 
 pub(super) struct Archiver {
     writes: Arc<Semaphore>,
-    /// Until then, databases are expected to be put to sleep early.
+    /// Until then, any database may be checkpointed or put to sleep for its memory.
     pressed_until: Instant,
 }
 
@@ -38,29 +38,18 @@ impl Archiver {
     /// Begins the archives that are due in this round of maintenance.
     pub fn begin(&mut self, term: &Term, databases: &[Arc<OpenDatabase>], standings: &[Standing]) {
         let (service, config) = (&term.service, &term.service.config);
-        if config.retain.keeps_nothing()
-            || service.memory.is_short()
-            || service.store.is_congested()
-        {
+        if config.retain.keeps_nothing() || service.store.is_congested() {
             return;
         }
         let now = term.tasks.now();
         if service.memory.surplus_bytes() > 0 {
             self.pressed_until = now + PRESSED_FOR;
         }
-        let sleep_after = match now < self.pressed_until {
-            true => nearly_asleep(config.sleep_after),
-            false => config.sleep_after,
-        };
-        let is_expected = |(_, it): &(_, &Standing)| {
-            it.may_sleep
-                && !it.is_in_maintenance
-                && config.archives.expects_to_sleep(it.idle, sleep_after)
-        };
-        let expected = databases.iter().zip(standings).filter(is_expected);
-        let mut candidates = Vec::from_iter(expected.filter_map(|(database, standing)| {
-            let bytes = database.timeline.bytes_to_archive()?;
-            Some(Candidate { database, sleeps_in: sleep_after - standing.idle, bytes })
+        let outlook =
+            Outlook { sleep_after: config.sleep_after, is_pressed: now < self.pressed_until };
+        let all = databases.iter().zip(standings);
+        let mut candidates = Vec::from_iter(all.filter_map(|(database, standing)| {
+            config.archives.candidate(database, standing, outlook)
         }));
         while let Ok(permit) = self.writes.clone().try_acquire_owned()
             && let chosen @ [_, ..] = &config.archives.next_archive(&mut candidates)[..]

@@ -48,6 +48,7 @@ impl Stocktaker {
                 since_swap: now - backlog.last_swap,
                 uncheckpointed_bytes: backlog.uncheckpointed_bytes,
                 owed_bytes: backlog.uncheckpointed_bytes + backlog.logged_bytes,
+                unarchived_bytes: backlog.unarchived_bytes,
                 has_borrowed: backlog.has_borrowed,
                 is_in_maintenance: own.is_in_maintenance,
                 ..Standing::default()

@@ -5,8 +5,8 @@
 
 use roost_breaks::broken;
 use roost_format::{
-    DatabaseRecord, History, LayerId, LogRecord, Moment, NewArchive, NewLayer, NewObject, Span,
-    Stamp, Timestamp,
+    DatabaseRecord, History, LayerId, LogRecord, Moment, NewArchive, NewLayer, NewObject,
+    PackedCommit, Span, Stamp, Timestamp,
 };
 
 use super::backend::Backend;
@@ -14,8 +14,6 @@ use crate::request::Extent;
 
 /// A record that has more history than this writes an object for it, even if it needs no layer.
 pub(super) const MAX_INLINE_HISTORY_BYTES: usize = 256 << 10;
-/// A database that keeps coming back just before its sleep would have the same commits archived each time.
-const MOST_ARCHIVES_TRIED: u8 = 3;
 
 /// The commits since the last checkpoint, of a database that has a life.
 #[derive(Clone, Default)]
@@ -23,19 +21,26 @@ pub(super) struct Unsaved {
     newest: Option<Moment>,
     /// None, if the node keeps no history. They share their bytes with the log's.
     kept: Vec<(Stamp, LogRecord)>,
-    /// The whole history with these commits in it, if its runs have gone to an archive.
-    archived: Option<Box<History>>,
-    archives_tried: u8,
-    /// An archive has been begun since the last commit.
-    is_in_an_archive: bool,
+    /// The latest archive that has landed, unless a commit has come too late for it.
+    archived: Option<Box<Archived>>,
+    /// An archive is on its way, or has been of no use. Another would write the same commits again.
+    has_a_spare_archive: bool,
 }
 
 /// A timeline's history as it was put into an archive.
+#[derive(Clone)]
 pub(crate) struct Archived {
     /// Of the base that it builds on.
     revision: u64,
-    newest: Option<Moment>,
+    /// How many of the commits since then it has.
+    commits: usize,
     history: History,
+}
+
+impl Archived {
+    fn can_last_until(&self, end: Timestamp) -> bool {
+        self.history.open.as_ref().is_some_and(|open| open.can_last_until(end))
+    }
 }
 
 impl Unsaved {
@@ -48,8 +53,8 @@ impl Unsaved {
 
     pub fn push(&mut self, stamp: Stamp, commit: &LogRecord) {
         self.newest = Some(Moment { txid: commit.txid, at: stamp.at });
-        self.is_in_an_archive = false;
-        self.archived.take_if(|_| !broken!(AStaleArchiveIsUsed));
+        self.has_a_spare_archive |=
+            self.archived.take_if(|it| !it.can_last_until(stamp.at)).is_some();
         if stamp.is_kept {
             self.kept.push((stamp, commit.clone()));
         }
@@ -63,19 +68,15 @@ impl Unsaved {
     /// A checkpoint has saved the first `count`.
     pub fn forget(&mut self, count: u64) {
         self.kept = self.kept.split_off(self.kept.len().min(count as usize));
-        (self.archived, self.archives_tried, self.is_in_an_archive) = (None, 0, false);
-    }
-
-    pub fn is_worth_archiving(&self, base: &DatabaseRecord) -> bool {
-        let has_inline_runs = || base.history().inline_spans().any(|it| !it.tail.is_empty());
-        !self.is_in_an_archive
-            && self.archives_tried < MOST_ARCHIVES_TRIED
-            && (!self.kept.is_empty() || has_inline_runs())
+        (self.archived, self.has_a_spare_archive) = (None, false);
     }
 
     pub fn begin_archiving(&mut self) {
-        self.archives_tried += 1;
-        self.is_in_an_archive = true;
+        self.has_a_spare_archive = true;
+    }
+
+    pub fn may_be_archived(&self) -> bool {
+        !self.has_a_spare_archive
     }
 
     pub fn archived_in(
@@ -84,17 +85,18 @@ impl Unsaved {
         backend: &Backend,
         base: &DatabaseRecord,
     ) -> Archived {
-        let newest = self.newest;
+        let commits = self.kept.len();
         let (mut history, _) = self.added_to(backend, base);
         let earliest_end = backend.config.retain.earliest_end_to_archive(backend.clock.now());
         history.archive(archive, earliest_end, || backend.tasks.secret());
-        Archived { revision: base.revision, newest, history }
+        Archived { revision: base.revision, commits, history }
     }
 
-    /// The archive has landed. It is of no use if there has been a commit or a checkpoint since.
+    /// The archive has landed. It is of no use if there has been a checkpoint since.
     pub fn handle_archived(&mut self, archived: Archived, base: &DatabaseRecord) {
-        if (archived.revision, archived.newest) == (base.revision, self.newest) {
-            self.archived = Some(Box::new(archived.history));
+        let end = self.newest.map_or(Timestamp::UNKNOWN, |newest| newest.at);
+        if archived.revision == base.revision && archived.can_last_until(end) {
+            (self.archived, self.has_a_spare_archive) = (Some(Box::new(archived)), false);
         }
     }
 
@@ -111,10 +113,14 @@ impl Unsaved {
 
     /// The history of `base` with these commits added. True if objects may have been dropped from it unread.
     pub fn added_to(self, backend: &Backend, base: &DatabaseRecord) -> (History, bool) {
-        match self.archived {
-            Some(history) => (*history, false),
-            None => self.extending(backend, base, base.history().clone()),
+        let Some(archived) = &self.archived else {
+            return self.extending(backend, base, base.history().clone());
+        };
+        let mut history = archived.history.clone();
+        if !broken!(AStaleArchiveIsUsed) {
+            history.append(decrypted(&self.kept[archived.commits..], base));
         }
+        (history, false)
     }
 
     fn extending(
@@ -131,10 +137,7 @@ impl Unsaved {
         {
             history.begin(Span::new(base, history.written_at));
         }
-        let decrypt = |(stamp, commit): (Stamp, LogRecord)| {
-            (stamp, commit.packed_under(base.life_key()).expect("an epoch has one life"))
-        };
-        history.extend(base, self.kept.into_iter().map(decrypt).collect());
+        history.extend(base, decrypted(&self.kept, base));
         history.written_at = newest;
         (history, has_dropped)
     }
@@ -161,6 +164,12 @@ impl Unsaved {
         }
         History { written_at: at, ..history }
     }
+}
+
+fn decrypted(commits: &[(Stamp, LogRecord)], base: &DatabaseRecord) -> Vec<(Stamp, PackedCommit)> {
+    let decrypt =
+        |commit: &LogRecord| commit.packed_under(base.life_key()).expect("an epoch has one life");
+    commits.iter().map(|(stamp, commit)| (*stamp, decrypt(commit))).collect()
 }
 
 impl Backend {

@@ -95,6 +95,8 @@ pub(crate) struct Backlog {
     page_bytes: usize,
     /// The size of the log's records of those commits.
     pub logged_bytes: u64,
+    /// About what an archive would take of its history. Zero if it should not be in one now.
+    pub unarchived_bytes: usize,
     /// The claim has borrowed commits, so the image has more than the record in the bucket.
     pub has_borrowed: bool,
 }
@@ -194,6 +196,7 @@ impl Timeline {
         let cipher = (record.life_key().filter(|_| !broken!(CommitsAreNotEncrypted)))
             .map(|key| CommitCipher::new(key, epoch, storage.tasks.random()));
         let unused_offs = record.life.as_ref().and_then(|life| life.unused_offs.clone());
+        let unarchived_bytes = inline_run_bytes(&record);
         let image = Image::new(storage, record, layers, Vec::new());
         Self {
             account,
@@ -220,6 +223,7 @@ impl Timeline {
                     uncheckpointed_bytes,
                     page_bytes: uncheckpointed_bytes as usize,
                     logged_bytes: 0,
+                    unarchived_bytes,
                     has_borrowed,
                 },
                 stored_reply_bytes,
@@ -267,7 +271,9 @@ impl Timeline {
     }
 
     pub fn backlog(&self) -> Backlog {
-        self.state.lock().backlog
+        let State { backlog, unsaved, .. } = &*self.state.lock();
+        let may_be_archived = self.cipher.is_some() && unsaved.may_be_archived();
+        if may_be_archived { *backlog } else { Backlog { unarchived_bytes: 0, ..*backlog } }
     }
 
     pub fn footprint(&self) -> Footprint {
@@ -319,6 +325,7 @@ impl Timeline {
             uncheckpointed_bytes,
             page_bytes,
             logged_bytes,
+            unarchived_bytes: inline_run_bytes(&state.base.image.record) + logged_bytes as usize,
             has_borrowed: false,
         };
     }
@@ -355,18 +362,11 @@ impl Timeline {
         unsaved.extent(backend, &base.image.record)
     }
 
-    /// At least what an archive would take of its history. `None` if it should not be in one.
-    pub fn bytes_to_archive(&self) -> Option<usize> {
-        let State { base, unsaved, backlog, .. } = &*self.state.lock();
-        let record = &base.image.record;
-        // A new span begins with the record's pages.
-        let inline_bytes = || record.history().inline_bytes() + record.inline_bytes();
-        unsaved.is_worth_archiving(record).then(|| inline_bytes() + backlog.logged_bytes as usize)
-    }
-
     /// It has been chosen for an archive.
     pub fn begin_archiving(&self) {
-        self.state.lock().unsaved.begin_archiving();
+        let State { backlog, unsaved, .. } = &mut *self.state.lock();
+        backlog.unarchived_bytes = 0;
+        unsaved.begin_archiving();
     }
 
     pub(super) fn unsaved_history(&self) -> (Arc<Image>, Unsaved) {
@@ -440,6 +440,10 @@ impl Timeline {
     }
 }
 
+fn inline_run_bytes(record: &DatabaseRecord) -> usize {
+    record.history().inline_spans().map(|span| span.tail.stored_bytes()).sum()
+}
+
 fn stored_reply_bytes(record: &DatabaseRecord, age: Age) -> u64 {
     let live = record.layers.iter().filter(|layer| has_live_idempotency_records(layer, age));
     live.filter(|layer| layer.has_key_table()).map(|layer| u64::from(layer.idempotency_bytes)).sum()
@@ -476,6 +480,11 @@ impl Append<'_> {
         let record =
             LogRecord::under(cipher.as_ref(), account.database.clone(), *epoch, txid, &packed);
         stamp.inspect(|&stamp| state.unsaved.push(stamp, &record));
+        // A span begins with its base's pages.
+        let begins_span =
+            state.backlog.logged_bytes == 0 && state.base.image.record.history().open.is_none();
+        let base_bytes = if begins_span { state.base.image.record.inline_bytes() } else { 0 };
+        state.backlog.unarchived_bytes += base_bytes + record.stored_bytes();
         state.backlog.logged_bytes += record.stored_bytes() as u64;
         writer.wal.append(account, record, gate.clone());
     }
