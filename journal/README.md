@@ -13,6 +13,7 @@ When you add a file, add its line here.
 - [large-commits](large-commits.md): Large commits go beside the log, so that a seal moves little.
 - [packs-side-by-side](packs-side-by-side.md): Packs are written side by side, and the emptiest are merged beside the watermark.
 - [slowest-commits](slowest-commits.md): What the slowest thousandth of commits wait for.
+- [upkeep-over-a-whole-run](upkeep-over-a-whole-run.md): What is in a commit's bytes, and which of a long run's writes could go.
 - [uneven-beat](uneven-beat.md): Segments leave a little early for wakes and for waves of commits, and a wake races more of its reads.
 - [pace-by-latency](pace-by-latency.md): The log chooses its pace and its copies by replaying its own latencies, and can aim at a target.
 
@@ -40,6 +41,7 @@ When you add a file, add its line here.
 - [timeline](timeline.md): One type owns a database's storage, and knows nothing of tenants or requests.
 - [format-4](format-4.md): The design of format 4, and making it the default: history, shared forks, a key for each life of a database, and keys that begin with a hash.
 - [forks](forks.md): A fork in four round trips at any size.
+- [archives](archives.md): Sleepers' history shares objects that expire whole, so that they need no visit.
 - [history](history.md): Keeping every commit for a day: where the code left the design, and what it costs.
 - [large-transfers](large-transfers.md): Exports, imports and restores of 50 MB, timed and made wider.
 

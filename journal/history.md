@@ -53,7 +53,7 @@ Trying it as a user found that an interactive transaction's own `txid` could not
 [The manual](../docs/history.md#what-it-costs) has the table, of one pair of runs at `aa097b6a`. The p99 (2.5% more) and the CPU (0.8%) are within their marks. Two figures are not.
 
 **Upkeep writes are 24% higher, where the mark is 15.** Of 6.5 more a second, 4.4 are records, and those were still rising at the end. A sleeper costs two swaps, and its visit a third.
-In `steady` no sleeper wakes twice, so a long run would have 8.75 visits a second at this scale, and about 40%. These options are arithmetic, and none is built:
+In `steady` no sleeper wakes twice, so a long run would have 8.75 visits a second at this scale, and about 40%. These options are arithmetic. The last [has since been built](archives.md), and the memory below given back:
 
 | option | upkeep | why not |
 |---|---|---|
