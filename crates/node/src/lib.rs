@@ -45,7 +45,7 @@ pub mod world;
 pub use cluster::policy::quarantine::{CrashExit, ListedCrash};
 pub use cluster::upgrade::{Upgrade, upgrade_fleet};
 pub use config::Config;
-pub use frontend::door::Attempt;
+pub use frontend::door::{Arrival, Attempt, Ruling};
 pub use frontend::files::Export;
 pub use frontend::ledger::Stored;
 pub use inspector::{

@@ -1,6 +1,7 @@
 //! The machines, and the nodes that start and die on them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use roost_format::{FleetRecord, Format, PolicyRecord, Secret, Stored, keys};
 use roost_node::backup::{Backup, Stopped, Totals};
 use roost_node::world::{Runtime, World};
 use roost_node::{
-    Account, Config, Damaged, Failure, Inspector, Node, Request, Upgrade, upgrade_fleet,
+    Account, Config, Damaged, Failure, Inspector, Node, Request, Ruling, Upgrade, upgrade_fleet,
 };
 use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
 
@@ -268,17 +269,20 @@ impl Fleet {
 
     /// Dropping this is a client that hangs up: the node drops its work on the request.
     pub async fn request(&self, via: Machine, request: Request) -> Result<Bytes, Unanswered> {
+        let sim = self.sim.clone();
         let enter = async move |node: Node| {
             let account =
                 Account { tenant: request.tenant.clone(), database: request.name.clone() };
             let mut attempt =
                 node.begin_attempt(request.idempotency_key.as_deref().map(str::as_bytes));
-            if !attempt.enter(&account, &request.body) {
+            if attempt.judge(&account, Some(&request.body), Duration::ZERO) == Ruling::Surplus {
                 return Ok(None);
             }
-            let answer = node.request(request).await;
+            attempt.hold(&account, request.body.len());
+            sim.within(SURPLUS_HELD, poll_fn(|context| attempt.poll_place(context))).await;
+            let answer = node.respond_after(attempt.take_arrival(), request).await;
             attempt.end();
-            answer.map(Some)
+            answer.map(|response| Some(response.body))
         };
         if let Some(reply) = self.call(via, enter).await? {
             return Ok(reply);

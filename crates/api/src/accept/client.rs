@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use http::header::CONNECTION;
@@ -15,6 +16,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use roost_node::Ruling;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -60,8 +62,16 @@ impl Service for Client {
         self.authorizer.screen(head, &self.connection)
     }
 
-    fn is_surplus(&self, candidate: &mut Candidate, body: &[u8], behind: Duration) -> bool {
-        self.authorizer.is_surplus(candidate, body, behind)
+    fn weigh(&self, candidate: &mut Candidate, body: Option<&[u8]>, behind: Duration) -> Ruling {
+        self.authorizer.weigh(candidate, body, behind)
+    }
+
+    fn hold(candidate: &mut Candidate, bytes: usize) {
+        candidate.hold(bytes);
+    }
+
+    fn poll_place(candidate: &mut Candidate, context: &mut Context<'_>) -> Poll<()> {
+        candidate.poll_place(context)
     }
 
     fn receive(&self, head: Parts, candidate: Option<Candidate>) -> Judged {

@@ -1,11 +1,9 @@
 //! Admitting one HTTP request: who pays for it, and how and when it is told of a refusal.
 
-use std::time::Duration;
-
 use http::StatusCode;
 use http_body_util::{Either, Full};
 use hyper::body::Body as _;
-use roost_node::{Account, Attempt, Failure, Node};
+use roost_node::{Account, Failure, Node};
 use roost_protocol::scheduler::memory::Holder;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use tokio::sync::Semaphore;
@@ -60,21 +58,6 @@ impl Admission {
         Ok(holder)
     }
 
-    /// Whether HTTP/2 is to refuse a request whose whole `body` has come, before it is judged.
-    pub fn sheds(
-        &self,
-        attempt: &mut Attempt,
-        account: &Account,
-        body: &[u8],
-        behind: Duration,
-    ) -> bool {
-        let is_surplus = attempt.is_surplus(account, body, behind);
-        if is_surplus {
-            self.refuse_stream();
-        }
-        is_surplus
-    }
-
     /// `None` is for HTTP/2 to refuse the request's stream.
     pub async fn answer(&self, received: Box<Received>, mut body: RequestBody) -> Option<Reply> {
         let Received { job, mut is_over_share, asked_first, open } = *received;
@@ -112,7 +95,7 @@ impl Admission {
         Some(open.until_sent(refusal))
     }
 
-    fn refuse_stream(&self) -> Option<Reply> {
+    pub fn refuse_stream(&self) -> Option<Reply> {
         self.routes.errors.count(StatusCode::TOO_MANY_REQUESTS);
         None
     }

@@ -5,6 +5,7 @@
 //! [`Authorizer::answer`] runs in the request's own task, and passes it on to admission.
 
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use http::header::EXPECT;
@@ -12,7 +13,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
-use roost_node::{Account, Attempt};
+use roost_node::{Account, Attempt, Ruling};
 use serde_json::json;
 
 use super::authorizer::Authorizer;
@@ -37,10 +38,20 @@ pub struct Judged {
     origin: Option<Arc<Origin>>,
 }
 
-/// A request that a flood may make surplus, and that has yet to be judged.
+/// A request that an overload may hold up or make surplus, and that has yet to be received.
 pub struct Candidate {
     account: Account,
     attempt: Attempt,
+}
+
+impl Candidate {
+    pub fn hold(&mut self, bytes: usize) {
+        self.attempt.hold(&self.account, bytes);
+    }
+
+    pub fn poll_place(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.attempt.poll_place(context)
+    }
 }
 
 impl Authorizer {
@@ -57,9 +68,9 @@ impl Authorizer {
         Judged { received: Received::new(job, asked_first, open), origin }
     }
 
-    /// In a flood, finds whose SQL a request is, by its path and token alone. That lets it do nothing.
+    /// In an overload, finds whose SQL a request is, by its path and token alone. That lets it do nothing.
     pub fn screen(&self, head: &Parts, connection: &Connection) -> Option<Candidate> {
-        if !self.node.is_flooded() {
+        if !self.node.is_judging_attempts() {
             return None;
         }
         let Ok(Route::Hrana(name, _)) = Route::find(&head.method, head.uri.path()) else {
@@ -67,17 +78,26 @@ impl Authorizer {
         };
         let access = self.guard.admit_bearer(&head.headers, connection.client()).ok()?;
         let account = access.read(&name).ok()?;
+        access.stands(&self.node, Some(&name)).ok()?;
         if connection.is_strangers() {
-            access.stands(&self.node, Some(&name)).ok()?;
             connection.belongs_to(&account.tenant);
         }
         connection.note_use();
         Some(Candidate { account, attempt: self.begin_attempt(&head.headers) })
     }
 
-    /// For one whose whole `body` has come. If it is not surplus, it must still be received.
-    pub fn is_surplus(&self, candidate: &mut Candidate, body: &[u8], behind: Duration) -> bool {
-        self.admission.sheds(&mut candidate.attempt, &candidate.account, body, behind)
+    /// Unless it is surplus, it must still be received.
+    pub fn weigh(
+        &self,
+        candidate: &mut Candidate,
+        body: Option<&[u8]>,
+        behind: Duration,
+    ) -> Ruling {
+        let ruling = candidate.attempt.judge(&candidate.account, body, behind);
+        if ruling == Ruling::Surplus {
+            self.admission.refuse_stream();
+        }
+        ruling
     }
 
     fn begin_attempt(&self, headers: &HeaderMap) -> Attempt {

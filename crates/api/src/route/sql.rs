@@ -1,8 +1,11 @@
 //! The routes to one database's owner: running SQL, and describing the database.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use http::{HeaderValue, StatusCode};
 use roost_hrana::{Endpoint, with_finite_floats};
-use roost_node::{Account, Failure, Request, Response};
+use roost_node::{Account, Failure, Request, Response, Ruling};
 use serde_json::json;
 
 use super::routes::Routes;
@@ -26,7 +29,10 @@ impl Routes {
         let SqlHead { endpoint, idempotency_key, strict, wants_route, finite_floats, mut attempt } =
             head;
         let account @ Account { tenant, database: name } = holder.account();
-        let read = self.count_while(account, body::read(&holder, connection, body)).await;
+        let read = {
+            let read = pin!(self.count_while(account, body::read(&holder, connection, body)));
+            attempt.unless_it_waits(read).await
+        };
         if let Err(refusal @ Problem::Node(Failure::Overloaded(_))) = read {
             drop_rest(body, StatusCode::TOO_MANY_REQUESTS).await;
             attempt.end();
@@ -41,7 +47,7 @@ impl Routes {
                 .into());
         }
         let (body, _charge) = read?;
-        if !attempt.enter(account, &body) {
+        if attempt.judge(account, Some(&body), Duration::ZERO) == Ruling::Surplus {
             return Err(Problem::Surplus);
         }
         let body = if finite_floats { with_finite_floats(body) } else { body };
@@ -50,7 +56,7 @@ impl Routes {
         let (tenant, caller) = (tenant.clone(), access.caller());
         let request =
             Request { name: name.clone(), tenant, caller, endpoint, body, idempotency_key, strict };
-        let answer = self.node.respond(request).await;
+        let answer = self.node.respond_after(attempt.take_arrival(), request).await;
         attempt.end();
         let Response { body, txid } = answer?;
         let mut reply = reply(content_type, body::hold(&holder, body)?);

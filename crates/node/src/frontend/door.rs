@@ -1,121 +1,206 @@
-//! The first decision about a client's SQL: whether it is [surplus](roost_protocol::scheduler::shedding).
+//! The first decision about a client's SQL: whether it begins now, waits here for a place in its
+//! owner's window, or is [surplus](roost_protocol::scheduler::shedding).
 //!
-//! A host begins an [`Attempt`] as soon as it has a request's head. The HTTP server and the simulator's
-//! clients both do, so a simulated flood is shed by the same code.
+//! A host begins an [`Attempt`] as soon as it has a request's head. Nothing here needs a task or a timer,
+//! so a host can hold a backlog for little more than the cost of reading it. The HTTP server and the
+//! simulator's clients both come this way.
 
+use std::future::poll_fn;
 use std::hash::BuildHasher;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_engine::continues_a_stream;
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::cpu::Lane;
+use roost_protocol::scheduler::memory::{Charge, Ledger, Use};
 use roost_protocol::scheduler::shedding::{Unanswered, Waste};
 use roost_protocol::scheduler::tuning::cpu::{
-    HELD_PER_THREAD, RETRIES_HELD_PER_THREAD, TARGET_WAIT,
+    HELD_PER_THREAD, OVERLOAD_MEMORY, RETRIES_HELD_PER_THREAD, TARGET_WAIT,
 };
 use rustc_hash::FxBuildHasher;
 
 use crate::cluster::Cluster;
+use crate::runtime::scheduler::{Place, Queued, Throttle};
 use crate::world::Instant;
 
 pub(crate) struct Door {
     cluster: Arc<Cluster>,
+    memory: Arc<Ledger>,
     waste: Mutex<Waste>,
     unanswered: Mutex<Unanswered>,
-    /// Every request reads this, so it has no lock.
-    flood_ends_ms: AtomicU64,
-    /// Shared with each retry that has been let in, and that no lane knows of yet.
-    retries_coming: Arc<()>,
+    /// Some owner has lately had too much, or there is a flood. At other times nothing is judged.
+    overload: Spell,
+    flood: Spell,
+}
+
+/// When a state ends, in milliseconds. Every request reads it, so it has no lock.
+#[derive(Default)]
+struct Spell(AtomicU64);
+
+impl Spell {
+    fn is_on(&self, now: Instant) -> bool {
+        (now.since_origin().as_millis() as u64) < self.0.load(Relaxed)
+    }
+
+    fn renew(&self, now: Instant) {
+        self.0.store((now + OVERLOAD_MEMORY).since_origin().as_millis() as u64, Relaxed);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    Begin,
+    /// For its body, if that has not come, and otherwise [for a place](Attempt::hold). A host may
+    /// begin it all the same, and it then waits in its task.
+    Wait,
+    /// The host must refuse it, and do no more for it.
+    Surplus,
 }
 
 /// One copy of a request. If it is dropped before [`Attempt::end`], it counts towards a flood.
 pub struct Attempt {
     door: Option<Arc<Door>>,
     key_hash: Option<u64>,
-    /// The hashes by which its retries, and its account, would be known.
+    /// The hashes by which its retries, and its account, will be known if an overload leaves it unanswered.
     new_request: Option<[u64; 2]>,
-    is_let_in: bool,
-    coming: Option<Arc<()>>,
+    /// From when it has been judged with its body.
+    arrival: Option<Arrival>,
+    /// The lane that it must wait for.
+    narrowed: Option<(Arc<Throttle>, Lane)>,
+    held: Option<(Queued, Charge)>,
+}
+
+/// What a request brings from the door.
+pub struct Arrival {
+    pub(super) at: Instant,
+    pub(super) is_retry: bool,
+    pub(super) place: Option<Place>,
 }
 
 impl Door {
-    pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
-        let (waste, unanswered, flood_ends_ms, retries_coming) = Default::default();
-        Arc::new(Self { cluster, waste, unanswered, flood_ends_ms, retries_coming })
+    pub fn new(cluster: Arc<Cluster>, memory: Arc<Ledger>) -> Arc<Self> {
+        let (waste, unanswered, overload, flood) = Default::default();
+        Arc::new(Self { cluster, memory, waste, unanswered, overload, flood })
     }
 
     pub fn begin_attempt(self: &Arc<Self>, key: Option<&[u8]>) -> Attempt {
-        let key_hash = key.map(|key| FxBuildHasher.hash_one(key));
-        Attempt {
-            door: Some(self.clone()),
-            key_hash,
-            new_request: None,
-            is_let_in: false,
-            coming: None,
+        let (door, key_hash) = (Some(self.clone()), key.map(|key| FxBuildHasher.hash_one(key)));
+        Attempt { door, key_hash, new_request: None, arrival: None, narrowed: None, held: None }
+    }
+
+    pub fn is_judging(&self) -> bool {
+        self.overload.is_on(self.cluster.tasks.now())
+    }
+
+    /// The lane of retries is always narrowed, so that one shows no overload.
+    pub fn note_narrowed(&self, lane: Lane, now: Instant) {
+        if lane != Lane::Retry {
+            self.note_overload(now);
         }
     }
 
-    pub fn is_flooded(&self) -> bool {
-        self.is_flooded_at(self.cluster.tasks.now())
-    }
-
-    fn is_flooded_at(&self, now: Instant) -> bool {
-        millis(now) < self.flood_ends_ms.load(Relaxed)
-    }
-
-    fn has_room_for(&self, account: &Account, is_retry: bool, now: Instant) -> bool {
-        let Cluster { roster, config, .. } = &*self.cluster;
-        let room =
-            config.threads * if is_retry { RETRIES_HELD_PER_THREAD } else { HELD_PER_THREAD };
-        if is_retry && Arc::strong_count(&self.retries_coming) > room {
-            return false;
+    fn note_overload(&self, now: Instant) {
+        if !self.overload.is_on(now) {
+            *self.unanswered.lock() = Unanswered::new(self.cluster.config.threads, now);
         }
-        let view = roster.view();
-        let Some(home) = view.home(&account.database) else { return true };
-        !home.throttle.holds_its_part(account, room.div_ceil(view.peers.len()), now)
+        self.overload.renew(now);
     }
-}
-
-fn millis(time: Instant) -> u64 {
-    time.since_origin().as_millis() as u64
 }
 
 impl Attempt {
-    /// If so, the host must refuse it, and do no more for it. A step of a transaction never is, because
-    /// all the requests that are held may be waiting for that transaction to end.
+    /// It is judged again once its `body` has come. A step of a transaction always begins, because all
+    /// the requests that are held may be waiting for that transaction to end. No step is ever remembered
+    /// as unanswered, so a retry that is known by its key can be found surplus without its body.
     ///
-    /// A host that has been `behind` in reading a connection finds requests whose clients are about to leave,
-    /// and so only seems to have room for them. If it began those it would never catch up. So it first
-    /// sheds every retry, and then all that comes for an account whose requests have gone unanswered.
-    pub fn is_surplus(&mut self, account: &Account, body: &[u8], behind: Duration) -> bool {
-        let Some(door) = self.door.as_ref().filter(|_| !self.is_let_in) else { return false };
-        let now = door.cluster.tasks.now();
-        if door.is_flooded_at(now) && !continues_a_stream(body) {
-            let request = self.key_hash.unwrap_or_else(|| FxBuildHasher.hash_one(body));
-            let request = FxBuildHasher.hash_one((account, request));
-            let is_retry = door.unanswered.lock().has(request);
-            let sender = FxBuildHasher.hash_one(account);
-            self.new_request = (!is_retry).then_some([request, sender]);
-            let is_stale = match is_retry {
-                true => behind > TARGET_WAIT,
-                false => behind > 3 * TARGET_WAIT && door.unanswered.lock().has(sender),
-            };
-            if is_stale || !door.has_room_for(account, is_retry, now) {
-                return true;
-            }
-            self.coming = is_retry.then(|| door.retries_coming.clone());
+    /// A host that is `behind` in reading finds requests whose clients are about to leave, and so only seems
+    /// to have room for them. If it began those it would never catch up. So in a flood it first sheds
+    /// every retry, and then all that comes for an account whose requests have gone unanswered.
+    pub fn judge(&mut self, account: &Account, body: Option<&[u8]>, behind: Duration) -> Ruling {
+        let Some(door) = self.door.as_ref().filter(|_| self.arrival.is_none()) else {
+            return Ruling::Begin;
+        };
+        let (Cluster { roster, config, tasks, .. }, hash) = (&*door.cluster, FxBuildHasher);
+        let now = tasks.now();
+        if !door.overload.is_on(now) || body.is_some_and(continues_a_stream) {
+            return Ruling::Begin;
         }
-        self.is_let_in = true;
-        false
+        let sender = hash.hash_one(account);
+        let request = self.key_hash.or_else(|| Some(hash.hash_one(body?)));
+        let request = request.map(|request| hash.hash_one((sender, request)));
+        let is_retry = request.is_some_and(|request| door.unanswered.lock().has(request));
+        let is_flooded = door.flood.is_on(now);
+        if is_flooded && body.is_none() && !is_retry {
+            return Ruling::Wait;
+        }
+        let view = roster.view();
+        let Some(home) = view.home(&account.database) else { return Ruling::Begin };
+        let room = if is_retry { RETRIES_HELD_PER_THREAD } else { HELD_PER_THREAD };
+        let room = (room * config.threads).div_ceil(view.peers.len());
+        let is_stale = || match is_retry {
+            true => behind > TARGET_WAIT,
+            false => behind > 3 * TARGET_WAIT && door.unanswered.lock().has(sender),
+        };
+        let ruling = match home.throttle.narrowed_lane(account, is_retry, now) {
+            _ if is_flooded && is_stale() => Ruling::Surplus,
+            Some(lane) if is_flooded && home.throttle.holds_its_part(lane, account, room) => {
+                Ruling::Surplus
+            }
+            Some(lane) => {
+                door.note_narrowed(lane, now);
+                self.narrowed = Some((home.throttle.clone(), lane));
+                Ruling::Wait
+            }
+            None => Ruling::Begin,
+        };
+        if body.is_some() {
+            let is_at_risk = !is_retry && (is_flooded || ruling == Ruling::Wait);
+            self.new_request = request.filter(|_| is_at_risk).map(|request| [request, sender]);
+            self.arrival = Some(Arrival { is_retry, ..Arrival::at(now) });
+        }
+        ruling
     }
 
-    /// For just before the request is given to the node. Returns false if it is [surplus](Self::is_surplus).
-    pub fn enter(&mut self, account: &Account, body: &[u8]) -> bool {
-        let is_surplus = self.is_surplus(account, body, Duration::ZERO);
-        self.coming = None;
-        !is_surplus
+    /// Queues for a place, and charges the account for the `bytes` that the host keeps meanwhile.
+    /// If it cannot spare those, the request is not held, and must wait for memory in a task.
+    pub fn hold(&mut self, account: &Account, bytes: usize) {
+        let (Some(door), Some((throttle, lane))) = (&self.door, &self.narrowed) else {
+            return;
+        };
+        let holder = door.memory.holder(account);
+        if holder.can_spare(bytes) {
+            let queued = throttle.join(&door.cluster.tasks, *lane, account, false);
+            self.held = Some((queued, holder.charge(Use::Requests, bytes)));
+        }
+    }
+
+    /// Ready once it is held no longer. Its place is one that others want, so it must then begin at once.
+    pub fn poll_place(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if let (Some((queued, _)), Some(arrival)) = (&mut self.held, &mut self.arrival) {
+            arrival.place = ready!(queued.poll_unpin(context)).ok();
+            self.held = None;
+        }
+        Poll::Ready(())
+    }
+
+    /// See [`Arrival::unless_it_waits`].
+    pub fn unless_it_waits<T>(
+        &mut self,
+        work: Pin<&mut impl Future<Output = T>>,
+    ) -> impl Future<Output = T> {
+        self.held = None;
+        Arrival::unless_it_waits(self.arrival.as_mut(), work)
+    }
+
+    /// For when the request is given to the node. `None` if nothing has happened at the door.
+    pub fn take_arrival(&mut self) -> Option<Arrival> {
+        self.held = None;
+        self.arrival.take()
     }
 
     /// The node has answered, and the client was still waiting.
@@ -128,12 +213,34 @@ impl Drop for Attempt {
     fn drop(&mut self) {
         let Some(door) = &self.door else { return };
         self.new_request.into_iter().flatten().for_each(|hash| door.unanswered.lock().add(hash));
-        let (threads, now) = (door.cluster.config.threads, door.cluster.tasks.now());
-        if let Some(end) = door.waste.lock().add(threads, now) {
-            if !door.is_flooded_at(now) {
-                *door.unanswered.lock() = Unanswered::new(threads, now);
-            }
-            door.flood_ends_ms.store(millis(end), Relaxed);
+        let now = door.cluster.tasks.now();
+        if door.waste.lock().add(door.cluster.config.threads, now) {
+            door.note_overload(now);
+            door.flood.renew(now);
+        } else if self.narrowed.is_some() {
+            // Or the retries would be forgotten while they still wait, and all be let through at once.
+            door.note_overload(now);
         }
+    }
+}
+
+impl Arrival {
+    pub(super) fn at(at: Instant) -> Self {
+        Self { at, is_retry: false, place: None }
+    }
+
+    /// Keeps a request's place through `work`, unless that waits. One tenant's wait for memory, or for
+    /// its rate, must not fill a window that others share.
+    pub(super) fn unless_it_waits<T>(
+        mut arrival: Option<&mut Self>,
+        mut work: Pin<&mut impl Future<Output = T>>,
+    ) -> impl Future<Output = T> {
+        poll_fn(move |context| {
+            let polled = work.as_mut().poll(context);
+            if let Some(arrival) = arrival.take().filter(|_| polled.is_pending()) {
+                arrival.place = None;
+            }
+            polled
+        })
     }
 }

@@ -185,7 +185,7 @@ impl Ledgers for Frontend {
             idempotency_key: None,
             strict: false,
         };
-        Box::pin(async move { self.request(request).await.is_ok() })
+        Box::pin(async move { self.request(request, None).await.is_ok() })
     }
 
     fn recount_soon(self: Arc<Self>, name: &DatabaseName) -> BoxFuture<'static, ()> {
@@ -342,7 +342,7 @@ async fn send(
         idempotency_key: None,
         strict: false,
     };
-    let reply = frontend.request(request).await.map_err(|failure| match failure {
+    let reply = frontend.request(request, None).await.map_err(|failure| match failure {
         Failure::Damaged(why) => Failure::Damaged(format!(
             "The ledger of the tenant's quota is damaged, and `roost tenant recount` makes a new one. Or: {why}"
         )),

@@ -6,6 +6,7 @@ pub(crate) mod ledger;
 mod router;
 mod waits;
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use roost_protocol::pauses::Pauses;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
-use self::door::Door;
+use self::door::{Arrival, Door};
 use self::files::{Space, Turns};
 use crate::cluster::Cluster;
 use crate::cluster::admin::Keys;
@@ -59,7 +60,7 @@ impl Frontend {
             space: Space::new(disk, service.tasks.clone()),
             transfers: Turns::default(),
             audits: Mutex::default(),
-            door: Door::new(service.cluster.clone()),
+            door: Door::new(service.cluster.clone(), service.memory.clone()),
             clients: Admission::default(),
             pauses: Mutex::default(),
             waits: waits::Waits::default(),
@@ -72,11 +73,13 @@ impl Frontend {
     pub fn request(
         self: &Arc<Self>,
         request: Request,
+        arrival: Option<Arrival>,
     ) -> impl Future<Output = Result<Response, Failure>> {
-        let arrived = self.tasks.now();
+        let arrival = arrival.unwrap_or_else(|| Arrival::at(self.tasks.now()));
+        let arrived = arrival.at;
         // The task of an `async fn` would have room for the request twice.
         async move {
-            let ended = self.reply(self.send(&request, arrived).await, arrived).await;
+            let ended = self.reply(self.send(&request, arrival).await, arrived).await;
             self.service.metrics.count_request(ended.as_ref().err(), self.tasks.now() - arrived);
             if ended.as_ref().is_err_and(Failure::is_for_load_or_quota) {
                 let account = Account { tenant: request.tenant, database: request.name };
@@ -89,14 +92,17 @@ impl Frontend {
     async fn send(
         self: &Arc<Self>,
         request: &Request,
-        arrived: Instant,
+        mut arrival: Arrival,
     ) -> Result<Outcome, Failure> {
         self.check_not_paused(request.caller)?;
         let name = &request.name;
         let account = Account { tenant: request.tenant.clone(), database: name.clone() };
         // Its body is charged by whoever read it.
         let holder = self.service.memory.holder(&account);
-        let _inside = self.clients.admit(&self.tasks, &holder, 0, request.body.len()).await?;
+        let _inside = {
+            let admit = pin!(self.clients.admit(&self.tasks, &holder, 0, request.body.len()));
+            Arrival::unless_it_waits(Some(&mut arrival), admit).await?
+        };
         let keys = self.request_keys(request.idempotency_key.as_deref());
         let former_key =
             keys.former.map(|key| FormerKey::new(key, request.endpoint as u64, &request.body));
@@ -108,7 +114,7 @@ impl Frontend {
             key_is_clients: request.idempotency_key.is_some(),
             strict: request.strict,
         };
-        router::route(self, account, Work::Sql(sql), former_key, arrived).await
+        router::route(self, account, Work::Sql(sql), former_key, arrival).await
     }
 
     async fn reply(
@@ -143,7 +149,8 @@ impl Frontend {
         after: Option<TxId>,
     ) -> Result<Description, Failure> {
         let work = Work::Describe { after };
-        match router::route(self, account.clone(), work, None, self.tasks.now()).await {
+        match router::route(self, account.clone(), work, None, Arrival::at(self.tasks.now())).await
+        {
             Ok(Outcome::Described(description)) => Ok(description),
             Ok(_) | Err(Failure::OutcomeUnknown(_)) => {
                 Err(Failure::retry("The database's owner did not answer"))

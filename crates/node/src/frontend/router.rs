@@ -13,6 +13,7 @@ use roost_protocol::scheduler::cpu::{Feedback, Lane};
 use roost_protocol::scheduler::tuning::cpu::PATIENT_AFTER;
 
 use super::Frontend;
+use super::door::Arrival;
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Addressee, Call, Ending, Message, Outcome, Work};
 use crate::cluster::probe::note_overdue;
@@ -62,7 +63,7 @@ struct Journey<'a> {
     account: Account,
     work: Work,
     former_key: Option<FormerKey>,
-    patient_at: Instant,
+    arrival: Arrival,
     void_at: Instant,
     next: Hop,
     /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
@@ -89,18 +90,18 @@ pub(crate) fn route(
     account: Account,
     work: Work,
     former_key: Option<FormerKey>,
-    arrived: Instant,
+    arrival: Arrival,
 ) -> impl Future<Output = Result<Outcome, Failure>> {
     let now = frontend.tasks.now();
     let demand = &mut *frontend.cluster.demand.lock();
     (demand.last_arrival, demand.under_way) = (Some(now), demand.under_way + 1);
-    let patience = frontend.config.patience.saturating_sub(now - arrived);
+    let patience = frontend.config.patience.saturating_sub(now - arrival.at);
     let mut journey = Journey {
         frontend,
         account,
         work,
         former_key,
-        patient_at: arrived + PATIENT_AFTER,
+        arrival,
         void_at: now + patience.saturating_sub(VOID_EARLY),
         next: Hop::Home { not: None },
         in_doubt: Vec::new(),
@@ -215,6 +216,7 @@ impl Journey<'_> {
                     }
                 }
             }
+            self.arrival.place = None;
             let reserve = if self.in_doubt.is_empty() { LAST_ATTEMPT } else { VOID_EARLY };
             if self.frontend.tasks.now() + reserve > self.void_at + VOID_EARLY {
                 return Err(refusal.unwrap_or_else(unreachable_owner));
@@ -246,16 +248,22 @@ impl Journey<'_> {
         (self.void_at - self.frontend.tasks.now()).saturating_sub(self.frontend.config.patience / 4)
     }
 
-    async fn wait_if_throttled(&self, peer: &Peer) -> Result<Option<Place>, Failure> {
-        let tasks = &self.frontend.tasks;
+    async fn wait_if_throttled(&mut self, peer: &Peer) -> Result<Option<Place>, Failure> {
+        if let Some(place) = self.arrival.place.take().filter(|it| it.is_in(&peer.throttle)) {
+            return Ok(Some(place));
+        }
+        let (tasks, now) = (&self.frontend.tasks, self.frontend.tasks.now());
         // Those that are held back may be waiting for the transaction that this request would end.
         let may_wait = || matches!(&self.work, Work::Sql(sql) if !continues_a_stream(&sql.body));
-        let Some(lane) =
-            peer.throttle.narrowed_lane(&self.account, tasks.now()).filter(|_| may_wait())
+        let Some(lane) = peer
+            .throttle
+            .narrowed_lane(&self.account, self.arrival.is_retry, now)
+            .filter(|_| may_wait())
         else {
             return Ok(None);
         };
-        let (patient_in, longest) = (self.patient_at - tasks.now(), self.time_to_wait());
+        self.frontend.door.note_narrowed(lane, now);
+        let (patient_in, longest) = (self.arrival.at + PATIENT_AFTER - now, self.time_to_wait());
         let place = peer.throttle.place(tasks, lane, &self.account, patient_in, longest);
         place.await.map(Some).ok_or_else(too_busy)
     }

@@ -31,7 +31,7 @@ use crate::database::Service;
 use crate::failover;
 use crate::failover::{Failover, health};
 use crate::frontend::Frontend;
-use crate::frontend::door::Attempt;
+use crate::frontend::door::{Arrival, Attempt};
 use crate::frontend::files::Export;
 use crate::inspector;
 use crate::inspector::{Listing, ListingQuery, Outline};
@@ -130,14 +130,23 @@ impl Node {
         self.0.frontend.door.begin_attempt(idempotency_key)
     }
 
-    /// If not, no [`Attempt`] is surplus.
-    pub fn is_flooded(&self) -> bool {
-        self.0.frontend.door.is_flooded()
+    /// If not, every [`Attempt`] begins at once.
+    pub fn is_judging_attempts(&self) -> bool {
+        self.0.frontend.door.is_judging()
     }
 
     /// Runs a request wherever its database is.
     pub fn respond(&self, request: Request) -> impl Future<Output = Result<Response, Failure>> {
-        self.0.frontend.request(request)
+        self.respond_after(None, request)
+    }
+
+    /// The same, for one that may have waited [at the door](Attempt::take_arrival).
+    pub fn respond_after(
+        &self,
+        arrival: Option<Arrival>,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, Failure>> {
+        self.0.frontend.request(request, arrival)
     }
 
     /// The same, for a caller that wants only the body.

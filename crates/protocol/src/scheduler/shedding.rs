@@ -1,19 +1,16 @@
 //! When a node bounds the backlog that it holds.
 //!
-//! A request that is held costs about 20 µs. Clients that give up every few seconds and try again can so
-//! take all of a node's threads, and then nothing is answered and they go on trying. But a short backlog
-//! keeps an owner as busy as a long one. So in a *flood*, when clients give up on thousands of requests a
-//! second, each [lane](super::cpu::Lane) has only so much room. A request that finds its account's part of that
+//! A request that is held keeps its head and body, and a place in a fair queue. Clients that give up every
+//! few seconds and try again can so take much of a node's time. But a short backlog keeps an owner as busy
+//! as a long one. So in a *flood*, when clients give up on thousands of requests a second, each
+//! [lane](super::cpu::Lane) has only so much room. A request that finds its account's part of that
 //! taken is *surplus*. It is refused, and its client is told that after a while.
-//!
-//! A request that went unanswered comes back again and again. If each copy had a newcomer's chance, new requests
-//! would join the backlog for as long as there was one. So such a *retry* gets only the room that others leave.
 //!
 //! Outside a flood nothing is surplus, since a refused client stays away whether or not there is room meanwhile.
 
 use std::time::Duration;
 
-use super::tuning::cpu::{FLOOD_MEMORY, FLOOD_PER_THREAD_S};
+use super::tuning::cpu::FLOOD_PER_THREAD_S;
 use crate::time::Instant;
 
 /// Counts the requests that end unanswered: their clients gave up, or they were surplus.
@@ -24,54 +21,54 @@ pub struct Waste {
 }
 
 impl Waste {
-    /// Counts one. If that makes a flood, it returns until when.
-    pub fn add(&mut self, threads: usize, now: Instant) -> Option<Instant> {
+    /// Counts one. Returns whether that makes a flood.
+    pub fn add(&mut self, threads: usize, now: Instant) -> bool {
         if now - self.since >= Duration::from_secs(1) {
             *self = Self { count: 0, since: now };
         }
         self.count += 1;
-        (self.count == FLOOD_PER_THREAD_S * threads).then(|| now + FLOOD_MEMORY)
+        self.count == FLOOD_PER_THREAD_S * threads
     }
 }
 
-/// The hashes of the requests that have gone unanswered in one flood, and of their accounts, as a Bloom filter.
+/// The requests that one overload has left unanswered, and their accounts, by their hashes.
 ///
-/// It takes at worst one new request in 200 for a retry. When it is full it forgets them all.
+/// Each set keeps the latest eight that fell into it. That takes 2 MiB for each thread, once there are any,
+/// and knows nearly all of the last quarter of a million. About one new hash in a billion passes for one.
 #[derive(Default)]
 pub struct Unanswered {
-    words: Vec<u64>,
-    added: usize,
-    /// So that no client can choose a request that passes for another's.
+    sets: Vec<[u32; 8]>,
+    set_count: usize,
     salt: u64,
 }
 
 impl Unanswered {
-    /// It takes 1 MiB for each thread, and holds half a million requests in that.
     pub fn new(threads: usize, now: Instant) -> Self {
-        Self { words: vec![0; threads << 17], added: 0, salt: now.since_origin().as_nanos() as u64 }
+        let salt = now.since_origin().as_nanos() as u64;
+        Self { sets: Vec::new(), set_count: threads << 16, salt }
     }
 
-    /// A word, and six of its bits.
-    fn place_of(&self, request: u64) -> (usize, u64) {
+    /// A set, and a mark that is never zero.
+    fn place_of(&self, request: u64) -> (usize, u32) {
         let mix = |it: u64| (it ^ it >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let hash = mix(mix(request ^ self.salt));
-        let bits = (0..6).fold(0, |bits, nth| bits | 1 << (mix(hash) >> (58 - 6 * nth) & 63));
-        (((hash >> 32) as usize * self.words.len()) >> 32, bits)
+        (((hash >> 32) as usize * self.set_count) >> 32, ((mix(hash) >> 32) as u32).max(1))
     }
 
     pub fn has(&self, request: u64) -> bool {
-        let (at, bits) = self.place_of(request);
-        self.words.get(at).is_some_and(|word| word & bits == bits)
+        let (at, mark) = self.place_of(request);
+        self.sets.get(at).is_some_and(|set| set.contains(&mark))
     }
 
     pub fn add(&mut self, request: u64) {
-        if self.added >= 4 * self.words.len() {
-            self.words.fill(0);
-            self.added = 0;
+        if self.sets.is_empty() {
+            self.sets = vec![[0; 8]; self.set_count];
         }
-        let (at, bits) = self.place_of(request);
-        self.added += usize::from(!self.has(request));
-        self.words.get_mut(at).into_iter().for_each(|word| *word |= bits);
+        let (at, mark) = self.place_of(request);
+        if let Some(set) = self.sets.get_mut(at).filter(|set| !set.contains(&mark)) {
+            set.rotate_right(1);
+            set[0] = mark;
+        }
     }
 }
 
@@ -80,13 +77,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_retry_is_known_and_hardly_any_new_request_is_taken_for_one() {
+    fn recent_retries_are_known_however_long_it_lasts_and_no_new_request_is_taken_for_one() {
         let mut unanswered = Unanswered::new(1, Instant::default());
-        (0..500_000).for_each(|request| unanswered.add(request));
-        assert!((0..500_000).all(|request| unanswered.has(request)));
-        for last in [500_000, 5_000_000] {
-            (500_000..last).for_each(|request| unanswered.add(request));
-            assert!((last..last + 100_000).filter(|&new| unanswered.has(new)).count() < 500);
+        for first in [0, 200_000, 400_000, 600_000] {
+            let (recent, new) = (first..first + 200_000, first + 200_000..first + 400_000);
+            recent.clone().for_each(|request| unanswered.add(request));
+            assert!(recent.filter(|&request| !unanswered.has(request)).count() < 1_000);
+            assert!(!new.into_iter().any(|request| unanswered.has(request)));
         }
     }
 
@@ -95,7 +92,7 @@ mod tests {
         let is_flood = |threads, per_s: u32| {
             let mut waste = Waste::default();
             let at = |n| Instant::from_origin(Duration::from_secs(1) * n / per_s);
-            (0..5 * per_s).any(|n| waste.add(threads, at(n)).is_some())
+            (0..5 * per_s).any(|n| waste.add(threads, at(n)))
         };
         assert!(is_flood(1, 2_100) && !is_flood(1, 1_900) && !is_flood(2, 2_100));
     }

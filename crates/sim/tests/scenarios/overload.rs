@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use roost_node::{Account, Node, Request};
+use roost_node::{Account, Node, Request, Ruling};
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Dropped, Machine};
@@ -183,14 +183,15 @@ fn a_fleet_recovers_from_three_times_capacity_with_attempts_of_a_second() {
 fn a_host_that_is_behind_sheds_retries_then_their_accounts_new_requests_and_nobody_elses() {
     play(1, fixed(), async |stage| {
         let verdicts = async |node: Node| {
-            while !node.is_flooded() {
+            while !node.is_judging_attempts() {
                 drop(node.begin_attempt(None));
             }
             // Each attempt is dropped, and so goes unanswered.
             let is_surplus = |name: &str, key: &str, behind_ms| {
                 let account = Account::own(&name.parse().unwrap());
                 let mut attempt = node.begin_attempt(Some(key.as_bytes()));
-                attempt.is_surplus(&account, b"{}", Duration::from_millis(behind_ms))
+                attempt.judge(&account, Some(b"{}"), Duration::from_millis(behind_ms))
+                    == Ruling::Surplus
             };
             Ok([
                 [is_surplus("busy", "a", 200), is_surplus("busy", "a", 200)],

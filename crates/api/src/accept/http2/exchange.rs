@@ -25,9 +25,6 @@ use crate::base::reply::{Reply, holding};
 
 pub type Responder = SendResponse<Bytes>;
 
-/// A stream that is to be refused, with its body if that had not all come when it began.
-pub struct Refused(pub Responder, pub Option<Inflow>);
-
 pub struct Exchange {
     responder: Responder,
     unread: Unread,
@@ -97,9 +94,8 @@ impl Exchange {
         false
     }
 
-    pub fn into_refused(self) -> Refused {
-        let inflow = self.unread.0.and_then(|(inflow, _)| Arc::into_inner(inflow));
-        Refused(self.responder, inflow.map(Mutex::into_inner))
+    pub fn into_responder(self) -> Responder {
+        self.responder
     }
 }
 

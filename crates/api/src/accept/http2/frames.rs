@@ -13,6 +13,7 @@ pub const END_HEADERS: u8 = 4;
 pub struct Frame {
     pub kind: u8,
     pub flags: u8,
+    pub stream: u32,
     /// Of its payload.
     pub first_byte: Option<u8>,
 }
@@ -37,7 +38,7 @@ impl Frames {
                 start[..len].copy_from_slice(&bytes[..len]);
             }
             // Until the header is whole its length may be wrong, but is then more than has come.
-            let [high, middle, low, kind, flags, .., first_byte] = self.start;
+            let [high, middle, low, kind, flags, stream @ .., first_byte] = self.start;
             let len = u32::from_be_bytes([0, high, middle, low]) as usize;
             let left = HEADER_BYTES + len - self.seen_bytes;
             let Some(rest_of_frame) = bytes.split_off_mut(..left) else {
@@ -47,7 +48,8 @@ impl Frames {
                 rest_of_frame[3] = u8::MAX;
             }
             self.seen_bytes = 0;
-            ended(Frame { kind, flags, first_byte: (len > 0).then_some(first_byte) });
+            let stream = u32::from_be_bytes(stream) & u32::MAX >> 1;
+            ended(Frame { kind, flags, stream, first_byte: (len > 0).then_some(first_byte) });
         }
     }
 }

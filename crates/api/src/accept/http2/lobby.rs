@@ -1,11 +1,11 @@
-//! Where the requests of a flood wait for their bodies, with no tasks.
+//! Where requests wait with no tasks: for their bodies, or for places at their owners.
 //!
-//! Only its body shows whether a request is a step of a transaction, which is never surplus. A client that
+//! Only its body shows whether a request is a step of a transaction, which never waits. A client that
 //! is behind may send heads by the ten thousand first, and comes to the bodies only if those are read quickly.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Wake, Waker};
+use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use http::request::Parts;
@@ -17,50 +17,53 @@ use super::exchange::Responder;
 use super::inflow::Inflow;
 
 pub struct Waiting<C> {
+    pub head: PackedHead,
+    pub candidate: C,
     pub inflow: Inflow,
     pub responder: Responder,
-    /// `None` if it has been refused already.
-    pub request: Option<(C, PackedHead)>,
+    pub since: Instant,
 }
 
-struct Seat<C> {
-    waiting: Waiting<C>,
-    since: Instant,
-    bell: Waker,
-}
+/// Whether a request's wait is over. If not, the context is woken when it may be.
+type IsReady<C> = fn(&mut Waiting<C>, &mut Context<'_>) -> bool;
 
 pub struct Lobby<C> {
-    /// In the order of arrival. The first is taken.
-    seats: VecDeque<Option<Box<Seat<C>>>>,
+    is_ready: IsReady<C>,
+    /// In the order of arrival, each with its bell. The first is taken.
+    seats: VecDeque<Option<Box<(Waiting<C>, Waker)>>>,
     first_number: usize,
     taken: usize,
     held_bytes: usize,
-    /// The numbers of those whose streams have news.
-    rung: Arc<Mutex<VecDeque<usize>>>,
+    rung: Arc<Mutex<Rung>>,
 }
 
-/// It wakes no task, since the library has news only while the connection's own task runs it.
-struct Bell(usize, Arc<Mutex<VecDeque<usize>>>);
+#[derive(Default)]
+struct Rung {
+    numbers: VecDeque<usize>,
+    connection: Option<Waker>,
+}
+
+struct Bell(usize, Arc<Mutex<Rung>>);
 
 impl Wake for Bell {
     fn wake(self: Arc<Self>) {
-        self.1.lock().push_back(self.0);
+        let mut rung = self.1.lock();
+        rung.numbers.push_back(self.0);
+        rung.connection.take().into_iter().for_each(Waker::wake);
     }
 }
 
-impl<C> Seat<C> {
-    fn held_bytes(&self) -> usize {
-        let Waiting { inflow, request, .. } = &self.waiting;
-        let head_bytes = request.as_ref().map_or(0, |(_, head)| head.0.capacity());
-        // The second is for its bell and its names.
-        2 * size_of::<Self>() + head_bytes + inflow.held_bytes()
+impl<C> Waiting<C> {
+    pub fn held_bytes(&self) -> usize {
+        // The second is for its bell, its names and its place in a queue.
+        2 * size_of::<Self>() + self.head.0.capacity() + self.inflow.held_bytes()
     }
 }
 
 impl<C> Lobby<C> {
-    pub fn new() -> Self {
+    pub fn new(is_ready: IsReady<C>) -> Self {
         let (seats, first_number, taken, held_bytes, rung) = Default::default();
-        Self { seats, first_number, taken, held_bytes, rung }
+        Self { is_ready, seats, first_number, taken, held_bytes, rung }
     }
 
     pub fn len(&self) -> usize {
@@ -68,45 +71,57 @@ impl<C> Lobby<C> {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes + self.seats.capacity() * size_of::<usize>()
+        self.held_bytes
     }
 
-    /// All that has come of its body must have been taken in.
-    pub fn add(&mut self, mut waiting: Waiting<C>, since: Instant) {
+    /// What it takes besides its requests.
+    pub fn own_bytes(&self) -> usize {
+        self.seats.capacity() * size_of::<usize>()
+    }
+
+    pub fn add(&mut self, mut waiting: Waiting<C>) {
         let bell = Bell(self.first_number + self.seats.len(), self.rung.clone());
         let bell = Waker::from(Arc::new(bell));
-        waiting.inflow.take_in(&bell);
-        let seat = Box::new(Seat { waiting, since, bell });
-        (self.taken, self.held_bytes) = (self.taken + 1, self.held_bytes + seat.held_bytes());
-        self.seats.push_back(Some(seat));
+        if (self.is_ready)(&mut waiting, &mut Context::from_waker(&bell)) {
+            bell.wake_by_ref();
+        }
+        (self.taken, self.held_bytes) = (self.taken + 1, self.held_bytes + waiting.held_bytes());
+        self.seats.push_back(Some(Box::new((waiting, bell))));
     }
 
-    /// One whose body has ended, or has turned out to be long.
-    pub fn next_ready(&mut self) -> Option<Waiting<C>> {
-        loop {
-            let number = self.rung.lock().pop_front()?;
+    /// If there is none, `connection` is woken when there may be.
+    pub fn next_ready(&mut self, connection: &Waker) -> Option<Waiting<C>> {
+        while self.taken > 0 {
+            let mut rung = self.rung.lock();
+            let Some(number) = rung.numbers.pop_front() else {
+                rung.connection = Some(connection.clone());
+                break;
+            };
+            drop(rung);
             let at = number.wrapping_sub(self.first_number);
             let Some(Some(seat)) = self.seats.get_mut(at) else { continue };
-            self.held_bytes -= seat.held_bytes();
-            seat.waiting.inflow.take_in(&seat.bell);
-            self.held_bytes += seat.held_bytes();
-            if seat.waiting.inflow.ending().is_some() || seat.waiting.inflow.short().is_none() {
+            let (waiting, bell) = &mut **seat;
+            self.held_bytes -= waiting.held_bytes();
+            let is_ready = (self.is_ready)(waiting, &mut Context::from_waker(bell));
+            self.held_bytes += waiting.held_bytes();
+            if is_ready {
                 return self.remove(at);
             }
         }
+        None
     }
 
     pub fn next_older_than(&mut self, age: Duration, now: Instant) -> Option<Waiting<C>> {
-        if self.seats.front()?.as_ref()?.since + age < now { self.remove(0) } else { None }
+        if self.seats.front()?.as_ref()?.0.since + age < now { self.remove(0) } else { None }
     }
 
     fn remove(&mut self, at: usize) -> Option<Waiting<C>> {
-        let seat = self.seats[at].take()?;
-        (self.taken, self.held_bytes) = (self.taken - 1, self.held_bytes - seat.held_bytes());
+        let (waiting, _) = *self.seats[at].take()?;
+        (self.taken, self.held_bytes) = (self.taken - 1, self.held_bytes - waiting.held_bytes());
         while self.seats.pop_front_if(|seat| seat.is_none()).is_some() {
             self.first_number += 1;
         }
-        Some(seat.waiting)
+        Some(waiting)
     }
 }
 

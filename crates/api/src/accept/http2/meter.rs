@@ -43,6 +43,9 @@ pub struct Meter {
     read_bytes: usize,
     table: Table,
     is_in_head: bool,
+    last_stream: u32,
+    /// The client has sent some. The library keeps those of a stream that nobody reads.
+    pub has_trailers: bool,
     is_blocked: bool,
     /// Frames that may each have an answer waiting for the client to read it.
     unanswered: usize,
@@ -72,8 +75,11 @@ impl Meter {
     pub fn handle_read(&mut self, bytes: &mut [u8]) {
         self.round.read_bytes += bytes.len();
         self.read_bytes = PINNED_BY_TABLE_BYTES.min(self.read_bytes + bytes.len());
-        self.incoming.scan(bytes, |Frame { kind, flags, first_byte }| {
+        self.incoming.scan(bytes, |Frame { kind, flags, stream, first_byte }| {
             self.round.frames += 1;
+            if kind == HEADERS {
+                self.has_trailers |= std::mem::replace(&mut self.last_stream, stream) >= stream;
+            }
             if matches!(kind, HEADERS | PUSH_PROMISE | CONTINUATION) {
                 self.is_in_head = flags & END_HEADERS == 0;
             }

@@ -1,8 +1,8 @@
 //! HTTP/2, which the `h2` library speaks. One task runs a connection, in [rounds](meter).
 //!
-//! - **In a flood a request gets no task until it is known not to be surplus.** Its path and token say
-//!   whose it is, and its body whether it is a step of a transaction. Of a surplus request only the
-//!   library's stream is kept, until its client gives up or is told.
+//! - **In an overload a request gets no task until its owner has room for it.** Its path and token say
+//!   whose it is, and its body whether it is a step of a transaction. One that must wait is kept as bytes.
+//!   Of a surplus request only the library's stream is kept, until its client gives up or is told.
 //! - **The library is left holding no frames.** Heads and bodies are copied out as they come.
 //! - **All that is held is charged,** to the request's tenant or else to the connection.
 
@@ -115,6 +115,9 @@ impl<T: Stream, S: Service> Http2<T, S> {
             }
         }
         let has_more = socket.stream().1.is_round_over();
+        if socket.stream().1.has_trailers {
+            requests.beware_of_trailers();
+        }
         requests.end_round(has_more, context);
 
         let Metered(_, meter) = &mut *socket.stream();

@@ -10,11 +10,12 @@ use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use h2::{Reason, RecvStream};
 use http::request::Parts;
+use roost_node::Ruling;
 use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
 use roost_protocol::scheduler::tuning::memory::LOOK_AT_CLIENTS_EVERY;
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::exchange::{Exchange, Refused, Responder};
+use super::exchange::{Exchange, Responder};
 use super::inflow::Inflow;
 use super::lobby::{Lobby, PackedHead, Waiting};
 use super::meter::ROUND_FRAMES;
@@ -25,16 +26,26 @@ use crate::base::reply::Reply;
 
 /// What answers requests. Only [`Self::answer`] has a task, so the rest must not wait.
 pub trait Service: Send + Sync + 'static {
-    /// A request that may be surplus.
+    /// A request that may have to wait, or be surplus.
     type Candidate: Send;
     /// A request that has been judged. It pays for itself.
     type Request: Send + 'static;
 
-    /// `None` unless there is a flood, and this is a POST that it could make surplus.
+    /// `None` unless there is an overload, and this is a POST that it could hold up.
     fn screen(&self, head: &Parts) -> Option<Self::Candidate>;
 
-    /// For the time `behind`, there has always been more to read on its connection.
-    fn is_surplus(&self, candidate: &mut Self::Candidate, body: &[u8], behind: Duration) -> bool;
+    /// `body` is `None` until all of it has come. The request may have lain unread for the time `behind`.
+    fn weigh(
+        &self,
+        candidate: &mut Self::Candidate,
+        body: Option<&[u8]>,
+        behind: Duration,
+    ) -> Ruling;
+
+    /// For one that must wait although its body has come. It pays for the `bytes` that are kept of it.
+    fn hold(candidate: &mut Self::Candidate, bytes: usize);
+
+    fn poll_place(candidate: &mut Self::Candidate, context: &mut Context<'_>) -> Poll<()>;
 
     fn receive(&self, head: Parts, candidate: Option<Self::Candidate>) -> Self::Request;
 
@@ -49,11 +60,15 @@ pub trait Service: Send + Sync + 'static {
 pub struct Requests<S: Service> {
     service: Arc<S>,
     executor: Executor,
-    lobby: Lobby<S::Candidate>,
+    /// Those whose bodies have yet to end. The connection pays for them.
+    coming: Lobby<S::Candidate>,
+    /// Those that wait for places.
+    held: Lobby<S::Candidate>,
     /// All that is left of surplus requests, with when each one's client is to be told.
     refused: VecDeque<(Instant, Responder)>,
     /// Those that their own tasks have found surplus.
-    sent_back: (UnboundedSender<Refused>, UnboundedReceiver<Refused>),
+    sent_back: (UnboundedSender<Responder>, UnboundedReceiver<Responder>),
+    gets_trailers: bool,
     next_look: Option<Pin<Box<Sleep>>>,
     /// No round since then has read all that there was.
     behind_since: Option<Instant>,
@@ -76,16 +91,23 @@ impl Round {
 
 impl<S: Service> Requests<S> {
     pub fn new(service: Arc<S>, executor: Executor) -> Self {
-        let (lobby, refused, round) = (Lobby::new(), VecDeque::new(), Round::new(true));
         Self {
             service,
             executor,
-            lobby,
-            refused,
+            coming: Lobby::new(|Waiting { inflow, .. }, context| {
+                inflow.take_in(context.waker());
+                inflow.ending().is_some() || inflow.short().is_none()
+            }),
+            held: Lobby::new(|Waiting { candidate, responder, .. }, context| {
+                responder.poll_reset(context).is_ready()
+                    || S::poll_place(candidate, context).is_ready()
+            }),
+            refused: VecDeque::new(),
+            gets_trailers: false,
             sent_back: unbounded(),
             next_look: None,
             behind_since: None,
-            round,
+            round: Round::new(true),
         }
     }
 
@@ -93,15 +115,40 @@ impl<S: Service> Requests<S> {
         let (head, body) = request.into_parts();
         let mut inflow = Inflow::new(body);
         inflow.take_in(Waker::noop());
-        let Some(candidate) = self.service.screen(&head) else {
+        let Some(mut candidate) = self.service.screen(&head) else {
             return self.begin(head, None, inflow, responder);
         };
-        if inflow.ending().is_none() && inflow.short().is_some() && self.make_room_to_wait() {
-            let request = Some((candidate, PackedHead::new(&head)));
-            self.lobby.add(Waiting { inflow, responder, request }, self.round.began);
-        } else {
-            self.decide(|| Some(head), candidate, inflow, responder);
+        let (since, is_whole) = (self.round.began, inflow.ending().is_some());
+        match self.weigh(&mut candidate, &mut inflow, since) {
+            None => {}
+            Some(Ruling::Surplus) => self.refuse(responder, is_whole),
+            Some(Ruling::Wait) if is_whole || self.make_room_to_wait() => {
+                let head = PackedHead::new(&head);
+                let waiting = Waiting { head, candidate, inflow, responder, since };
+                if is_whole { self.hold(waiting) } else { self.coming.add(waiting) }
+            }
+            Some(_) => self.begin(head, Some(candidate), inflow, responder),
         }
+    }
+
+    /// `None` if its body has broken off. One with a long body begins, and its own task decides.
+    fn weigh(
+        &self,
+        candidate: &mut S::Candidate,
+        inflow: &mut Inflow,
+        head_came: Instant,
+    ) -> Option<Ruling> {
+        let is_whole = inflow.ending().transpose().ok()?.is_some();
+        let Some(body) = inflow.short() else { return Some(Ruling::Begin) };
+        // A client that is itself behind sends a body long after its head.
+        let behind = self.round.began - head_came.min(self.behind_since.unwrap_or(head_came));
+        Some(self.service.weigh(candidate, is_whole.then_some(body), behind))
+    }
+
+    fn hold(&mut self, mut waiting: Waiting<S::Candidate>) {
+        let bytes = waiting.held_bytes();
+        S::hold(&mut waiting.candidate, bytes);
+        self.held.add(Waiting { since: self.round.began, ..waiting });
     }
 
     /// When memory is short, a body that is slow to come loses its place, as it would in a task. A client
@@ -111,36 +158,27 @@ impl<S: Service> Requests<S> {
         if connection.may_take_more() {
             return true;
         }
-        let slow = self.lobby.next_older_than(LOOK_AT_CLIENTS_EVERY, self.round.began);
+        let slow = self.coming.next_older_than(LOOK_AT_CLIENTS_EVERY, self.round.began);
         slow.map(|mut slow| slow.responder.send_reset(Reason::REFUSED_STREAM)).is_some()
     }
 
-    /// For a request that waits no longer for its body. If that is not whole, its own task will decide.
-    fn decide(
-        &mut self,
-        head: impl FnOnce() -> Option<Parts>,
-        mut candidate: S::Candidate,
-        mut inflow: Inflow,
-        mut responder: Responder,
-    ) {
-        let behind = self.round.began - self.behind_since.unwrap_or(self.round.began);
-        match (inflow.ending(), inflow.short()) {
-            (Some(Err(_)), _) => {}
-            (Some(Ok(())), Some(body)) if self.service.is_surplus(&mut candidate, body, behind) => {
-                self.refuse(responder);
-            }
-            _ => match head() {
-                Some(head) => self.begin(head, Some(candidate), inflow, responder),
-                None => responder.send_reset(Reason::PROTOCOL_ERROR),
-            },
+    fn end_wait_for_body(&mut self, mut waiting: Waiting<S::Candidate>) {
+        let is_whole = waiting.inflow.ending().is_some();
+        match self.weigh(&mut waiting.candidate, &mut waiting.inflow, waiting.since) {
+            None => {}
+            Some(Ruling::Surplus) => self.refuse(waiting.responder, is_whole),
+            Some(Ruling::Wait) if is_whole => self.hold(waiting),
+            Some(_) => self.begin_unless_gone(waiting),
         }
     }
 
-    fn end_wait(&mut self, Waiting { inflow, mut responder, request }: Waiting<S::Candidate>) {
-        match request {
-            Some((candidate, head)) => self.decide(|| head.unpack(), candidate, inflow, responder),
-            None if inflow.ending().is_some() => self.refuse(responder),
-            None => responder.send_reset(Reason::REFUSED_STREAM),
+    fn begin_unless_gone(&mut self, waiting: Waiting<S::Candidate>) {
+        let Waiting { head, candidate, inflow, mut responder, .. } = waiting;
+        if !is_reset(&mut responder) {
+            match head.unpack() {
+                Some(head) => self.begin(head, Some(candidate), inflow, responder),
+                None => responder.send_reset(Reason::PROTOCOL_ERROR),
+            }
         }
     }
 
@@ -158,13 +196,23 @@ impl<S: Service> Requests<S> {
         self.round.tasks += 1;
         self.executor.execute(async move {
             if exchange.run(pin!(service.answer(request, body))).await {
-                drop(send_back.unbounded_send(exchange.into_refused()));
+                drop(send_back.unbounded_send(exchange.into_responder()));
             }
         });
     }
 
-    /// Its body must have ended, or the library would keep its trailers.
-    fn refuse(&mut self, responder: Responder) {
+    /// From now on, no refusal is held back while its stream could still get trailers.
+    pub fn beware_of_trailers(&mut self) {
+        if !std::mem::replace(&mut self.gets_trailers, true) {
+            self.refused.drain(..).for_each(|(_, mut it)| it.send_reset(Reason::REFUSED_STREAM));
+        }
+    }
+
+    /// The library drops the rest of its body as that comes.
+    fn refuse(&mut self, mut responder: Responder, has_ended: bool) {
+        if self.gets_trailers && !has_ended {
+            return responder.send_reset(Reason::REFUSED_STREAM);
+        }
         // A refusal that is held back takes one of its client's streams.
         let most = if self.round.has_room { MAX_STREAMS * 3 / 4 } else { 8 * ROUND_FRAMES };
         if self.refused.len() >= most
@@ -179,24 +227,23 @@ impl<S: Service> Requests<S> {
     pub fn end_round(&mut self, has_more: bool, context: &mut Context<'_>) {
         let now = self.round.began;
         self.behind_since = has_more.then(|| self.behind_since.unwrap_or(now));
-        while let Poll::Ready(Some(Refused(responder, mut inflow))) =
-            self.sent_back.1.poll_next_unpin(context)
-        {
-            inflow.iter_mut().for_each(|inflow| inflow.take_in(Waker::noop()));
-            match inflow.filter(|inflow| inflow.ending().is_none()) {
-                Some(inflow) => self.lobby.add(Waiting { inflow, responder, request: None }, now),
-                None => self.refuse(responder),
-            }
+        while let Poll::Ready(Some(responder)) = self.sent_back.1.poll_next_unpin(context) {
+            self.refuse(responder, false);
         }
-        while let Some(waiting) = self.lobby.next_ready() {
-            self.end_wait(waiting);
+        // The library has news of bodies only while this task runs it.
+        while let Some(waiting) = self.coming.next_ready(Waker::noop()) {
+            self.end_wait_for_body(waiting);
+        }
+        // One whose client stays needs a task, to count as patient and to be timed out.
+        while let Some(waiting) = (self.held.next_older_than(SURPLUS_HELD, now))
+            .or_else(|| self.held.next_ready(context.waker()))
+        {
+            self.begin_unless_gone(waiting);
         }
         if self.next_look.take_if(|look| look.as_mut().poll(context).is_ready()).is_some() {
             self.begin_the_late();
         }
-        let is_over = |(due, responder): &mut (Instant, Responder)| {
-            *due <= now || responder.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready()
-        };
+        let is_over = |(due, responder): &mut (Instant, _)| *due <= now || is_reset(responder);
         while let Some((_, mut responder)) = self.refused.pop_front_if(is_over) {
             // The library sends nothing for a stream that its client has reset.
             responder.send_reset(Reason::REFUSED_STREAM);
@@ -213,22 +260,29 @@ impl<S: Service> Requests<S> {
     /// A request needs a task to be timed out. Few get one at a time, or a client that is far behind would stay so.
     fn begin_the_late(&mut self) {
         for _ in 0..ROUND_FRAMES {
-            let late = self.lobby.next_older_than(SURPLUS_HELD, self.round.began);
+            let late = self.coming.next_older_than(SURPLUS_HELD, self.round.began);
             let Some(waiting) = late else { return };
-            self.end_wait(waiting);
+            self.end_wait_for_body(waiting);
         }
     }
 
     pub fn is_flooded(&self) -> bool {
-        self.lobby.len() + self.refused.len() > 0
+        self.coming.len() + self.held.len() + self.refused.len() > 0
     }
 
     /// Of the library's, for the streams that have no tasks. Nothing is queued for those, so each takes half of one.
     pub fn places(&self) -> usize {
-        (self.lobby.len() + self.refused.len()) / 2
+        (self.coming.len() + self.held.len() + self.refused.len()) / 2
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.lobby.held_bytes() + self.refused.capacity() * size_of::<(Instant, Responder)>()
+        self.coming.held_bytes()
+            + self.coming.own_bytes()
+            + self.held.own_bytes()
+            + self.refused.capacity() * size_of::<(Instant, Responder)>()
     }
+}
+
+fn is_reset(responder: &mut Responder) -> bool {
+    responder.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready()
 }

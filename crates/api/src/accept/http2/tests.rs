@@ -1,7 +1,8 @@
 //! Honest clients are played by the `h2` library, and others by frames that are written here.
 
 use std::future::pending;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -11,13 +12,14 @@ use h2::Reason;
 use http::request::Parts;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Either, Full, StreamBody};
+use roost_node::Ruling;
 use roost_protocol::scheduler::memory::{Ledger, Use};
 use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, connections_bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::{JoinHandle, yield_now};
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use super::frames::{ACK, CONTINUATION, DATA, END_HEADERS, END_STREAM, HEADERS, SETTINGS};
 use super::meter::{EMPTY_THE_TABLE, HEAD_BYTES, STREAM_BYTES};
@@ -32,8 +34,12 @@ use crate::base::reply::Reply;
 const RESET: u8 = 3;
 const FULL_FRAME_BYTES: usize = 16 << 10;
 
-/// It sends back a request's headers and body. There is a flood at `/`, where a body of `surplus` is refused.
+/// It sends back a request's headers and body. There is a flood at `/`, where a body of `surplus` is refused,
+/// and one of `held` waits for `room`.
 struct Echo {
+    room: CancellationToken,
+    /// It finds them surplus without their bodies.
+    knows_heads: AtomicBool,
     connection: Arc<Connection>,
     tasks_begun: AtomicUsize,
 }
@@ -44,18 +50,33 @@ struct Asked {
 }
 
 impl Service for Echo {
-    type Candidate = ();
+    type Candidate = Option<Pin<Box<WaitForCancellationFutureOwned>>>;
     type Request = Asked;
 
-    fn screen(&self, head: &Parts) -> Option<()> {
-        (head.uri.path() == "/").then_some(())
+    fn screen(&self, head: &Parts) -> Option<Self::Candidate> {
+        (head.uri.path() == "/").then_some(None)
     }
 
-    fn is_surplus(&self, (): &mut (), body: &[u8], _: Duration) -> bool {
-        body == b"surplus"
+    fn weigh(&self, place: &mut Self::Candidate, body: Option<&[u8]>, _: Duration) -> Ruling {
+        match body {
+            None if self.knows_heads.load(Relaxed) => Ruling::Surplus,
+            None => Ruling::Wait,
+            Some(b"surplus") => Ruling::Surplus,
+            Some(b"held") => {
+                *place = Some(Box::pin(self.room.clone().cancelled_owned()));
+                Ruling::Wait
+            }
+            Some(_) => Ruling::Begin,
+        }
     }
 
-    fn receive(&self, head: Parts, _: Option<()>) -> Asked {
+    fn hold(_: &mut Self::Candidate, _: usize) {}
+
+    fn poll_place(place: &mut Self::Candidate, context: &mut Context<'_>) -> Poll<()> {
+        place.as_mut().map_or(Poll::Ready(()), |place| place.as_mut().poll(context))
+    }
+
+    fn receive(&self, head: Parts, _: Option<Self::Candidate>) -> Asked {
         Asked { head, open: self.connection.begin_request() }
     }
 
@@ -91,7 +112,8 @@ fn serve(turns: &Arc<Turns>, tenant: &str, socket_bytes: usize) -> (DuplexStream
     let (ledger, closing) = (Ledger::new(1 << 30), CancellationToken::new());
     let ((client, mut socket), connection) = (duplex(socket_bytes), connections(&ledger, 10)());
     connection.belongs_to(&tenant.parse().unwrap());
-    let echo = Arc::new(Echo { connection: connection.clone(), tasks_begun: 0.into() });
+    let (room, knows_heads, tasks_begun) = Default::default();
+    let echo = Arc::new(Echo { room, knows_heads, connection: connection.clone(), tasks_begun });
     let (service, turns, stop) = (echo.clone(), turns.clone(), closing.clone());
     let task = tokio::spawn(async move {
         socket.read_exact(&mut [0; PREFACE.len()]).await.unwrap();
@@ -283,6 +305,36 @@ async fn a_flood_gets_no_tasks_and_is_refused_late_and_a_body_far_behind_its_hea
     assert_eq!(raw.ask(streams(1000).map(|stream| frame(RESET, 0, stream, &[0; 4]))).await, []);
     sleep(SURPLUS_HELD).await;
     assert!(raw.hear().await.into_iter().eq(streams(10_000).skip(1000).map(refused)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_requests_get_no_tasks_until_there_is_room_and_none_if_their_clients_have_left() {
+    let mut raw = Raw::new().await;
+    assert_eq!(raw.ask(streams(1000).map(|stream| request(stream, "/", b"held"))).await, []);
+    assert_eq!(raw.ask([request(2001, "/", b"calm")]).await, echoed(2001, b"calm"));
+    assert_eq!(raw.ask(streams(999).map(|stream| frame(RESET, 0, stream, &[0; 4]))).await, []);
+    raw.1.echo.room.cancel();
+    assert!(raw.hear().await == echoed(1999, b"held") && raw.tasks_begun() == 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_requests_whose_clients_stay_all_get_tasks_in_time() {
+    let mut raw = Raw::new().await;
+    raw.ask(streams(10_000).map(|stream| request(stream, "/", b"held"))).await;
+    sleep(SURPLUS_HELD + 2 * LOOK_AT_CLIENTS_EVERY).await;
+    assert_eq!(raw.tasks_begun(), 10_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_head_is_refused_late_without_its_body_unless_the_library_could_be_left_with_trailers() {
+    let mut raw = Raw::new().await;
+    raw.1.echo.knows_heads.store(true, Relaxed);
+    assert_eq!(raw.ask([head(1, "/"), head(3, "/")]).await, []);
+    assert_eq!(raw.ask([frame(DATA, END_STREAM, 1, b"unread")]).await, []);
+    let trailers = frame(HEADERS, END_STREAM | END_HEADERS, 3, b"\0\x01a\x01b");
+    assert_eq!(raw.ask([trailers]).await, [refused(1), refused(3)]);
+    assert_eq!(raw.ask([head(5, "/"), request(7, "/", b"surplus")]).await, [refused(5)]);
+    assert_eq!(raw.tasks_begun(), 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,7 +96,8 @@ async fn ask(
     }
     let former_key = what.replacement().and_then(|it| it.former_key);
     let work = Work::Admin(Box::new(what));
-    let routed = router::route(frontend, account.clone(), work, former_key, now).await;
+    let routed =
+        router::route(frontend, account.clone(), work, former_key, super::Arrival::at(now)).await;
     if changes {
         let recounted = frontend.clone().recount_soon(&account.database);
         if routed.is_ok() {

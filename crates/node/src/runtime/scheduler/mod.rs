@@ -33,7 +33,7 @@ use self::offload::OffloadThreads;
 use self::reruns::Reruns;
 pub(crate) use self::reruns::Run;
 pub(crate) use self::semaphores::{Permit, Semaphores};
-pub(crate) use self::throttle::{Place, Throttle};
+pub(crate) use self::throttle::{Place, Queued, Throttle};
 use super::tasks::Tasks;
 
 pub(crate) struct Scheduler {

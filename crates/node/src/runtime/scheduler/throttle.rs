@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::future::select;
 use parking_lot::{Mutex, MutexGuard};
 use roost_protocol::scheduler::Account;
@@ -24,13 +25,33 @@ pub(crate) struct Place {
     tasks: Tasks,
 }
 
+/// A call's turn at a [`Place`]. Dropping it leaves the queue.
+pub(crate) type Queued = oneshot::Receiver<Place>;
+
 impl Throttle {
-    pub fn narrowed_lane(&self, account: &Account, now: Instant) -> Option<Lane> {
-        self.0.lock().narrowed_lane(account, now)
+    pub fn narrowed_lane(&self, account: &Account, is_retry: bool, now: Instant) -> Option<Lane> {
+        if is_retry { Some(Lane::Retry) } else { self.0.lock().narrowed_lane(account, now) }
     }
 
-    pub fn holds_its_part(&self, account: &Account, room: usize, now: Instant) -> bool {
-        self.0.lock().holds_its_part(account, room, now)
+    pub fn holds_its_part(&self, lane: Lane, account: &Account, room: usize) -> bool {
+        self.0.lock().holds_its_part(lane, account, room)
+    }
+
+    pub fn join(
+        self: &Arc<Self>,
+        tasks: &Tasks,
+        lane: Lane,
+        account: &Account,
+        is_patient: bool,
+    ) -> Queued {
+        let (handoff, queued) = Handoff::new();
+        let mut windows = self.0.lock();
+        match is_patient {
+            true => windows.push_patient(lane, account, handoff, tasks.now()),
+            false => windows.push(lane, account, handoff, tasks.now()),
+        }
+        self.give_places(tasks, windows);
+        queued
     }
 
     pub fn is_owner_busy(&self, now: Instant) -> bool {
@@ -46,16 +67,7 @@ impl Throttle {
         patient_in: Duration,
         longest: Duration,
     ) -> Option<Place> {
-        let queue = |is_patient| {
-            let (handoff, queued) = Handoff::new();
-            let mut windows = self.0.lock();
-            match is_patient {
-                true => windows.push_patient(lane, account, handoff, tasks.now()),
-                false => windows.push(lane, account, handoff, tasks.now()),
-            }
-            self.give_places(tasks, windows);
-            queued
-        };
+        let queue = |is_patient| self.join(tasks, lane, account, is_patient);
         let (mut queued, at_first) = (queue(false), patient_in.min(longest));
         let place = match tasks.within(at_first, &mut queued).await {
             Some(place) => place,
@@ -105,6 +117,10 @@ impl Throttle {
 }
 
 impl Place {
+    pub fn is_in(&self, throttle: &Arc<Throttle>) -> bool {
+        Arc::ptr_eq(&self.throttle, throttle)
+    }
+
     /// Keeps the place for as long as `call` could be waiting at the owner. A call that takes
     /// longer is running, or waits for something else, and must not shut out other accounts.
     pub async fn keep_for<C: Future>(place: &mut Option<Self>, mut call: Pin<&mut C>) -> C::Output {

@@ -13,6 +13,10 @@
 //! It opens again once it has not been needed for a while. Silence changes nothing while clients wait:
 //! a call may be slow for its wake, and a stall of the bucket must not let a backlog loose.
 //!
+//! A request that an overload left unanswered comes back again and again. If each copy had a newcomer's chance,
+//! new requests would join the backlog for as long as there was one. So retries have a fourth lane, which is
+//! always a window and aims at half the wait. It thus takes what the others leave, as LEDBAT does beside TCP.
+//!
 //! A held call may lose its client at any moment, so a backlog that is old, or that clients are leaving, is
 //! served newest first. Newcomers may never stop coming. So a call that has outlasted the attempts of hasty
 //! clients is *patient*: it also joins a second queue, which gets a few of the places.
@@ -49,6 +53,8 @@ pub enum Lane {
     /// Another of the tenant's databases.
     BusyTenant,
     BusyAccount,
+    /// Anyone's request whose earlier copy went unanswered.
+    Retry,
 }
 
 pub struct Windows<W> {
@@ -58,10 +64,11 @@ pub struct Windows<W> {
     last_swept: Instant,
     last_answer: Instant,
     last_long_wait: Option<Instant>,
-    lanes: [Window<W>; 3],
+    lanes: [Window<W>; 4],
 }
 
 struct Window<W> {
+    is_for_retries: bool,
     width: Width,
     in_flight: usize,
     backlog: Backlog<Held<W>>,
@@ -94,10 +101,22 @@ impl<W> Default for Windows<W> {
     fn default() -> Self {
         let (busy_accounts, busy_tenants, last_swept, last_answer, last_long_wait) =
             Default::default();
-        let lanes = std::array::from_fn(|_| {
+        let lanes = std::array::from_fn(|lane| {
             let (in_flight, backlog, patient, places_given, last_abandoned) = Default::default();
-            let width = Width::Open { strikes: 0 };
-            Window { width, in_flight, backlog, patient, places_given, last_abandoned }
+            let is_for_retries = lane == Lane::Retry as usize;
+            let width = match is_for_retries {
+                true => Width::Narrowed { places: SMALLEST_WINDOW, needed: Instant::default() },
+                false => Width::Open { strikes: 0 },
+            };
+            Window {
+                is_for_retries,
+                width,
+                in_flight,
+                backlog,
+                patient,
+                places_given,
+                last_abandoned,
+            }
         });
         Self { busy_accounts, busy_tenants, last_swept, last_answer, last_long_wait, lanes }
     }
@@ -117,7 +136,7 @@ impl<W: Waiter> Windows<W> {
             self.busy_tenants.shrink_to_fit();
         }
         let is_busy = |since: Option<&Instant>| since.is_some_and(|&it| is_recent(it, now));
-        let [_, of_tenants, of_accounts] = &self.lanes;
+        let [_, of_tenants, of_accounts, _] = &self.lanes;
         if is_busy(self.busy_accounts.get(account)) || of_accounts.backlog.has(account) {
             Lane::BusyAccount
         } else if is_busy(self.busy_tenants.get(&account.tenant))
@@ -144,8 +163,7 @@ impl<W: Waiter> Windows<W> {
     }
 
     /// Whether the account has its equal part of `room` held calls already: by tenant, and then by database.
-    pub fn holds_its_part(&mut self, account: &Account, room: usize, now: Instant) -> bool {
-        let lane = self.lane_for_arrival(account, now);
+    pub fn holds_its_part(&mut self, lane: Lane, account: &Account, room: usize) -> bool {
         self.lanes[lane as usize].backlog.has_its_part(account, room)
     }
 
@@ -167,7 +185,7 @@ impl<W: Waiter> Windows<W> {
 
     /// Who has a place now. Call it after any change, until it is `None`.
     pub fn next_place(&mut self, now: Instant) -> Option<(W, Lane)> {
-        let mut lanes = [Lane::Calm, Lane::BusyTenant, Lane::BusyAccount].into_iter();
+        let mut lanes = [Lane::Calm, Lane::BusyTenant, Lane::BusyAccount, Lane::Retry].into_iter();
         lanes.find_map(|lane| {
             loop {
                 let (account, held) = self.lanes[lane as usize].next_in_line(now)?;
@@ -307,13 +325,14 @@ impl<W: Waiter> Window<W> {
                 self.width = Width::Narrowed { places: SMALLEST_WINDOW, needed: now };
             }
             Width::Narrowed { places, needed } => {
+                let part = if self.is_for_retries { 0.5 } else { 1.0 };
                 // In one round trip the window at most doubles, or halves.
-                let step = (1.0 - waited.div_duration_f64(TARGET_WAIT)).max(-0.5);
+                let step = (1.0 - waited.div_duration_f64(TARGET_WAIT) / part).max(-0.5);
                 if !had_place {
                     // It left while the lane was open. The window starts from what the owner has been taking.
                     *places += if was_sent_back { 0.0 } else { 1.0 + step };
-                } else if is_long || *places < 2.0 * self.in_flight as f64 {
-                    *places = (*places + step).max(SMALLEST_WINDOW);
+                } else if step < 0.0 || *places < 2.0 * self.in_flight as f64 {
+                    *places = (*places + step).max(SMALLEST_WINDOW * part);
                 }
                 if is_long {
                     *needed = now;
@@ -559,8 +578,7 @@ mod tests {
     fn room_is_shared_by_tenant_and_then_by_database_and_a_crowd_cannot_exceed_it() {
         let mut windows = narrowed();
         let mut hold = |account: Account| {
-            windows.busy_accounts.insert(account.clone(), at(0));
-            let has_room = !windows.holds_its_part(&account, 100, at(0));
+            let has_room = !windows.holds_its_part(BusyAccount, &account, 100);
             has_room.then(|| windows.push(BusyAccount, &account, 'h', at(0))).is_some()
         };
         let mut held =

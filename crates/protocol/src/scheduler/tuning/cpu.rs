@@ -68,8 +68,8 @@ pub const REFUSAL_DELAY: Duration = Duration::from_millis(1500);
 
 /// Clients that give up on this many requests a second waste a twentieth of a thread.
 pub const FLOOD_PER_THREAD_S: usize = 2_000;
-/// A flood is remembered for some rounds of its clients' attempts.
-pub const FLOOD_MEMORY: Duration = Duration::from_secs(10);
+/// An overload, or a flood, is remembered for some rounds of its clients' attempts.
+pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
 /// The room that a node has in a flood, which it divides among the owners. So many requests keep a
 /// thread busy with the smallest commits, and waste little of it if their clients all give up.
 pub const HELD_PER_THREAD: usize = 1024;
