@@ -132,6 +132,7 @@ impl View {
         peers.dedup_by_key(|&mut peer| &peer.member.name);
         let names: Vec<&str> = peers.iter().map(|peer| &*peer.member.name).collect();
         let placement = Placement::of(&names, &record);
+        peers.iter().for_each(|peer| peer.throttle.note_fleet_size(peers.len()));
         Self { peers: peers.into_iter().cloned().collect(), ring, record, placement }
     }
 

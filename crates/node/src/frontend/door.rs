@@ -67,8 +67,8 @@ pub enum Ruling {
 pub struct Attempt {
     door: Option<Arc<Door>>,
     key_hash: Option<u64>,
-    /// The hashes by which its retries, and its account, will be known if an overload leaves it unanswered.
-    new_request: Option<[u64; 2]>,
+    /// What will be remembered if it goes unanswered.
+    traces: [Option<u64>; 3],
     /// From when it has been judged with its body.
     arrival: Option<Arrival>,
     /// The lane that it must wait for.
@@ -91,7 +91,7 @@ impl Door {
 
     pub fn begin_attempt(self: &Arc<Self>, key: Option<&[u8]>) -> Attempt {
         let (door, key_hash) = (Some(self.clone()), key.map(|key| FxBuildHasher.hash_one(key)));
-        Attempt { door, key_hash, new_request: None, arrival: None, narrowed: None, held: None }
+        Attempt { door, key_hash, traces: [None; 3], arrival: None, narrowed: None, held: None }
     }
 
     pub fn is_judging(&self) -> bool {
@@ -130,24 +130,27 @@ impl Attempt {
         if !door.overload.is_on(now) || body.is_some_and(continues_a_stream) {
             return Ruling::Begin;
         }
+        let was_unanswered = |hash| door.unanswered.lock().has(hash);
+        // An account is known by one hash for any of its requests, and by another for those that were held back.
         let sender = hash.hash_one(account);
+        let held_sender = !sender;
         let request = self.key_hash.or_else(|| Some(hash.hash_one(body?)));
         let request = request.map(|request| hash.hash_one((sender, request)));
-        let is_retry = request.is_some_and(|request| door.unanswered.lock().has(request));
-        let is_flooded = door.flood.is_on(now);
-        if is_flooded && body.is_none() && !is_retry {
+        let (is_known, is_flooded) = (request.is_some_and(was_unanswered), door.flood.is_on(now));
+        if is_flooded && body.is_none() && !is_known {
             return Ruling::Wait;
         }
         let view = roster.view();
         let Some(home) = view.home(&account.database) else { return Ruling::Begin };
+        // What a calm tenant sends again, as after a failover, must not queue behind the retries of others.
+        let is_retry = is_known && was_unanswered(held_sender);
+        let lane = home.throttle.narrowed_lane(account, is_retry, now);
         let room = if is_retry { RETRIES_HELD_PER_THREAD } else { HELD_PER_THREAD };
         let room = (room * config.threads).div_ceil(view.peers.len());
-        let is_stale = || match is_retry {
-            true => behind > TARGET_WAIT,
-            false => behind > 3 * TARGET_WAIT && door.unanswered.lock().has(sender),
-        };
-        let ruling = match home.throttle.narrowed_lane(account, is_retry, now) {
-            _ if is_flooded && is_stale() => Ruling::Surplus,
+        let is_stale =
+            is_known && behind > TARGET_WAIT || behind > 3 * TARGET_WAIT && was_unanswered(sender);
+        let ruling = match lane {
+            _ if is_flooded && is_stale => Ruling::Surplus,
             Some(lane) if is_flooded && home.throttle.holds_its_part(lane, account, room) => {
                 Ruling::Surplus
             }
@@ -159,8 +162,9 @@ impl Attempt {
             None => Ruling::Begin,
         };
         if body.is_some() {
-            let is_at_risk = !is_retry && (is_flooded || ruling == Ruling::Wait);
-            self.new_request = request.filter(|_| is_at_risk).map(|request| [request, sender]);
+            if !is_retry && (is_flooded || lane.is_some()) {
+                self.traces = [request, Some(sender), lane.and(Some(held_sender))];
+            }
             self.arrival = Some(Arrival { is_retry, ..Arrival::at(now) });
         }
         ruling
@@ -212,7 +216,7 @@ impl Attempt {
 impl Drop for Attempt {
     fn drop(&mut self) {
         let Some(door) = &self.door else { return };
-        self.new_request.into_iter().flatten().for_each(|hash| door.unanswered.lock().add(hash));
+        self.traces.into_iter().flatten().for_each(|hash| door.unanswered.lock().add(hash));
         let now = door.cluster.tasks.now();
         if door.waste.lock().add(door.cluster.config.threads, now) {
             door.note_overload(now);

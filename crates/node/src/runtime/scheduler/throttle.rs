@@ -54,6 +54,10 @@ impl Throttle {
         queued
     }
 
+    pub fn note_fleet_size(&self, nodes: usize) {
+        self.0.lock().handle_fleet_size(nodes);
+    }
+
     pub fn is_owner_busy(&self, now: Instant) -> bool {
         self.0.lock().is_owner_busy(now)
     }

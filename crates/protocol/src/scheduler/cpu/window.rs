@@ -31,8 +31,8 @@ use crate::Instant;
 use crate::scheduler::Account;
 use crate::scheduler::backlog::{Backlog, End, Waiter};
 use crate::scheduler::tuning::cpu::{
-    LONGEST_WAIT, NARROWED_AFTER, PATIENT_PLACE_EVERY, SLICE, SMALLEST_SLICE, SMALLEST_WINDOW,
-    TARGET_WAIT,
+    FEWEST_FROM_FLEET, FIRST_WINDOW, LONGEST_WAIT, NARROWED_AFTER, PATIENT_PLACE_EVERY, SLICE,
+    SMALLEST_SLICE, TARGET_WAIT,
 };
 
 /// What a call met at the owner.
@@ -64,6 +64,8 @@ pub struct Windows<W> {
     last_swept: Instant,
     last_answer: Instant,
     last_long_wait: Option<Instant>,
+    /// This node's part of what the whole fleet may always send.
+    fewest_places: f64,
     lanes: [Window<W>; 4],
 }
 
@@ -105,7 +107,7 @@ impl<W> Default for Windows<W> {
             let (in_flight, backlog, patient, places_given, last_abandoned) = Default::default();
             let is_for_retries = lane == Lane::Retry as usize;
             let width = match is_for_retries {
-                true => Width::Narrowed { places: SMALLEST_WINDOW, needed: Instant::default() },
+                true => Width::Narrowed { places: FIRST_WINDOW, needed: Instant::default() },
                 false => Width::Open { strikes: 0 },
             };
             Window {
@@ -118,7 +120,16 @@ impl<W> Default for Windows<W> {
                 last_abandoned,
             }
         });
-        Self { busy_accounts, busy_tenants, last_swept, last_answer, last_long_wait, lanes }
+        let fewest_places = FIRST_WINDOW;
+        Self {
+            busy_accounts,
+            busy_tenants,
+            last_swept,
+            last_answer,
+            last_long_wait,
+            fewest_places,
+            lanes,
+        }
     }
 }
 
@@ -127,6 +138,11 @@ fn is_recent(time: Instant, now: Instant) -> bool {
 }
 
 impl<W: Waiter> Windows<W> {
+    /// Every node has such windows. In a large fleet, a few places in each would be more than the owner can do.
+    pub fn handle_fleet_size(&mut self, nodes: usize) {
+        self.fewest_places = (FEWEST_FROM_FLEET / nodes as f64).min(FIRST_WINDOW);
+    }
+
     fn lane_of(&mut self, account: &Account, now: Instant) -> Lane {
         if !is_recent(self.last_swept, now) {
             self.last_swept = now;
@@ -253,7 +269,13 @@ impl<W: Waiter> Windows<W> {
     ) {
         // So only the first of an account's long waits counts against the calls of others.
         let lane = place.unwrap_or_else(|| self.lane_for_arrival(account, now));
-        self.lanes[lane as usize].handle_feedback(account, feedback, place.is_some(), now);
+        self.lanes[lane as usize].handle_feedback(
+            account,
+            feedback,
+            place.is_some(),
+            self.fewest_places,
+            now,
+        );
         if feedback.waited > TARGET_WAIT {
             self.busy_accounts.insert(account.clone(), now);
             self.busy_tenants.insert(account.tenant.clone(), now);
@@ -315,6 +337,7 @@ impl<W: Waiter> Window<W> {
         account: &Account,
         Feedback { waited, used }: Feedback,
         had_place: bool,
+        fewest_places: f64,
         now: Instant,
     ) {
         let (is_long, was_sent_back) = (waited > TARGET_WAIT, waited >= LONGEST_WAIT);
@@ -322,7 +345,7 @@ impl<W: Waiter> Window<W> {
             Width::Open { strikes } if !is_long => *strikes = strikes.saturating_sub(1),
             Width::Open { strikes } if *strikes + 1 < NARROWED_AFTER => *strikes += 1,
             Width::Open { .. } => {
-                self.width = Width::Narrowed { places: SMALLEST_WINDOW, needed: now };
+                self.width = Width::Narrowed { places: FIRST_WINDOW, needed: now };
             }
             Width::Narrowed { places, needed } => {
                 let part = if self.is_for_retries { 0.5 } else { 1.0 };
@@ -332,7 +355,7 @@ impl<W: Waiter> Window<W> {
                     // It left while the lane was open. The window starts from what the owner has been taking.
                     *places += if was_sent_back { 0.0 } else { 1.0 + step };
                 } else if step < 0.0 || *places < 2.0 * self.in_flight as f64 {
-                    *places = (*places + step).max(SMALLEST_WINDOW * part);
+                    *places = (*places + step).max(fewest_places * part).max(1.0);
                 }
                 if is_long {
                     *needed = now;
@@ -373,7 +396,7 @@ mod tests {
     fn narrowed<W: Waiter>() -> Windows<W> {
         let mut windows = Windows::default();
         for lane in &mut windows.lanes {
-            lane.width = Width::Narrowed { places: SMALLEST_WINDOW, needed: at(0) };
+            lane.width = Width::Narrowed { places: FIRST_WINDOW, needed: at(0) };
         }
         windows
     }
@@ -422,6 +445,35 @@ mod tests {
             round_trips([none, none, target, long, long, long, long]),
             [4, 8, 16, 16, 8, 4, 4]
         );
+    }
+
+    /// How many calls a lane sends in a round trip, once they have long waited so long.
+    fn settled_places(lane: Lane, nodes: usize, wait: Duration) -> usize {
+        let (mut windows, busy, mut sent) = (narrowed(), account("t", "busy"), 0);
+        windows.handle_fleet_size(nodes);
+        (0..10_000).for_each(|_| windows.push(lane, &busy, 'b', at(0)));
+        for _round_trip in 0..20 {
+            sent = places(&mut windows, at(0)).len();
+            (0..sent).for_each(|_| windows.handle_feedback(&busy, waited(wait), Some(lane), at(0)));
+            (0..sent).for_each(|_| windows.handle_place_freed(lane));
+        }
+        sent
+    }
+
+    #[test]
+    fn the_larger_the_fleet_the_further_each_node_narrows() {
+        assert_eq!(
+            [1, 4, 8, 80].map(|nodes| settled_places(BusyAccount, nodes, LONG)),
+            [4, 4, 2, 1]
+        );
+    }
+
+    #[test]
+    fn retries_give_way_at_a_wait_that_others_grow_at_and_take_what_is_idle() {
+        let wait = TARGET_WAIT * 3 / 4;
+        assert!(settled_places(BusyAccount, 2, wait) > 100);
+        assert_eq!(settled_places(Lane::Retry, 2, wait), 2);
+        assert!(settled_places(Lane::Retry, 2, wait / 2) > 100);
     }
 
     #[test]

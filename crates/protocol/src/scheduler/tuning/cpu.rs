@@ -57,8 +57,10 @@ pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
 pub const PATIENT_AFTER: Duration = Duration::from_secs(6);
 /// Their calls get one in so many of a window's places. No more are wasted if they all leave as their turns come.
 pub const PATIENT_PLACE_EVERY: u64 = 8;
-/// Enough to learn soon that the owner has caught up, and little even from hundreds of nodes.
-pub const SMALLEST_WINDOW: f64 = 4.0;
+/// Enough to learn soon that the owner has caught up.
+pub const FIRST_WINDOW: f64 = 4.0;
+/// The fleet's windows for one lane of an owner shrink until they add up to this, or each has one place.
+pub const FEWEST_FROM_FLEET: f64 = 16.0;
 /// A lane is narrowed once so many more of its calls have waited long than have not.
 pub const NARROWED_AFTER: u32 = 16;
 /// A refusal is not sent before its request is about this old. A client that retries at once
