@@ -1,6 +1,6 @@
 # One way in
 
-**Status:** [three lanes](#three-lanes) have replaced the two windows and the shedder's places. [The sieve](#the-sieve) has given way to [using the HTTP/2 library directly](own-http2.md). [One queue at the owner](#the-design) is on paper only.
+**Status:** [three lanes](#three-lanes) have replaced the two windows and the shedder's places. [The sieve](#the-sieve) has given way to [using the HTTP/2 library directly](own-http2.md). Of [the design](#the-design), [holding without tasks](holding-at-the-door.md) is built, and grants are not.
 The list, the seven mechanisms and the simulator's figures describe the path before that.
 
 ## The problem
