@@ -223,6 +223,12 @@ fn a_crowd_of_small_tenants_keeps_its_owner_at_useful_work() {
     play(4, fixed(), async |stage| crowd(&stage, 100).await);
 }
 
+/// A few places at each node would together be more calls than the owner can take.
+#[test]
+fn so_does_a_crowd_that_comes_through_many_nodes() {
+    play_seeds(1, 17, fixed(), async |stage| crowd(&stage, 100).await);
+}
+
 /// A request that has had its burst waits behind every newcomer, while first turns come at once.
 #[test]
 fn a_crowd_of_tenants_whose_requests_outlast_a_burst_keeps_its_owner_at_useful_work() {

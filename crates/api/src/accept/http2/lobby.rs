@@ -27,10 +27,13 @@ pub struct Waiting<C> {
 /// Whether a request's wait is over. If not, the context is woken when it may be.
 type IsReady<C> = fn(&mut Waiting<C>, &mut Context<'_>) -> bool;
 
+/// A request, and its [`Bell`].
+type Seat<C> = Box<(Waiting<C>, Waker)>;
+
 pub struct Lobby<C> {
     is_ready: IsReady<C>,
-    /// In the order of arrival, each with its bell. The first is taken.
-    seats: VecDeque<Option<Box<(Waiting<C>, Waker)>>>,
+    /// In the order of arrival. The first is taken.
+    seats: VecDeque<Option<Seat<C>>>,
     first_number: usize,
     taken: usize,
     held_bytes: usize,
