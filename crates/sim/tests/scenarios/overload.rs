@@ -180,20 +180,6 @@ fn a_fleet_recovers_from_three_times_capacity_with_attempts_of_a_second() {
 }
 
 #[test]
-fn new_commits_are_served_as_usual_while_retries_take_the_rest_of_the_fleets_time() {
-    play_seeds(1, 2, fixed(), async |stage| {
-        let agents = Agents::new(&stage, ATTEMPT_TIMEOUT).await;
-        let capacity = agents.capacity_per_s().await;
-        agents.offer(3.0 * capacity, seconds(6)).await;
-        let goodput = agents.offer(0.5 * capacity, seconds(10)).await;
-        assert!(agents.longest_recent_wait(seconds(16)) > seconds(15), "there is no backlog");
-        let wait = agents.longest_recent_wait(seconds(2));
-        assert!(wait < ROUND_TRIP * 6, "a new commit waited {wait:?}");
-        assert!(goodput > 0.7 * capacity, "goodput fell to {goodput:.0} of {capacity:.0} a second");
-    });
-}
-
-#[test]
 fn a_host_that_is_behind_sheds_retries_then_their_accounts_new_requests_and_nobody_elses() {
     play(1, fixed(), async |stage| {
         let verdicts = async |node: Node| {

@@ -8,14 +8,15 @@
 //! A wait of over [`TARGET_WAIT`] is *long*. Each call travels in one of three [`Lane`]s, by whether its
 //! account or its tenant has just had a long wait, so that those who overload an owner hold up only each other.
 //!
-//! All lanes follow one rule. A lane is *open*, and holds nothing back, until most of its calls wait long.
+//! All three follow one rule. A lane is *open*, and holds nothing back, until most of its calls wait long or a calmer lane holds some.
 //! It is then a window, which grows or shrinks so that they wait about the target, as in TCP Vegas.
 //! It opens again once it has not been needed for a while. Silence changes nothing while clients wait:
 //! a call may be slow for its wake, and a stall of the bucket must not let a backlog loose.
 //!
 //! A request that an overload left unanswered comes back again and again. If each copy had a newcomer's chance,
 //! new requests would join the backlog for as long as there was one. So retries have a fourth lane, which is
-//! always a window and aims at half the wait. It thus takes what the others leave, as LEDBAT does beside TCP.
+//! always a window, aims at half the wait, and closes while any other holds calls back.
+//! It thus takes what the others leave, as LEDBAT does beside TCP.
 //!
 //! A held call may lose its client at any moment, so a backlog that is old, or that clients are leaving, is
 //! served newest first. Newcomers may never stop coming. So a call that has outlasted the attempts of hasty
@@ -70,7 +71,6 @@ pub struct Windows<W> {
 }
 
 struct Window<W> {
-    is_for_retries: bool,
     width: Width,
     in_flight: usize,
     backlog: Backlog<Held<W>>,
@@ -105,20 +105,11 @@ impl<W> Default for Windows<W> {
             Default::default();
         let lanes = std::array::from_fn(|lane| {
             let (in_flight, backlog, patient, places_given, last_abandoned) = Default::default();
-            let is_for_retries = lane == Lane::Retry as usize;
-            let width = match is_for_retries {
+            let width = match lane == Lane::Retry as usize {
                 true => Width::Narrowed { places: FIRST_WINDOW, needed: Instant::default() },
                 false => Width::Open { strikes: 0 },
             };
-            Window {
-                is_for_retries,
-                width,
-                in_flight,
-                backlog,
-                patient,
-                places_given,
-                last_abandoned,
-            }
+            Window { width, in_flight, backlog, patient, places_given, last_abandoned }
         });
         let fewest_places = FIRST_WINDOW;
         Self {
@@ -175,7 +166,15 @@ impl<W: Waiter> Windows<W> {
     /// The account's lane, unless that is open. A call must then be [pushed](Self::push), and wait for a place.
     pub fn narrowed_lane(&mut self, account: &Account, now: Instant) -> Option<Lane> {
         let lane = self.lane_for_arrival(account, now);
+        // A call that is sent back makes its account busy, and must not so get past those that are held.
+        if self.is_holding_before(lane) {
+            self.lanes[lane as usize].narrow(now);
+        }
         self.lanes[lane as usize].is_narrowed(now).then_some(lane)
+    }
+
+    fn is_holding_before(&self, lane: Lane) -> bool {
+        self.lanes[..lane as usize].iter().any(|earlier| !earlier.backlog.is_empty())
     }
 
     /// Whether the account has its equal part of `room` held calls already: by tenant, and then by database.
@@ -269,13 +268,14 @@ impl<W: Waiter> Windows<W> {
     ) {
         // So only the first of an account's long waits counts against the calls of others.
         let lane = place.unwrap_or_else(|| self.lane_for_arrival(account, now));
-        self.lanes[lane as usize].handle_feedback(
-            account,
-            feedback,
-            place.is_some(),
-            self.fewest_places,
-            now,
-        );
+        // In one round trip a window at most doubles, or halves. That of retries may close at once.
+        let step_for = |target| (1.0 - feedback.waited.div_duration_f64(target)).max(-0.5);
+        let change = match lane {
+            Lane::Retry if self.is_holding_before(lane) => (-1.0, self.fewest_places / 2.0),
+            Lane::Retry => (step_for(TARGET_WAIT / 2), self.fewest_places / 2.0),
+            _ => (step_for(TARGET_WAIT), self.fewest_places),
+        };
+        self.lanes[lane as usize].handle_feedback(account, feedback, place.is_some(), change, now);
         if feedback.waited > TARGET_WAIT {
             self.busy_accounts.insert(account.clone(), now);
             self.busy_tenants.insert(account.tenant.clone(), now);
@@ -284,6 +284,12 @@ impl<W: Waiter> Windows<W> {
 }
 
 impl<W: Waiter> Window<W> {
+    fn narrow(&mut self, now: Instant) {
+        if let Width::Open { .. } = self.width {
+            self.width = Width::Narrowed { places: FIRST_WINDOW, needed: now };
+        }
+    }
+
     fn is_narrowed(&mut self, now: Instant) -> bool {
         if let Width::Narrowed { needed, .. } = self.width
             && !is_recent(needed, now)
@@ -337,25 +343,20 @@ impl<W: Waiter> Window<W> {
         account: &Account,
         Feedback { waited, used }: Feedback,
         had_place: bool,
-        fewest_places: f64,
+        (step, fewest_places): (f64, f64),
         now: Instant,
     ) {
         let (is_long, was_sent_back) = (waited > TARGET_WAIT, waited >= LONGEST_WAIT);
         match &mut self.width {
             Width::Open { strikes } if !is_long => *strikes = strikes.saturating_sub(1),
             Width::Open { strikes } if *strikes + 1 < NARROWED_AFTER => *strikes += 1,
-            Width::Open { .. } => {
-                self.width = Width::Narrowed { places: FIRST_WINDOW, needed: now };
-            }
+            Width::Open { .. } => self.narrow(now),
             Width::Narrowed { places, needed } => {
-                let part = if self.is_for_retries { 0.5 } else { 1.0 };
-                // In one round trip the window at most doubles, or halves.
-                let step = (1.0 - waited.div_duration_f64(TARGET_WAIT) / part).max(-0.5);
                 if !had_place {
                     // It left while the lane was open. The window starts from what the owner has been taking.
                     *places += if was_sent_back { 0.0 } else { 1.0 + step };
                 } else if step < 0.0 || *places < 2.0 * self.in_flight as f64 {
-                    *places = (*places + step).max(fewest_places * part).max(1.0);
+                    *places = (*places + step).max(fewest_places).max(1.0);
                 }
                 if is_long {
                     *needed = now;
@@ -474,6 +475,15 @@ mod tests {
         assert!(settled_places(BusyAccount, 2, wait) > 100);
         assert_eq!(settled_places(Lane::Retry, 2, wait), 2);
         assert!(settled_places(Lane::Retry, 2, wait / 2) > 100);
+    }
+
+    #[test]
+    fn a_call_that_is_sent_back_does_not_get_past_a_crowd_that_is_held() {
+        let (mut windows, one) = (Windows::default(), account("one", 0));
+        let now = at(crowded_at(&mut windows, |_| 1_000).unwrap());
+        windows.push(Calm, &account("held", 0), 'h', now);
+        windows.handle_feedback(&one, waited(LONGEST_WAIT), None, now);
+        assert_eq!(windows.narrowed_lane(&one, now), Some(BusyAccount));
     }
 
     #[test]
