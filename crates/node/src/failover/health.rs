@@ -50,6 +50,7 @@ struct State {
     /// The peers that did better when they were last asked. Each is taken out while it is being asked
     /// again, so one that falls silent holds up a single round and not all that follow.
     better_peers: Vec<Arc<Peer>>,
+    others_asked: usize,
     /// The term that this node last gave up, and the sprint over which it did.
     gave_up: Option<TermId>,
     gave_up_over: Option<Sprint>,
@@ -188,11 +189,6 @@ fn choose_sprint(failover: &Failover) -> Option<Sprint> {
     failover.store.sprints().into_iter().chain(of_log).max_by_key(draw).map(|(_, sprint)| sprint)
 }
 
-fn take_any<T>(failover: &Failover, items: &mut Vec<T>) -> Option<T> {
-    let count = items.len();
-    (count > 0).then(|| items.swap_remove(failover.tasks.random() as usize % count))
-}
-
 /// Runs the sprint. If that is overdue, it has so many `peers` run it too, and records the round.
 async fn race(failover: &Arc<Failover>, sprint: Sprint, rules: Rules, peers: usize) -> Round {
     let Failover { store, tasks, .. } = &**failover;
@@ -272,14 +268,17 @@ async fn ask_peers(
     Err(round)
 }
 
-/// One that has done better, if there is one, and then others at random.
+/// One that has done better, if there is one, and then others in turn. Chance could choose a silent one again and again.
 fn choose_peers(failover: &Failover, count: usize) -> Vec<Arc<Peer>> {
     let better = failover.health.state.lock().better_peers.pop();
     let mut chosen = Vec::from_iter(better.filter(|peer| !peer.over.is_cancelled()));
     let mut others = failover.cluster.neighbours();
     others.retain(|peer| !chosen.iter().any(|chosen| Arc::ptr_eq(chosen, peer)));
-    let wanted = count - chosen.len();
-    chosen.extend(std::iter::from_fn(|| take_any(failover, &mut others)).take(wanted));
+    let (wanted, mut state) =
+        ((count - chosen.len()).min(others.len()), failover.health.state.lock());
+    let first = state.others_asked.checked_rem(others.len()).unwrap_or(0);
+    state.others_asked += wanted;
+    chosen.extend(others.into_iter().cycle().skip(first).take(wanted));
     chosen
 }
 
