@@ -85,7 +85,7 @@ fn begin_wake(
         matches!(if_unused, IfUnused::Expect(_) | IfUnused::Reserve { looks_new: true }),
     );
     let lead = match may_claim.then(|| term.glanced.take(name)).flatten() {
-        Some(kept) => Lead::KeptRecord(Box::new(kept)),
+        Some(released) => Lead::HandedOver(Box::new(released)),
         None => Lead::Request { may_claim, looks_new, may_glance },
     };
     spawn_wake(seats, term, account, lead)
@@ -129,9 +129,9 @@ fn spawn_wake(
 
 /// A node that has just joined is at once the home of thousands of databases that others still hold.
 /// Reading all their records would take it many seconds, and their last home is a good guess.
-/// So it is for a home that was assigned by load, while reads stand in a queue.
+/// So it is for a home that was assigned by load, while reads may stand in a queue.
 fn former_home(term: &Term, name: &DatabaseName) -> Option<TermId> {
-    if term.service.store.reads.clients_waiting() > 0
+    if !term.service.store.has_reads_to_spare()
         && let Some(former) = term.service.cluster.roster.home_before(name, term.id)
     {
         return Some(former);

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, Tenant, TermId};
 use roost_protocol::scheduler::Account;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::open::OpenDatabase;
 use crate::cluster::messages::Addressee;
@@ -33,6 +33,8 @@ pub(super) struct Seats {
     /// Databases that were last seen with another term, or were handed to one.
     elsewhere: FxHashMap<DatabaseName, TermId>,
     wakes: FxHashMap<DatabaseName, Demand>,
+    /// Those that are being woken, and that their last owners have handed to this term.
+    handed_over: FxHashSet<DatabaseName>,
     /// Those whose seats are kept by a wake that found damage.
     wrecks: FxHashMap<DatabaseName, Arc<Wreck>>,
 }
@@ -311,7 +313,17 @@ impl Table {
     ) -> bool {
         let mut table = self.0.lock();
         table.elsewhere.remove(name);
-        table.seats.contains_key(name) || begin_wake(&mut table).is_ok()
+        // A request that the last owner turned away may have begun the wake already.
+        let is_waking = table.wakes.contains_key(name)
+            || !table.seats.contains_key(name) && begin_wake(&mut table).is_ok();
+        if is_waking {
+            table.handed_over.insert(name.clone());
+        }
+        table.seats.contains_key(name)
+    }
+
+    pub(super) fn was_handed_over(&self, name: &DatabaseName) -> bool {
+        self.0.lock().handed_over.contains(name)
     }
 
     pub(super) fn note_wreck(&self, name: DatabaseName, wreck: Arc<Wreck>) {
@@ -327,6 +339,7 @@ impl Table {
         let mut table = self.0.lock();
         table.seats.remove(name);
         table.wakes.remove(name);
+        table.handed_over.remove(name);
         table.wrecks.remove(name);
     }
 
@@ -338,6 +351,7 @@ impl Table {
         let mut table = self.0.lock();
         table.seats.remove(&name);
         table.wakes.remove(&name);
+        table.handed_over.remove(&name);
         if let Err(Absent::OwnedBy(owner)) = woken {
             table.note_elsewhere(&name, owner);
         }

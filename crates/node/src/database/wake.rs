@@ -33,13 +33,7 @@ const SEAL_EXPECTED: Duration = Duration::from_secs(1);
 
 /// What leads to a wake.
 pub(super) enum Lead {
-    Request {
-        may_claim: bool,
-        looks_new: bool,
-        may_glance: bool,
-    },
-    /// A request, for a database whose record was read a while ago.
-    KeptRecord(Box<Released>),
+    Request { may_claim: bool, looks_new: bool, may_glance: bool },
     HandedOver(Box<Released>),
 }
 
@@ -49,13 +43,12 @@ pub(super) async fn wake(
     lead: Lead,
 ) -> Result<OpenDatabase, Absent> {
     let mut may_glance = matches!(lead, Lead::Request { may_claim: true, may_glance: true, .. });
-    let is_handed_over = matches!(lead, Lead::HandedOver(_));
     let (may_claim, mut looks_new, mut released) = match lead {
         Lead::Request { may_claim, looks_new, .. } => (may_claim, may_claim && looks_new, None),
-        Lead::KeptRecord(released) | Lead::HandedOver(released) => (true, false, Some(released)),
+        Lead::HandedOver(released) => (true, false, Some(released)),
     };
     let home = may_claim.then(|| Home::of(term, &account.database));
-    let wake = Wake { term, account, home, is_handed_over };
+    let wake = Wake { term, account, home };
     if term.service.config.format >= Format::V4 {
         term.service.backend.clock.is_set.cancelled().await;
     }
@@ -92,8 +85,6 @@ struct Wake<'a> {
     account: &'a Account,
     /// `None` unless this node was asked as the database's home. It may then only resume a claim of its own.
     home: Option<Home<'a>>,
-    /// The move had its turn at the bucket while the database still served, so its claim joins no queue.
-    is_handed_over: bool,
 }
 
 impl<'a> Wake<'a> {
@@ -220,7 +211,8 @@ impl<'a> Wake<'a> {
         }
         claim.settle_creation(self.is_creation_wanted()).await;
         claim.place_commits().await;
-        let _turn = if self.is_handed_over {
+        // A move has had its turn at the bucket while the database still served, so its claim joins no queue.
+        let _turn = if self.term.databases.was_handed_over(&self.account.database) {
             None
         } else {
             Some(

@@ -103,7 +103,8 @@ impl Store {
         self.has_reads_to_spare() && gains(&self.races.lock())
     }
 
-    fn has_reads_to_spare(&self) -> bool {
+    /// If not, a client's read may have to wait for a token, or for room on the link.
+    pub fn has_reads_to_spare(&self) -> bool {
         let has_tokens = self.reads.rate.lock().has_tokens_to_spare(self.tasks.now());
         has_tokens && self.in_flight.link.lock().has_room_to_spare()
     }
