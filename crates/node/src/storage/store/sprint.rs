@@ -339,7 +339,10 @@ impl Store {
         // On a bucket that is narrow for all, megabytes that ran on would starve the write that they stand for.
         let retries = if upload > MAX_BACKLOG_BYTES { 0 } else { retries };
         let mut copies = FuturesUnordered::new();
-        for wait in once(sprinter.limit.total()).chain(repeat_n(gap, retries as usize)) {
+        // A read gets the time for its bytes only once they have begun to come.
+        let limit = sprinter.limit;
+        let first = if sprint.is_write { limit.total() } else { limit.round_trip };
+        for wait in once(first).chain(repeat_n(gap, retries as usize)) {
             // A copy of a request whose bytes may be crawling would only slow it.
             let is_light = upload <= COPIED_BYTES && self.transfer_time(upload) < gap;
             if copies.is_empty() || is_light && progress.bytes() == 0 {
@@ -348,7 +351,11 @@ impl Store {
             }
             let mut landings =
                 copies.by_ref().filter_map(|answer| ready(counts(answer))).chain(stream::pending());
-            let moved = self.tasks.within(wait, landings.next()).await.flatten();
+            let mut moved = self.tasks.within(wait, landings.next()).await.flatten();
+            if moved.is_none() && progress.bytes() > 0 {
+                let left = began + limit.total() - self.tasks.now();
+                moved = self.tasks.within(left, landings.next()).await.flatten();
+            }
             // After a pause of the process, the answer and the timer are ready together.
             if moved.is_none_or(|it| {
                 self.tasks.now() - began > sprinter.limit.for_part(it, sprint.bytes)
