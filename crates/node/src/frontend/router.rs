@@ -201,6 +201,8 @@ impl Journey<'_> {
                         }
                         self.in_doubt.iter().for_each(|&it| self.frontend.cluster.follow_seal(it));
                     }
+                    // A node that is too full to answer may no longer have the database.
+                    Outcome::Failed(Failure::Overloaded(_)) if asked == Addressee::Guessed => {}
                     Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
                     Outcome::Failed(Failure::Overloaded(_)) if !self.in_doubt.is_empty() => {
                         pause = LONGEST_PAUSE;
