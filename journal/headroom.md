@@ -26,3 +26,17 @@ On real nodes we asked a few seconds before each fault. The lab reports the long
 | `zone` | 11 s | 2.5 s | 24 s, short of writes |
 
 For `zone` it errs on the safe side. It assumes a silent death where these were kills, and requests that are spread evenly where these are not.
+
+## On both sides of the limit
+
+Three nodes in three zones had 900 databases of 1 to 2 MB, with 450 commits a second, in format 4. We asked `roost status` in the last 4 s before each fault. One run each, the four side by side on four cores:
+
+| the bucket's reads a second | the fault | it said | the longest wait | P5 |
+|---|---|---|---|---|
+| 300 | a zone loses power | yes, about 7 s | 5.6 s | kept |
+| 300 | all restart on empty disks | yes, about 12 s | 5.8 s | kept |
+| 70 | a zone loses power | yes, about 16 s | 9.3 s | kept |
+| 70 | all restart on empty disks | no, about 35 s, short of reads | 30.7 s, ending 36 s after the fault | 604 violations |
+
+All four verdicts were right. On a tenth of `target-slice` it said 6 s before a zone's loss that cost 4.6. No run has tested a verdict of too little CPU or memory.
+It takes each thread for a core, so it says yes too readily of nodes that share their cores.

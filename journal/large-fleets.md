@@ -87,8 +87,44 @@ Format 3, `--profile quick`, the data in memory, on a quiet AMD EPYC:
 Three quarters of the hundred seals began within a second of the first. In a sample of sixteen, each took 1.2 to 2.5 s, of which up to 1.7 were the wait for the read lease.
 The failover took the machine from 9 busy cores to about 16 for three seconds.
 
+## At nine tenths of the CPU
+
+`d5c6f027` on twelve cores of a busy machine collapsed **before any node was killed,** as the warm-up's load filled the cores. A profile, in cores:
+
+| | request threads | log threads | the test bucket |
+|---|---|---|---|
+| no load | 1.4 | 1.9 | 0.5 |
+| half of the load | 4.1 | 2.0 | 0.8 |
+| just collapsed | 5.8 | 3.9 | about 0.4 |
+
+So the logs' threads did twice as much while the bucket did half. Reading for what feeds on lateness found these:
+
+| it was | it is |
+|---|---|
+| A read's confirmation that was 25 ms late went to the next peer, and so on round the whole ring. Each needed a TLS handshake, and was late in its turn. | It goes round six peers, and waits twice the usual answer. |
+| A ping had 0.3 s whatever others took. After that came relays, and an inquiry that woke twenty times a second. | In a large fleet those limits and gaps [stretch](../crates/protocol/src/strain.rs) with the median answer. |
+| Six inquiries ran at once, and each that ended made room for the next. | A node that is stretched or has no read lease begins one in a round. |
+| A busy node pinged every peer for its load. | It pings 32. |
+| Each round of the watch walked every peer and every record. | It has lists of the troubled and the unsealed. |
+| Each death rebuilt the placement, which searched the nodes for each seat: the cube of the fleet. | It looks them up. |
+
+In the simulator, with every link narrowed to 500 bytes a second, 25 nodes sent **10.4 times** their usual messages. Thirty, which count as a large fleet, sent **0.27 times** theirs. The changes were measured only together.
+
+**But our guess that the nodes kept themselves down was mostly wrong.** A third of `many-nodes` on four cores, 90% busy or more, lost a third of its nodes. One run each, at different times:
+
+| | before | after |
+|---|---|---|
+| as the lab runs it | collapsed | collapsed, before the kill |
+| with the test bucket at a higher priority, as a diagnosis: longest wait | 7.5 s | 7.9 s |
+| its healthy takeovers | 1 | 0 |
+| its reads of the bucket a second | 552 | 422 |
+
+On full cores the kernel gives the test bucket a few threads' share among hundreds. The fleet then has a stalled bucket, and its retries keep the cores full. A real store does not share the nodes' cores.
+Both builds recover when the bucket gets its CPU, though later than the mark of 5 s.
+
 ## What is left
 
+- A fleet of up to 25 nodes keeps fixed limits on its pings.
 - By reading, a node that has missed the news of many deaths catches up only six terms at a time.
 - **A large fleet with a light load is dear.** Each of its commits has segments of its own, so `many-nodes` pays $14 for a million.
 - **A stall makes a node open more connections,** for copies and segments. Nothing bounds their sum, and on a store that is short of connections that feeds on itself.

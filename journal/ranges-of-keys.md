@@ -18,7 +18,7 @@ And on a bucket with one limit, 64 sets of queues would no longer put claims bef
 ## In the lab
 
 `tests/faults/hot-range.toml` floods the ranges of `entities/` and `births/` with creations, and watches another tenant's commits. `hot-key.toml` drains a node at one write a second to a key.
-*Old* is `c3d2a604`, with one rate. All builds had the `quick` profile. **Each row is one run, and the new build has not yet run on quiet cores.**
+*Old* is `c3d2a604`, with one rate. All builds had the `quick` profile. **Each row is one run.**
 
 On 4 quiet cores:
 
@@ -48,4 +48,20 @@ None had a violation or an unanswered request, and all three missed the mark of 
 
 Two rounds of five full-size fleets at once on those shared cores are void. Old and new alike got a fraction of the CPU that they need, and left most requests unanswered; `hot-key` then broke P5 in both.
 
-**What is left:** three runs of each on quiet cores. Until then, that a hot range or key slows only itself is shown in the simulator and not in the lab.
+## On quiet cores
+
+The other tenant's commit p99 in ms, whose mark is 400, on four cores. *Before* is `74782726`. `hot-range` had both builds side by side.
+
+| | before | with [moves kept out of the queues](bugs/rebalance_into_a_queue.md) |
+|---|---|---|
+| `hot-range` in format 4, seeds 1 and 2 | 236, 301 | 295, 320 |
+| the same in format 3, seed 1 | 191 | 186 |
+| `hot-range-moves` in format 4 | **4,102** | 377 |
+
+No home was assigned in `hot-range`, so it cannot show that bug on quiet cores. In `hot-range-moves` both builds gave seven shards new homes during the flood.
+With the hash first, the logs share the creations' ranges, so the other tenant pays more than in format 3.
+
+Two such fleets at once on the four cores overloaded the busy node, and its busiest databases then had a p99 of 8 to 20 s in both builds. That is overload and not the bucket: where we logged the moves, the longest waits began before any.
+But those logs showed claims that still waited 3 to 6 s. A request that the old owner had turned away had begun the wake, before the handover's own message came. That was mended before the last row.
+
+**What is left.** `hot-key` has not been run on quiet cores. By reading, a claim keeps its room among the clients' small requests while its write is refused and sent again, so a hot range can delay wakes in the others.
