@@ -110,4 +110,4 @@ Six of the eleven were then played by both builds side by side, six fleets at a 
 
 `a_peer_that_falls_silent_while_it_is_being_asked_costs_a_sick_node_little_time` allows 10 s, and usually took 7.4 to 8.9. With more seeds, one run in 46 took 10.5.
 We guessed that chance had chosen the silent peer twice, and had peers asked in turn. Then one in 105 took 10.5.
-By the times in its log, the first race went to the silent peer, and the next ones were over a read of unknown size, which was allowed half a second for bytes that never came. A read now gets that time only once they do.
+By the times in its log, the first race went to the silent peer, and the next ones were over a read of unknown size, which was allowed half a second for bytes that never came. A read now gets that time only once they do, and the longest of 180 runs took 9.5 s.
