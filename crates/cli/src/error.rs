@@ -66,7 +66,9 @@ impl From<Failure> for Error {
             Failure::BadRequest { code, .. } if code == Failure::NO_SUCH_DATABASE => {
                 Exit::NoSuchDatabase
             }
-            Failure::BadRequest { .. } => Exit::Failed,
+            Failure::BadRequest { code, .. } => {
+                return Self { code: code.clone(), ..Self::failed(&failure) };
+            }
             Failure::Retry(_) | Failure::Overloaded(_) => Exit::Unavailable,
             Failure::OutcomeUnknown(_) => Exit::OutcomeUnknown,
             Failure::Damaged(_) => Exit::Damaged,

@@ -155,6 +155,9 @@ async fn the_commands_reach_earlier_states_with_or_without_a_node() {
             fleet.roost(&[&export, direct].concat()).await.ok();
             assert_eq!(notes_in(&std::fs::read(&path).unwrap()), notes);
         }
+        let export = ["export", "a", path.to_str().unwrap(), "--txid", "999999", "--json"];
+        let refused = fleet.roost(&[&export, direct].concat()).await.err;
+        assert!(refused.contains("IN_THE_FUTURE"), "{refused}");
         if direct.is_empty() {
             fleet.kill_and_wipe(0).await;
         }
