@@ -218,7 +218,8 @@ fn stamped_commit(at: u64) -> (Stamp, PackedCommit) {
     changes.ranges(PageNo(2), &page(1), &page(0));
     let reply = r#"{"type":"close"}}],"baton":null,"base_url":null}"#.into();
     let idempotency_record = IdempotencyRecord { reply, ..idempotency_record() };
-    let commit = Commit { age: AGE, idempotency_record, changes: changes.finish().as_bytes().clone() };
+    let commit =
+        Commit { age: AGE, idempotency_record, changes: changes.finish().as_bytes().clone() };
     let stamp = Stamp { at: Timestamp(at), is_kept: true };
     (stamp, commit.pack(Some(stamp)))
 }
@@ -230,7 +231,8 @@ fn with_a_history() -> (DatabaseRecord, Vec<(String, Bytes)>) {
     let layer = encrypted_layer(2);
     let lent = layer.reference.lent(&"parent".parse().unwrap(), Epoch(1), 1).unwrap();
     let mut record = DatabaseRecord { layers: vec![layer.reference, lent], ..database() };
-    record.idempotency_records = vec![IdempotencyBlock::pack(&[idempotency_record().of_commit(TxId(3))], AGE)];
+    record.idempotency_records =
+        vec![IdempotencyBlock::pack(&[idempotency_record().of_commit(TxId(3))], AGE)];
     let (mut life, mut objects) = (Life::drawn(|| 4), Vec::new());
     life.keep_maps([(layer.reference.id, &layer.index)]);
     life.forks.pin(&fork(), &record.layers);
@@ -245,7 +247,8 @@ fn with_a_history() -> (DatabaseRecord, Vec<(String, Bytes)>) {
         history.extend(&record, vec![stamped_commit(span + 1)]);
         record.txid = record.txid.next();
         if span <= 18 {
-            let behind = |sections| NewObject::behind(&mut encrypted_layer(span), sections, PART_BYTES);
+            let behind =
+                |sections| NewObject::behind(&mut encrypted_layer(span), sections, PART_BYTES);
             let parts = history.flush(|| Secret([6; 32]), behind).parts();
             objects = parts.map(|(part, bytes)| (keys::part(&name(), part), bytes)).collect();
         } else if span == 19 {
@@ -273,13 +276,17 @@ fn specimens_of_format_4() -> Vec<(String, Bytes)> {
         (keys::FLEET.into(), FleetRecord { secret: [1; 32], format: Format::V4, layout }.encode()),
         (keys::PLACEMENT.into(), PlacementRecord { seats, ..placement() }.encode()),
         (keys::pack(pack_id()), bundle::encode(Label::Pack(pack_id()), [commit].iter())),
-        (keys::creation_marker(&name()), CreationMarker { verdicts, ..Default::default() }.encode()),
+        (
+            keys::creation_marker(&name()),
+            CreationMarker { verdicts, ..Default::default() }.encode(),
+        ),
         (keys::ARCHIVE_CUTOFF.into(), ArchiveCutoff(ARCHIVE).encode()),
         search(Subject::Visits(vec![name()])),
         search(Subject::NewFork { parent: name(), child: fork().child }),
         search(Subject::ReturnedLoan(fork())),
     ]);
-    specimens.extend([record, announcing, sleeper].map(|it| (keys::database(&name()), it.encode())));
+    specimens
+        .extend([record, announcing, sleeper].map(|it| (keys::database(&name()), it.encode())));
     specimens.into_iter().map(|(key, bytes)| (layout.stored(&key).into_owned(), bytes)).collect()
 }
 

@@ -38,7 +38,8 @@ pub(super) async fn notice(cluster: &Cluster) {
     }
 }
 
-async fn has_reached(cluster: &Cluster, why: Purpose<'_>, format: Format) -> bool {
+/// Until it has, each call reads `fleet`.
+pub(crate) async fn has_reached(cluster: &Cluster, why: Purpose<'_>, format: Format) -> bool {
     if cluster.format() < format
         && let Ok(Some((fleet, _))) = cluster.store.read::<FleetRecord>(why, keys::FLEET).await
     {

@@ -3,7 +3,7 @@
 use futures::future::join;
 use roost_format::{Damage, Format, keys};
 use roost_layout as layout;
-use roost_node::{Config, Upgrade};
+use roost_node::{Account, Config, Failure, Node, Upgrade};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Machine, Requests};
@@ -121,5 +121,16 @@ fn a_claim_borrows_plain_commits_and_the_next_replays_those_and_encrypted_ones()
         drop(no_layers);
         stage.until_asleep(0).await;
         stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn no_node_denies_that_there_is_history_once_the_upgrade_is_done() {
+    play(0, of_format_4(config()), async |stage| {
+        stage.begin_in_format_3(1).await;
+        let ask = async |node: Node| Ok(node.history(&Account::own(&name(0))).await.unwrap_err());
+        assert_eq!(stage.call(Machine(0), ask).await.unwrap(), Failure::no_history());
+        assert_eq!(stage.upgrade().await, Upgrade::Done(Format::V4));
+        assert_eq!(stage.call(Machine(0), ask).await.unwrap(), Failure::no_database(&name(0)));
     });
 }

@@ -75,7 +75,9 @@ impl Frontend {
         account: &Account,
         point: Option<Point>,
     ) -> Result<Export, Failure> {
-        point.map_or(Ok(()), |_| self.check_has_history())?;
+        if point.is_some() {
+            self.check_has_history(account).await?;
+        }
         let turn = self.transfers.take(&self.tasks, account).await?;
         let holder = self.service.memory.holder(account);
         let snapshot = Snapshot::take(self, account, point, &holder).await?;

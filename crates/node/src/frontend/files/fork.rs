@@ -39,7 +39,7 @@ impl Frontend {
     ) -> Result<(), Failure> {
         let mut source = from.database.to_string();
         if let Some(point) = point {
-            self.check_has_history()?;
+            self.check_has_history(from).await?;
             source = format!("{source} at {point}");
         }
         let (frontend, from, target, to) = (self.clone(), from.clone(), to, to.clone());

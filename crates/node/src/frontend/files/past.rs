@@ -7,6 +7,7 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Holder, Use};
 
 use super::export::{STALLED, stalled};
+use crate::cluster::upgrade::has_reached;
 use crate::frontend::Frontend;
 use crate::request::{Extent, Failure};
 use crate::runtime::purpose::Purpose;
@@ -15,14 +16,20 @@ use crate::storage::history::HistoryReader;
 impl Frontend {
     /// A database that is asleep stays so.
     pub async fn history(self: &Arc<Self>, account: &Account) -> Result<Extent, Failure> {
-        self.check_has_history()?;
+        self.check_has_history(account).await?;
         let found = self.describe(account).await?;
         let found = found.ok_or_else(|| Failure::no_database(&account.database))?;
         found.extent.ok_or_else(Failure::no_history)
     }
 
-    pub(super) fn check_has_history(&self) -> Result<(), Failure> {
-        if self.cluster.format() >= Format::V4 { Ok(()) } else { Err(Failure::no_history()) }
+    /// Another node may have noticed an upgrade sooner, and applied a copy of this very request.
+    pub(super) async fn check_has_history(&self, account: &Account) -> Result<(), Failure> {
+        let look = Box::pin(has_reached(&self.cluster, Purpose::Client(account), Format::V4));
+        match self.tasks.within(self.config.patience, look).await {
+            Some(true) => Ok(()),
+            Some(false) => Err(Failure::no_history()),
+            None => Err(Failure::retry("The fleet's format could not be read in time")),
+        }
     }
 }
 

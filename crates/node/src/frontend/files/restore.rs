@@ -30,7 +30,7 @@ impl Frontend {
         caller: Caller,
         key: Option<&str>,
     ) -> Result<TxId, Failure> {
-        self.check_has_history()?;
+        self.check_has_history(account).await?;
         let turn = self.transfers.take(&self.tasks, account).await?;
         let (keys, source) = (self.request_keys(key), point.to_string());
         let replacement =
