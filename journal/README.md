@@ -97,6 +97,7 @@ When you add a file, add its line here.
 - [cpu-per-request](cpu-per-request.md): Three rounds of cutting a request's CPU.
 - [guided-builds](guided-builds.md): The layout of the code decides a fifth of a request's CPU, so every release build follows a profile.
 - [cores](cores.md): Work is kept on warm cores, and off the locks that all of them share.
+- [cold-data](cold-data.md): A commit does little that it need not, and neither prefetching nor huge pages make its cold memory cheaper.
 - [ceilings](ceilings.md): The most that one database, one node and one fleet carry.
 - [host](host.md): Threads, peer connections and the bucket client.
 
