@@ -57,6 +57,7 @@ When you add a file, add its line here.
 - [passing-reads](passing-reads.md): Reads that pass over commits, statements that change nothing, and batches between interactive transactions.
 - [glances](glances.md): One read of a sleeper, with no claim.
 - [quick-seals](quick-seals.md): Fewer round trips to fence a dead node's log.
+- [takeover-in-format-4](takeover-in-format-4.md): A zone's loss, a silent death and a slow drain once keys are spread over ranges.
 - [takeover-steps](takeover-steps.md): A takeover, round trip by round trip, and the steps that were taken out.
 - [large-fleets](large-fleets.md): Joins, watching and deaths whose cost grows with the fleet, and not with its square.
 - [zones](zones.md): A node's first watcher is in another zone, and from format 4 its successors are too.

@@ -2,7 +2,7 @@
 
 **Status:** open. **Kind:** broken promise (P5). **Found by** measuring the fix of [lost_replies_excuse_an_owner](lost_replies_excuse_an_owner.md).
 
-**How it shows.** With 2 s added to every request of every node, a killed node's databases waited 30 s on real nodes, and a drained node's [21 s](../slow-drains.md#results). With 1 s added, with stalls of 3 s in every 7, or with three replies in ten lost,
+**How it shows.** With 2 s added to every request of every node, a killed node's databases waited 30 s on real nodes, and a drained node's [16 to 18 s](../takeover-in-format-4.md#a-drain-on-a-slow-bucket). With 1 s added, with stalls of 3 s in every 7, or with three replies in ten lost,
 the simulator's longest waits are [18 to 20 s](../health-by-race.md#why-it-was-too-slow), which leaves P5 no slack. Nothing is lost.
 
 **Cause.** A failover is about ten round trips in a row, and finding a gray failure takes several more.
