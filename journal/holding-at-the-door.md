@@ -24,11 +24,16 @@ A limit on streams does the same: the `h2` client queues what is over the limit,
 **A floor for the fleet, and not for each node.** A window never went below four places, and gave a place back after 1 s whether or not its call had been answered.
 So 80 nodes with two narrowed lanes sent an owner at least 640 calls a second, which is about all that one of `peak`'s can do. The floor is now 16 for the whole fleet, and one for each node.
 
+**A call that is sent back stays behind those that are held.** Its long wait made its account busy, so it left again at once through the lane of busy accounts, which was open.
+When it came back a second later the mark had lapsed, and the wait counted against the calm lane. So that lane never narrowed, and the call went round until its client left.
+In a trace of `a_crowd_of_small_tenants_keeps_its_owner_at_useful_work` the owner ran nothing for 19 s. The fault was older than this work, and may be why that scenario had once failed by chance.
+A lane now narrows whenever a calmer one holds calls. The same trace then had a gap of 5 s.
+
 **A held request is bytes.** It had a task, three timers and two charges of 6 KB unless there was a flood, and a node of a large fleet never sees one: `peak`'s 400,000 clients make 1,700 attempts a second at each.
 Now it waits in its connection with its packed head and its body, and a place in a window wakes that connection. One that is still there after 4 s gets a task, since only those need timers.
 A request that must then wait for memory or for its rate gives its place back.
 
-**Retries have a lane.** They had been told from new requests only in a flood, and only by how much room they were given. Their lane aims at half the wait, so it closes while new requests fill the owner and opens as those leave room.
+**Retries have a lane.** They had been told from new requests only in a flood, and only by how much room they were given. Their lane aims at half the wait, and shrinks while any other lane holds calls.
 Only accounts that have been held back use it, or a calm tenant's retries after a failover would queue behind another's.
 
 **A keyed retry is surplus from its head.** No step of a transaction is ever remembered as unanswered, so its body need not be seen. That needs a table with next to no false hits, and the Bloom filter had up to one in 200. It is now sets of eight 32-bit marks.
@@ -47,7 +52,19 @@ A *slice* of `peak`: 24 nodes, 0.07 of its rates, and three times that for 15 s.
 | and a flood from 300 attempts a second, with room for 128 | 2,736, 2,166, 2,255 |
 | and 10 ms of SQL in a round, in place of 2 | 1,955, 2,222, 1,978 |
 
-The last three were dropped. A floor of one in a fleet of four failed two scenarios: a neighbour waited 307 ms, of 200 allowed, and a patient client was refused. Hence the floor that depends on the fleet's size.
+None of these builds had the fix for calls that are sent back. The last three were dropped. A floor of one in a fleet of four failed two scenarios: a neighbour waited 307 ms, of 200 allowed, and a patient client was refused. Hence the floor that depends on the fleet's size.
+
+## Few nodes
+
+*Slices* of `overload-small`. The capacity of those cores was between 1,450 and 2,050 commits a second, and was not searched for. So the rows are not alike.
+
+| build | commits offered; made, each second | answers a second, 5 to 25 s after the spike | the load then |
+|---|---|---|---|
+| `d5c6f027` | 8,400; 244 | 0 | 1,850 |
+| held as bytes, and the lane of retries | 5,700; 865 | 0 to 176 | 1,260 |
+| the same, with the floor and a memory that lasts | 4,800; about 1,300 | 1,250 to 1,650 | 1,060 |
+
+An attempt still costs about 9 µs there. Half is in the library, mostly on cache misses in its table of streams. In the first two rows the generator's two threads were full as well.
 
 ## Wrong guesses
 
@@ -59,3 +76,13 @@ The last three were dropped. A floor of one in a fleet of four failed two scenar
 
 [The design](one-way-in.md#the-design) had the owner grant places, and a retry take over the age of its earlier copy. The windows already give each node its part of the owner's queue without a new message, and only their floor was wrong.
 A retry that kept its age would put the oldest first, and the time to recover asks for the opposite. A retry still joins a copy that has reached the owner, by its key.
+
+## What is left
+
+- **New requests go first, but not all are served at once.** We wrote a scenario of 4 s at three times capacity, and 8 s at half of it, which asked that no new commit then wait over 0.6 s. One waited 2 s, so it is not among the tests.
+  In a *slice* of `spike-small` the median commit was back under 200 ms while the p99 was 9 to 15 s. A new request waits at the owner behind its own account's retries, which narrows its lane.
+- **The first seconds of an overload are wasted.** Until a lane narrows, the owner takes calls faster than it runs them, SQL gets 2 ms of each long round, and all are sent back.
+  A budget for SQL that grows with the round might mend that. It was not tried.
+- A request with no key is known by its body. So a read that is sent again and again counts as a retry once one copy has gone unanswered, and waits with the backlog. Half of `overload-all`'s requests are such reads, which flatters its commits.
+- In a large fleet most retries look new, since each node knows only the copies that it saw.
+- **The path has grown,** counted as in [one-way-in](one-way-in.md#the-baseline): from 16,551 lines and 295 constants to 16,837 and 296, where `d96828e8` had 13,795 and 276. There are two more queues for each owner, and one for each connection.
