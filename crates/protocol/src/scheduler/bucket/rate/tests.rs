@@ -151,7 +151,7 @@ fn the_log_of_a_small_fleet_keeps_enough_segments_to_make_up_for_a_failovers_503
     let mut rate = Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(6) };
     enqueue(&mut rate, Priority::Failover, 'c', 1000);
     rate.handle_throttled(at(0));
-    assert_eq!(rate.segment_gap(at(0)).as_millis(), 25);
+    assert_eq!(rate.segment_gap(at(0)).as_millis(), 21, "8% of a sixth of the limit");
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn in_a_restart_a_long_queue_of_claims_gives_up_least_to_a_503_and_its_log_most(
     };
     assert_eq!(after_a_503(100, 3_000), (85.0, 250));
     assert_eq!(after_a_503(1_000, 3_000), (95.0, 500));
-    assert_eq!(after_a_503(1_000, 30_000).1, 250, "any other failover");
+    assert_eq!(after_a_503(1_000, 30_000).1, 125, "any other failover leaves the log 8%");
 }
 
 #[test]
