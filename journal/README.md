@@ -63,6 +63,7 @@ When you add a file, add its line here.
 - [zones](zones.md): A node's first watcher is in another zone, and from format 4 its successors are too.
 - [health-by-race](health-by-race.md): One race with a peer in place of trials with a fixed second, and how often a healthy node is sealed.
 - [headroom](headroom.md): How `roost status` tells whether a fleet could lose a zone, or restart, in time.
+- [target-slice](target-slice.md): A 24th of the target through a deploy, a silent death and the loss of a zone.
 - [claims-replay-the-log](claims-replay-the-log.md): A claim replays the old log at once, and inherits nothing.
 - [failover](failover.md): From the seal to the first reply, and restarts of the whole fleet.
 

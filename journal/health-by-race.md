@@ -106,6 +106,8 @@ Six of the eleven were then played by both builds side by side, six fleets at a 
 | requests hang, four in five | 4.2, 5.4 | 7.4, 7.0 |
 | requests hang for 3 s in 4 | 4.6, 7.3 | 5.6, 12.2 |
 
+On the final build twelve scenes, six at a time, all passed. They include the other five of the eleven.
+
 ## Slack
 
 `a_peer_that_falls_silent_while_it_is_being_asked_costs_a_sick_node_little_time` allows 10 s, and usually took 7.4 to 8.9. With more seeds, one run in 46 took 10.5.
