@@ -82,15 +82,16 @@ Now, if the node's own request was throttled, all five of the peer's must land. 
 
 ## How often a healthy node is sealed
 
-`measure_how_often_healthy_nodes_are_sealed`, with both changes, in format 4. Each kind of trouble has five node-hours.
+`measure_how_often_healthy_nodes_are_sealed`, with the changes of `c84afc46`, in format 4. Each kind of trouble has five node-hours.
 
 | trouble that all share | seals |
 |---|---|
 | nineteen kinds: jitter, 30 to 90% of replies lost, 30 and 70% of requests swallowed, stalls, outages, throttling, 1 to 8 s more for each request, pauses of up to 1.4 s | **0 in 95 node-hours** |
-| about 930 pauses of 1.25 to 2.5 s | 0 |
-| about 780 pauses of 1.75 to 3.5 s | 24 |
+| about 930 pauses of 1.25 to 2.5 s | 1 |
+| about 780 pauses of 1.75 to 3.5 s | 12 |
 
-For each kind alone that bounds the rate only to 0.6 for a node and hour, at 95% confidence. With trials the last row was 10, in format 3 and on an earlier commit. We have not found out why it is higher.
+For each kind alone that bounds the rate only to 0.6 for a node and hour, at 95% confidence. With trials the last two rows were 2 and 10, in format 3 and on an earlier commit.
+Before the mend of throttling and those [below](#slack) the rows were 0, 0 and 24. So this measurement missed that bug, which a scenario found.
 
 ## The gray audit
 

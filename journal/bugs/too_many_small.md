@@ -40,4 +40,4 @@ on a crowded node, over a link of 5 MB/s, stopped each other so, and got 504. So
 That mend was attacked by reading only, which found nothing.
 
 **In format 4,** before history had archives, the script's fleet sat at the bucket's limit on writes, and the crowd waited up to 25 s. Its ten busy databases have two requests a second, which is too few for a handover, so they sleep and wake in that queue.
-Their p99 was about 240 ms in three runs and 16 s in a fourth. Probably one of them moved late in that run; its logs were not kept.
+Their p99 was about 240 ms in three runs and 16 s in a fourth. Probably one of them moved late in that run; its logs were not kept. With archives, one run had 252 ms.
