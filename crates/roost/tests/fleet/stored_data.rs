@@ -343,17 +343,17 @@ async fn a_layer_in_parts_outlives_two_owners_and_is_verified_and_deleted_whole(
     let (owner, other) = fleet.owner_and_other("large").await;
     fleet.kill_and_wipe(owner).await;
     assert_eq!(fleet.db(other, "large").run(&[ENDS]).await, acknowledged);
-    let (objects, name) = (fleet.objects(), "large".parse().unwrap());
-    let layers = async || {
-        DatabaseRecord::decode(&objects.get(&keys::database(&name)).await.unwrap()).unwrap().layers
-    };
-    until("the successor to write the layer", async || !layers().await.is_empty()).await;
     fleet.start_node(owner).await;
     let (successor, last) = fleet.owner_and_other("large").await;
     fleet.kill_and_wipe(successor).await;
     assert_eq!(fleet.db(last, "large").run(&[ENDS]).await, acknowledged);
     fleet.roost(&["verify"]).await.ok();
 
+    let (objects, name) = (fleet.objects(), "large".parse().unwrap());
+    let layers = async || {
+        DatabaseRecord::decode(&objects.get(&keys::database(&name)).await.unwrap()).unwrap().layers
+    };
+    until("the last owner to write the layer", async || !layers().await.is_empty()).await;
     let parts: Vec<_> = layers().await[0].parts().map(|part| keys::part(&name, part)).collect();
     assert_eq!(parts.len(), 9);
     let saved = objects.get(&parts[1]).await;

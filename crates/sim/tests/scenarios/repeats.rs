@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::stream;
-use roost_format::{DatabaseName, Quota, keys};
+use roost_format::{DatabaseName, Point, Quota, TxId, keys};
 use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Edit, Failure, KeyStamp, Node, Request, Retention};
 use roost_protocol::scheduler::memory::Use;
@@ -23,6 +23,8 @@ use crate::upgrade::{of_format_3, of_format_4};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS t(x)";
 const INSERT: &str = "INSERT INTO t VALUES (1)";
+/// Once another has followed, it has no layer that a fork could share.
+const FIRST_COMMIT: Option<Point> = Some(Point::TxId(TxId(1)));
 const KEY_REUSED: &str = "IDEMPOTENCY_KEY_REUSED";
 pub const NEW: &Value = &Value::Null;
 
@@ -113,8 +115,17 @@ impl Stage {
     }
 
     async fn fork_once(&self, from: usize, to: usize) -> Result<Value, Failure> {
+        self.fork_once_at(from, None, to).await
+    }
+
+    async fn fork_once_at(
+        &self,
+        from: usize,
+        point: Option<Point>,
+        to: usize,
+    ) -> Result<Value, Failure> {
         let fork = async move |node: Node| {
-            node.fork(&account(from), &account(to), Caller::ANY_WRITER, Some("k")).await
+            node.fork_at((&account(from), point), &account(to), Caller::ANY_WRITER, Some("k")).await
         };
         self.ask(fork).await.map(|()| Value::Null)
     }
@@ -202,11 +213,18 @@ fn no_copy_of_a_refused_fork_applies() {
     });
 }
 
-/// It is in format 3, where every fork is copied.
 #[test]
 fn nor_does_one_that_is_still_writing_its_layers_when_the_refusal_expires() {
-    play(1, of_format_3(Config { slice_bytes: 16 << 10, ..config() }), async |stage| {
+    copy_a_fork_past_its_refusal(of_format_3(config()), None);
+    copy_a_fork_past_its_refusal(of_format_4(config()), FIRST_COMMIT);
+}
+
+fn copy_a_fork_past_its_refusal(config: Config, point: Option<Point>) {
+    play(1, Config { slice_bytes: 16 << 10, ..config }, move |stage| async move {
         stage.must(&["CREATE TABLE t AS SELECT randomblob(3000000)"]).await;
+        if point.is_some() {
+            stage.must(&[INSERT]).await;
+        }
         stage.export(0).await.unwrap();
         let meanwhile = async {
             let layers = || stage.bucket.keys(layout::LAYERS).len();
@@ -218,7 +236,10 @@ fn nor_does_one_that_is_still_writing_its_layers_when_the_refusal_expires() {
                 let pause = stage.sim.sleep(seconds(16));
                 if round == 0 {
                     stage.run(1, &[CREATE]).await;
-                    assert_eq!(told(&stage.fork_once(0, 1).await), Failure::DATABASE_EXISTS);
+                    assert_eq!(
+                        told(&stage.fork_once_at(0, point, 1).await),
+                        Failure::DATABASE_EXISTS
+                    );
                     // Records expire only once a checkpoint has packed them.
                     stage.export(1).await.unwrap();
                 }
@@ -233,7 +254,7 @@ fn nor_does_one_that_is_still_writing_its_layers_when_the_refusal_expires() {
                 async |node: Node| node.delete(&account(1), Caller::ANY_WRITER, None).await;
             stage.ask(delete).await.unwrap();
         };
-        let (slow, ()) = join(stage.fork_once(0, 1), meanwhile).await;
+        let (slow, ()) = join(stage.fork_once_at(0, point, 1), meanwhile).await;
         assert_eq!(told(&slow), Failure::DATABASE_EXISTS);
     });
 }
@@ -944,20 +965,29 @@ fn a_commit_whose_record_was_lost_with_damage_is_not_called_lost() {
 #[test]
 #[should_panic(expected = "too slow")]
 fn a_fork_that_is_copied_ends_on_a_narrow_link() {
-    fork_on_a_narrow_link(of_format_3(config()));
+    fork_on_a_narrow_link(of_format_3(config()), None);
+}
+
+#[test]
+#[should_panic(expected = "too slow")]
+fn a_fork_of_an_earlier_state_ends_on_a_narrow_link() {
+    fork_on_a_narrow_link(of_format_4(config()), FIRST_COMMIT);
 }
 
 #[test]
 fn a_fork_ends_on_a_narrow_link() {
-    fork_on_a_narrow_link(of_format_4(config()));
+    fork_on_a_narrow_link(of_format_4(config()), None);
 }
 
-fn fork_on_a_narrow_link(config: Config) {
-    play_seeds(1, 1, config, async |stage| {
+fn fork_on_a_narrow_link(config: Config, point: Option<Point>) {
+    play_seeds(1, 1, config, move |stage| async move {
         stage.run(0, &["CREATE TABLE big AS SELECT randomblob(12000000) AS x"]).await;
+        if point.is_some() {
+            stage.run(0, &[CREATE]).await;
+        }
         stage.sim.sleep(seconds(30)).await;
         let narrow = roost_sim::world::BucketFault::Narrow { bytes_per_s: 200_000.0 };
         let _narrow = stage.bucket.inject(None, narrow);
-        stage.fork_once(0, 1).await.unwrap();
+        stage.fork_once_at(0, point, 1).await.unwrap();
     });
 }
