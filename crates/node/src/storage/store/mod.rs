@@ -14,7 +14,7 @@ mod sprint;
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -292,10 +292,10 @@ impl Store {
     ) -> (Written, bool) {
         self.learn_layout_for(key).await;
         let cost = Cost::new(Trip::For(why, Verb::Put), self.place(key), 1, bytes.len() as u64);
-        let copies = AtomicUsize::new(0);
+        let (copies, was_refused) = (AtomicUsize::new(0), AtomicBool::new(false));
         let send = |progress| {
             copies.fetch_add(1, Ordering::Relaxed);
-            self.write_once(why.runtime(), key, &bytes, &when, progress)
+            self.resume_write(why.runtime(), key, (&bytes, &when), &was_refused, progress)
         };
         let detour = async {
             if cost.is_large_upload() && why.runtime() == Runtime::Requests {
@@ -334,19 +334,34 @@ impl Store {
         when: &Condition,
         progress: Progress,
     ) -> Result<Written, BucketError> {
-        match self.bucket.put(runtime, key, bytes.clone(), when.clone()).await {
-            Put::Won(version) => Ok(Written::Won(version)),
-            Put::TryAgain(_) if broken!(AConflictIsALoss) => Ok(Written::Lost(None)),
-            Put::TryAgain(error) | Put::Unknown(error) => Err(error),
-            Put::Lost => {
-                match self.bucket.download(runtime, key, read_back(bytes), progress).await? {
-                    Some(found) if found.bytes == bytes => Ok(Written::Won(found.version)),
-                    found if when.holds_for(found.as_ref()) => {
-                        Err(BucketError::Failed("refused, though the condition holds".into()))
-                    }
-                    found => Ok(Written::Lost(found)),
-                }
+        self.resume_write(runtime, key, (bytes, when), &AtomicBool::new(false), progress).await
+    }
+
+    /// The same, but if the last attempt `was_refused` and its read failed, only that read is made. On a
+    /// route that loses replies, an attempt that needed both to get through would fail far more often.
+    async fn resume_write(
+        &self,
+        runtime: Runtime,
+        key: &str,
+        (bytes, when): (&Bytes, &Condition),
+        was_refused: &AtomicBool,
+        progress: Progress,
+    ) -> Result<Written, BucketError> {
+        if !was_refused.swap(false, Ordering::Relaxed) {
+            match self.bucket.put(runtime, key, bytes.clone(), when.clone()).await {
+                Put::Won(version) => return Ok(Written::Won(version)),
+                Put::TryAgain(_) if broken!(AConflictIsALoss) => return Ok(Written::Lost(None)),
+                Put::TryAgain(error) | Put::Unknown(error) => return Err(error),
+                Put::Lost => {}
             }
+        }
+        let found = self.bucket.download(runtime, key, read_back(bytes), progress).await;
+        match found.inspect_err(|_| was_refused.store(true, Ordering::Relaxed))? {
+            Some(found) if found.bytes == bytes => Ok(Written::Won(found.version)),
+            found if when.holds_for(found.as_ref()) => {
+                Err(BucketError::Failed("refused, though the condition holds".into()))
+            }
+            found => Ok(Written::Lost(found)),
         }
     }
 
