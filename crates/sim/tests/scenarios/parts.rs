@@ -69,13 +69,14 @@ fn with_a_history_it_borrows_them_and_serves_although_no_layer_can_be_written() 
         let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::LAYERS));
         let ((), waited) = stage.timed(stage.write(0, ROW)).await;
         assert!(waited < seconds(8), "{waited:?}");
+        assert_eq!(stage.times(Moment::Borrowed), 1);
         stage.sim.sleep(seconds(45)).await;
         // Its checkpoint's objects land, and lose to those of whoever comes next.
         stage.crash(stage.owner(0));
         drop(stall);
         stage.until(|| has_orphans(&stage)).await;
         stage.sim.sleep(seconds(400)).await;
-        assert!(stage.times(Moment::Borrowed) == 1 && !has_orphans(&stage));
+        assert!(!has_orphans(&stage));
         stage.read_back(1).await;
     });
 }
