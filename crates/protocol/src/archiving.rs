@@ -14,7 +14,9 @@ const ARCHIVE_BYTES: usize = 16 << 20;
 /// More is worth an object of its own, whose bytes also go as soon as its database is deleted.
 const LARGEST_HISTORY_BYTES: usize = 2 << 20;
 /// While a database stays in use, less is not worth a run, since a reader needs a request for each.
-const SMALLEST_EARLY_RUN_BYTES: usize = 24 << 10;
+const SMALLEST_EARLY_RUN_BYTES: u64 = 4 << 10;
+/// Nor is less than one part in this many of what it owes, so that few runs come between two checkpoints.
+const EARLY_RUN_OF_OWED: u64 = 8;
 /// An archive is begun this long before the first of its databases is due to sleep.
 const TIME_TO_LAND: Duration = Duration::from_secs(2);
 
@@ -61,7 +63,8 @@ impl ArchiveLimits {
             if is_pressed { nearly_asleep(sleep_after) } else { sleep_after },
         );
         let is_expected = it.may_sleep && it.idle.div_duration_f64(sleeps_at) >= self.idle_part
-            || is_pressed && bytes >= SMALLEST_EARLY_RUN_BYTES;
+            || is_pressed
+                && bytes as u64 >= SMALLEST_EARLY_RUN_BYTES.max(it.owed_bytes / EARLY_RUN_OF_OWED);
         let is_in_time = it.idle < sleep_after && !it.is_in_maintenance;
         let sleeps_in = if is_pressed { Duration::ZERO } else { sleeps_at.saturating_sub(it.idle) };
         (is_expected && is_in_time && (1..=LARGEST_HISTORY_BYTES).contains(&bytes))
@@ -110,7 +113,7 @@ mod tests {
     fn databases_in_use_are_archived_only_for_their_memory() {
         assert_eq!(chosen_if(false, 40, 55, 50_000).len(), 0);
         assert_eq!(chosen_if(true, 40, 55, 50_000).len(), 40);
-        assert_eq!(chosen_if(true, 40, 55, 5_000).len(), 0);
+        assert_eq!(chosen_if(true, 40, 55, 2_000).len(), 0);
     }
 
     #[test]

@@ -15,6 +15,8 @@ pub const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
 const MOVES_PER_ROUND: usize = 12;
 /// A database whose requests are closer than this would miss pages from the moment that it moved.
 const BUSY_GAP: Duration = Duration::from_millis(200);
+/// One whose requests are closer than this is not worth putting to sleep in order to move it.
+const SPARED_GAP: Duration = Duration::from_millis(800);
 /// A move that failed is tried again after this long, and then after twice as long each time.
 const FIRST_MOVE_BACKOFF: Duration = Duration::from_secs(2);
 const LONGEST_MOVE_BACKOFF: Duration = Duration::from_secs(60);
@@ -123,6 +125,7 @@ pub fn one_job_each(
 pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, Job)> {
     let (mut sleeps, mut awake) = (Vec::new(), Vec::new());
     let (mut unattended_bytes, mut promised_bytes) = (0, 0);
+    let spared = busiest_away(databases, limits);
     for (index, database) in databases.iter().enumerate() {
         if database.is_in_maintenance {
             promised_bytes += database.owed_bytes;
@@ -134,7 +137,8 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
         }
         let must_leave = limits.is_short_of_memory
             && database.home_elsewhere.is_some()
-            && !is_worth_warming(database.request_gap);
+            && !is_worth_warming(database.request_gap)
+            && !spared.contains(&index);
         if (database.idle >= limits.sleep_after || must_leave) && database.may_sleep {
             sleeps.push((index, Job::Sleep));
             promised_bytes += database.owed_bytes;
@@ -155,6 +159,16 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
         kinds.into_iter().flat_map(|kind| kind.into_iter().enumerate()).collect();
     jobs.sort_by_key(|&(turn, _)| turn);
     one_job_each(jobs.into_iter().map(|(_, job)| job).chain(relief)).take(MAX_JOBS).collect()
+}
+
+/// Those that wait for a handover even on a node that is short of memory. Put to sleep, they would be
+/// wanted again at once, and would queue for the bucket behind all the others that it puts to sleep.
+fn busiest_away(databases: &[Standing], limits: &Limits) -> Vec<usize> {
+    let all = databases.iter().enumerate().take_while(|_| limits.is_short_of_memory);
+    let away = all.filter(|(_, it)| it.home_elsewhere.is_some() && it.request_gap < SPARED_GAP);
+    let mut away = Vec::from_iter(away.map(|(index, it)| (it.request_gap, index)));
+    away.sort_unstable();
+    away.into_iter().take(MOVES_PER_ROUND).map(|(_, index)| index).collect()
 }
 
 /// Whether a database's next owner should fetch all its pages before it takes over.
@@ -343,6 +357,10 @@ mod tests {
         let limits = Limits { is_short_of_memory: true, ..LIMITS };
         let jobs = plan(&[900, 1, 5_000].map(with_gap), &limits, 0);
         assert_eq!(jobs, [(0, Job::Sleep), (1, Job::MoveTo(TermId(7))), (2, Job::Sleep)]);
+
+        let jobs = plan(&Vec::from_iter((500..530).map(with_gap)), &limits, 0);
+        let sleeps = jobs.iter().filter(|(_, job)| *job == Job::Sleep).map(|&(index, _)| index);
+        assert!(sleeps.eq(MOVES_PER_ROUND..30), "{jobs:?}");
     }
 
     #[test]
