@@ -28,7 +28,7 @@ pub use self::moments::Moment;
 use crate::Sim;
 use crate::clients::State;
 use crate::record::Logs;
-use crate::world::Machine;
+use crate::world::{Machine, WALL_CLOCK_S};
 
 /// The error is the evidence.
 type Finding = Result<(), String>;
@@ -158,6 +158,13 @@ impl Audit {
         }
         for (rule, check) in rules::RULES {
             sim.uphold(rule, check(&books.ledger, &change));
+        }
+        if let Change::Cutoff(last) = &change {
+            let is_due = last.due.since_1970() <= Duration::from_secs_f64(WALL_CLOCK_S) + sim.now();
+            sim.uphold(
+                "no archive expires before it is due",
+                require(is_due, || format!("{last:?}")),
+            );
         }
         let finding = books.lives.note(&books.ledger, &change);
         sim.uphold("a life's keys cover all of its data, and go with a replacement", finding);

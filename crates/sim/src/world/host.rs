@@ -13,7 +13,7 @@ use crate::sim::{Process, Sim};
 
 pub(crate) const CLOCK_STOPPED: &str = "fault: a clock stood still";
 /// Some time in 2030.
-pub(super) const WALL_CLOCK_S: f64 = 1.9e9;
+pub(crate) const WALL_CLOCK_S: f64 = 1.9e9;
 
 #[derive(Clone)]
 pub struct Host {

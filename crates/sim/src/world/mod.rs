@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 
 pub use self::bucket::{Bucket, BucketFault, BucketRequest, Climate, Refuser, Requests, Verb};
 pub use self::disk::{Disk, DiskFault};
-pub(crate) use self::host::CLOCK_STOPPED;
 pub use self::host::Host;
+pub(crate) use self::host::{CLOCK_STOPPED, WALL_CLOCK_S};
 pub use self::network::{Cut, Dropped, Network};
 use crate::Sim;
 
