@@ -46,6 +46,11 @@ They were copies: a write that a client may wait for is sent again after a slow 
 
 So seven tenths of upkeep are claims and releases, and no other part is worth 4% of the log.
 
+One node of `compact`, with its real sizes, for 130 + 150 s: commit p50 112 ms and p99 176, wakes 311 and 611, $0.248, and 3,673 MiB. The whole workload had taken 5,184 MiB and $0.271 in format 4 before.
+
+**A test that failed once.** `machines_that_keep_pausing_for_two_seconds_are_seldom_sealed` had two seals on its first seed, where it allows one, with these changes on the health rule that has since been replaced.
+It passed once they were on the new rule. The cause was not traced.
+
 ### `large-nodes`
 
 Its 200 checkpoints a second were for memory. Maintenance planned to hold 7.5 GB of a node's 24, since the ledger reserved 5.7 for requests and checkpoints. It also charged a commit's ranges and reply as if they were pages.
