@@ -14,7 +14,7 @@ pub(super) const USUAL_GAP: Duration = Duration::from_millis(20);
 const SEGMENTS_IN_A_ROUND_TRIP: u32 = 3;
 /// A log sends sooner than usual once this many commits share a segment's bill. Shorter gaps also make
 /// each segment smaller, and so quicker.
-const COMMITS_WORTH_A_SEGMENT: u32 = 128;
+const COMMITS_WORTH_A_SEGMENT: u32 = 64;
 /// But no sooner than this, at which a quarter of the ring lasts from one renewal of the lease to the next.
 const BUSIEST_GAP: Duration = Duration::from_millis(8);
 /// A read lease needs renewing about this often.

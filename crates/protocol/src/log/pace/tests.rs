@@ -156,7 +156,7 @@ fn a_log_with_ten_thousand_commits_a_second_sends_sooner_and_copies_evenly() {
     let run = Run { commits_per_s: Some(10_000.0), commits: 300_000, ..busy(Store::CLOUD) };
     let it = Run { commit_bytes: 2_200, ..run }.play();
     assert!(it.p50_ms < 105.0 && it.p99_ms < 180.0 && it.sends < 5.0, "{it:?}");
-    assert!((70.0..85.0).contains(&it.writes_per_s), "{it:?}");
+    assert!((105.0..126.0).contains(&it.writes_per_s), "{it:?}");
 }
 
 #[test]
