@@ -38,6 +38,12 @@ The memory had a simpler cause. The history kept each commit as it was before en
 - **A span that ended long ago is left out,** or its rows would stay for nearly three retentions.
 - **At first an archive was dropped if its database committed again.** That would not do for [a node that is short of memory](#too-many-databases), so later commits are now added to the archived history.
 
+## Too many databases
+
+`too-many` collapsed in format 4 only: 85 KB written for a commit, and a p99 of 30 s. Its databases are checkpointed or put to sleep after nearly every commit, and each time their records, which are in memory, grew by their history.
+So a node that is pressed for memory archives any database's history. A quarter of the workload, with the whole budget, then had a p99 of 560 ms and wrote 52 KB, but four times its 978 upkeep writes a second would pass the bucket's limit.
+The smallest such run was then lowered from 24 KB to 4, and the twelve busiest databases are no longer put to sleep in order to move them. With both, `tests/repro/too_many_small.py` held twice of twice, with 211 and 331 ms. The whole workload has not been run since.
+
 ## What it costs
 
 - A deleted database's part of an archive has no key, but its bytes stay for up to 1.25 retentions. So a history of over 2 MB is not archived, nor are fewer than 16 databases: a quiet fleet has no archives at all.

@@ -61,4 +61,17 @@ Reserves now stop growing at a ledger of 4 GiB, and only whole pages are charged
 | records; layers | 37.0; 3.3 | 26.8; 0.9 |
 | KB written for a commit | 19.2 | 15.5 |
 
-A busy log also waits for 128 commits before it sends sooner than usual, and not 64. That is 80 segments a second there, where it was 122.
+The whole workload then met every mark on `38b9d327`: 116 and 188 ms, 514 records a second, and $0.197. Before, in format 4, it made 1,098 records a second for $0.392, and its CPU rose from 12 cores to 20 once memory was full.
+
+**Taken back:** that run's logs waited for 128 commits before they sent sooner than usual, and not 64, which is 165 segments a second for 245. Against drawn latencies, with commits of 2.2 KB, a log then has too little room for copies, and a p99 of 249 ms.
+The 80 writes add $0.019 on paper. The workload has not been run since.
+
+## The whole of `steady`
+
+`d2c3ce81`, seed 93, on four cores, met every mark: see [the manual](../docs/performance.md#the-main-job). Its log had 83.3 writes a second and upkeep 50.0, of which records 36.9.
+The p50 has 0.6 ms to spare and the bill 1.3%, and either is bought with the other. The p99 gained 7 ms.
+
+## A disk that is too small
+
+One node of `steady` with its real sizes and a disk of 350 MB, for 120 + 200 s, about a quarter of what its active databases store. Its reads were at their limit, 66 of 69 a second, so the backlog of its warm-up lasted into the timed part.
+The p50 was 138 ms and the p99 840, with the last quarter's 0.12 of the first's. **Three requests went unanswered.** It read 17.4 KB for a commit, where the whole workload reads 14.9, so layers did not take turns. Format 3 was not run beside it.
