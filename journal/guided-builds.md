@@ -83,6 +83,11 @@ On SQL that no training sends, the guided build was neither faster nor slower. T
 | `GLOB` and arithmetic, 10 times | 360; 360; 360 | 320; 450; 330 |
 | filling an R-tree | 390; 390; 340 | 330; 430; 420 |
 
+## Whole `peak`
+
+A guided build of `38b9d327`, whose profiles were by then out of date for the engine and the log, carried it once on 32 cores: about 53,000 answers a second, with the nodes on 20.3 to 21.4 cores.
+That run was cut off in its read-back, so it has no percentiles and was not checked.
+
 ## `steady`
 
 Half of it, on databases of 0.1 to 1 MB and with a larger share of the bucket, so that it warms up in 35 s. Three fleets of two nodes with four threads ran side by side, once. The goals were 0.6, and 0.45 with routed clients.
