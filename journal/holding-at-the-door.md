@@ -66,6 +66,19 @@ None of these builds had the fix for calls that are sent back. The last three we
 
 An attempt still costs about 9 µs there. Half is in the library, mostly on cache misses in its table of streams. In the first two rows the generator's two threads were full as well.
 
+## With all the changes
+
+*Slices* in format 4, one run each, with no older build beside them.
+
+| | |
+|---|---|
+| `overload-all --capacity 620`, with a spike of 60 s in place of 120 | Commits recovered in 0 s, and ran at 1,855 a second beside 419 scans. 64,205 requests went unanswered, and 4,300 still waited 72 s later |
+| `spike-small --scale 0.75`: 3,150 commits a second, about twice what those cores could do | 1,520 a second. Waits were **not back to normal** 20 s later, at 60% of capacity |
+| the 24 nodes of `peak` | **It collapsed: 188, 108 and 57 answers a second.** It had been behind before the spike, with 2,100 to 2,500 of 3,900 |
+
+So the floor of one place is not shown to be enough. The cores were slower than in the run that held, and format 4 costs more. Probably 72 calls a second, one for each lane and node, were again more than an owner had time for.
+We did not rule out the last two changes, which narrow a lane to four places and close that of retries. A place that is kept until its answer, or a window below one, would be the next thing to try.
+
 ## Wrong guesses
 
 - We expected cheaper holding to mend `peak`. Alone it only slowed the collapse, and without `nice` it looked worse than before, since a fourth lane raised the floor.

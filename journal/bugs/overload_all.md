@@ -24,6 +24,7 @@ One run each, on four cores of a machine whose other cores were busy. The small 
 | **the same, at the capacity that was measured for it** | 683 | 0.73 | 0.43 | 5 ms | 730 MiB | 86 s |
 
 [Three lanes and a sieve](../one-way-in.md#on-real-nodes) have since replaced those places. In one run they met both marks on goodput, and recovered in 68 s.
+With [a lane for retries](../holding-at-the-door.md#with-all-the-changes), commits recovered at once from a spike of half the length. Its scans still waited for over a minute.
 
 **What was left.**
 

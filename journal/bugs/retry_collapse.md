@@ -100,4 +100,4 @@ Giving some places to the oldest in the one queue served only tenants that had h
 
 **Since then,** a node [catches up with a flooded connection first](../own-http2.md#the-steps). With attempts of 1 s it works off 20 s at twice its capacity. After three times it still answers next to nothing for a minute.
 
-[Two more causes](../holding-at-the-door.md#what-changed) were then found in fleets of many nodes, and fixed: the windows' floor, and calls that were sent back and went round the windows.
+[Two more causes](../holding-at-the-door.md#what-changed) were then found in fleets of many nodes. Calls that were sent back went round the windows, which is fixed. The windows' floor is lower, but 24 nodes that were far short of CPU still collapsed.
