@@ -6,4 +6,4 @@
 
 **Cause.** By reading: a claim with much history borrows, and so holds the replayed pages and the commits until its first checkpoint. In format 3 it would spill them before it served. A wake that finds no room is refused, and does not wait.
 
-**Test.** None. That script is about merges, so it now waits for its data to reach layers before the restart.
+**Test.** `borrowers_fill_memory.py`, which has the original timing. `garbage_merges.py` is about merges, so it now waits for its data to reach layers before the restart.
