@@ -57,3 +57,16 @@ A virtual machine's memory must all be touched first. With 96 GB of 128 touched,
 | `a_layer_in_parts…`, which waited for the successor's layer | Weaker, since it no longer killed a successor that was borrowing. |
 | Two scenarios of forks that are copied, which moved to format 3 | Weaker, since a restore and a fork of an earlier state still upload in format 4. |
 | Bounds that leave out a record's padding; 64 shards as one listing; `history_is_gone` with expired archives; the crowding in `checkpoints_on_a_crowded_node…` | As strict. |
+
+## Whole workloads at `87760e33`
+
+Guided release builds on an AMD EPYC of 32 cores. `peak` had the machine alone. The others ran side by side, and the host was busy during the overloads. [The manual](../docs/performance.md#the-latest-runs) has most figures.
+
+| `steady`, shortened, on 8 cores, seeds 101 to 103 | `87760e33` | `d96828e8` |
+|---|---|---|
+| commit p50, ms | 131.8; 129.9; 129.7 | 137.9 |
+| commit p99 | 244; 242; 240 | 289 |
+| CPU for a request, µs | 464; 371; 361 | 581 |
+
+Our time limits ended the old build's other two runs, the runs with routed clients and the ceilings on five cores. So the only pair gives 0.80 of the CPU. One database carried 8,432 commits a second, against 4,750.
+`check.py --more-faults` held through 35 faults and 132,040 writes. `past.py` found [history_begins_late](bugs/history_begins_late.md).

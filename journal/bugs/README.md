@@ -13,6 +13,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
 | [one_slow_begin_marks_all](one_slow_begin_marks_all.md) | false refusal (D12) | On a starved machine, a busy database's transactions get 429 as slow requests |
+| [history_begins_late](history_begins_late.md) | refusal | after an upgrade, a busy database lacked a state that was within the retention |
 | [borrowers_fill_memory](borrowers_fill_memory.md) | refusal | a small successor refuses wakes while it holds borrowed commits |
 | [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed in the command; open for a node on a narrow link) |
 | [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed for the lost data; open in that such a table refuses writes) |
