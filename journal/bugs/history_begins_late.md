@@ -7,3 +7,5 @@ The oldest state that was kept came 4.7 s after that time. The record of the run
 
 **Cause.** Not known. The check allows 60 s from the upgrade until a history begins. By reading, an awake database changes its format only when its epoch ends, and maintenance ends none while the node is throttled
 or clients wait for the bucket. So among faults it may take longer. But an early expiry has not been ruled out.
+
+**A second run** of that seed, at `9fb263a3` and meant to get a record, broke none of 1,176 cases, so it settles nothing. Nor did one with no upgrade break any of 255. Both were cut short in their last deletions.
