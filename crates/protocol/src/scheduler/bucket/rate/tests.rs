@@ -144,6 +144,7 @@ fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
     (0..1000).for_each(|ms| _ = let_go(&mut rate, ms));
     assert_eq!(rate.segment_gap(at(1000)), Duration::from_millis(125));
     assert!(rate.segment_gap(at(2000)) < Duration::from_millis(33));
+    assert!(rate.failover_gap_s < 1e-9);
 }
 
 #[test]
