@@ -230,7 +230,17 @@ impl Request {
     /// There is no database yet whose SQLite could be asked, so this is a guess, fit only for
     /// prefetching. A wrong one costs its sender a round trip, or the bucket one read.
     pub fn looks_like_a_creation(&self) -> bool {
-        let does = |sql| begins_with(sql, "CREATE");
+        self.has_a_statement_of("CREATE")
+    }
+
+    /// A guess that it opens an interactive transaction. A wrong one must gain its sender no more than
+    /// a change of its text would.
+    pub fn looks_like_a_begin(&self) -> bool {
+        self.may_open_transaction() && self.has_a_statement_of("BEGIN")
+    }
+
+    fn has_a_statement_of(&self, word: &str) -> bool {
+        let does = |sql| begins_with(sql, word);
         self.requests.iter().any(|request| match request {
             StreamRequest::Execute(statement) => does(&statement.sql),
             StreamRequest::Batch(batch) => batch.steps.iter().any(|step| does(&step.statement.sql)),

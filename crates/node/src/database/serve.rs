@@ -205,7 +205,8 @@ async fn skim<'a>(
     Ok((inside, engine.skim(holder, *caller, *endpoint, body, refusal, &offload).await?))
 }
 
-/// Only a slow request that has been dropped before can wait here.
+/// Only a slow request that has been dropped before can wait here. Every client's BEGIN has the same body,
+/// and would keep its place while it waited for the writer's turn. So a BEGIN needs a place only once it proves slow.
 async fn admit_run<'a>(
     term: &'a Term,
     account: &'a Account,
@@ -216,7 +217,7 @@ async fn admit_run<'a>(
     let mut run =
         reruns.begin(offload.of(account), request.caller().read_only, request.body_hash());
     let wait = LONGEST_WAIT.min((call.deadline - term.tasks.now()) / 2);
-    if request.in_transaction() || run.admit(wait).await {
+    if request.in_transaction() || request.looks_like_a_begin() || run.admit(wait).await {
         return Ok(run);
     }
     Err(Failure::overloaded("Too many slow requests on this node are being sent again"))

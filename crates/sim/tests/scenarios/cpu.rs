@@ -582,6 +582,31 @@ fn a_client_that_retries_each_refusal_at_once_makes_few_attempts() {
 }
 
 #[test]
+fn a_begin_that_was_slow_and_dropped_gets_no_other_clients_refused() {
+    play(1, fixed(), async |stage| {
+        let database = prepare(&stage, 1).await[0];
+        let query = format!(
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {}) \
+             SELECT count(*) FROM n",
+            SLOW / 2
+        );
+        let requests = [&query, "BEGIN IMMEDIATE", "ROLLBACK"]
+            .map(|sql| json!({"type": "execute", "stmt": {"sql": sql}}));
+        let body = json!({ "requests": requests }).to_string();
+        let send = || stage.request(OWNER, pipeline(database, body.clone()));
+        let crowd = async {
+            stage.sim.sleep(seconds(1) / 2).await;
+            assert!(stage.sim.within(seconds(3) / 2, send()).await.is_none(), "it did not wait");
+            stage.sim.sleep(ROUND_TRIP).await;
+            join_all((0..4).map(|_| send())).await.into_iter().for_each(|it| drop(it.unwrap()));
+        };
+        let busy = name(database);
+        let transaction = stage.clients.transact(&busy, ROW, seconds(4), Manner::once_via(OWNER));
+        assert!(join(transaction, crowd).await.0.is_some());
+    });
+}
+
+#[test]
 fn writers_that_gave_up_waiting_for_their_turn_wait_again_and_are_not_refused() {
     play(1, fixed(), async |stage| {
         let database = prepare(&stage, 1).await[0];
