@@ -1,6 +1,8 @@
 import { defineConfig } from "vitest/config";
 
 export default defineConfig({
+  // By default Vite compiles no `.cts` file.
+  oxc: { include: /\.c?ts$/ },
   test: {
     // LangGraph's conformance tests expect them.
     globals: true,

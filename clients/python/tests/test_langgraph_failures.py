@@ -324,7 +324,8 @@ async def test_closing_a_stream_of_events_waits_for_a_save_that_a_subclass_holds
     builder = StateGraph(Turns).add_edge(START, "ask")
     builder.add_node("ask", lambda _: {"log": [interrupt("look?")]})
     graph: Any = builder.compile(Waiting(client))
-    events = graph.astream_events({"log": []}, thread(name), version="v2")
+    # By default the question would be shown only after its save.
+    events = graph.astream_events({"log": []}, thread(name), version="v2", durability="async")
     async for event in events:
         if "__interrupt__" in event["data"].get("chunk", ()):
             break

@@ -163,14 +163,16 @@ test("an update does not hide a turn that came after its read", async () => {
 });
 
 test("a subclass that would escape the guards is refused before any node runs", async () => {
-  class Late extends RoostSaver {
+  class Dropping extends RoostSaver {
     override async getTuple(config: RunnableConfig) {
-      await Promise.resolve();
-      return super.getTuple(config);
+      return super.getTuple({
+        ...config,
+        configurable: { thread_id: config.configurable?.thread_id },
+      });
     }
   }
   const act = vi.fn();
-  const graph = planner(act).compile({ checkpointer: new Late(client) });
+  const graph = planner(act).compile({ checkpointer: new Dropping(client) });
   await expect(graph.invoke(input, newThread())).rejects.toThrow("UNGUARDED_RUN");
   expect(act).not.toHaveBeenCalled();
 });

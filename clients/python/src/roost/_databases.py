@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TypeAlias
 
 from ._async import AsyncClient
 from ._errors import Error, SqlError, TransactionLost
-from ._hrana import Row, Statement, Value
+from ._hrana import Result, Row, Statement, Value
 from ._names import database_name
 from ._operations import Operations
 from ._plan import Plan, T
@@ -16,9 +16,13 @@ from ._sync import Client
 
 # Far below SQLite's limit on the arguments of one statement.
 _ROWS_PER_STATEMENT = 256
-_FIRST_PAGE_ROWS = 64
-# A failover loses the transaction of a read in pages.
-_PAGED_READ_TRIES = 3
+# A small node refuses a reply of a few times this size, and that loses the transaction.
+_PAGE_BYTES = 2 << 20
+_LONGEST_PAGE_ROWS = 4096
+# A request may have 32 MiB, in which bytes take a third more room.
+_BATCH_BYTES = 16 << 20
+# A failover loses the transaction of a read or a write that takes several requests.
+_TRANSACTION_TRIES = 5
 
 Query: TypeAlias = tuple[str, Sequence[Value]]
 
@@ -27,23 +31,23 @@ class Databases:
     def __init__(self, client: Client | AsyncClient, prefix: str, strict: bool) -> None:
         # A prefix that is too long fails now, and not at the first id that must be hashed.
         database_name(prefix, "")
-        self._client = client
+        self.client = client
         self._prefix = prefix
         self._strict = strict
 
     def database(self, entity_id: object) -> Operations:
         name = database_name(self._prefix, str(entity_id))
-        return Operations(self._client._fleet, name, self._strict)
+        return Operations(self.client._fleet, name, self._strict)
 
     def run(self, plan: Plan[T]) -> T:
-        if isinstance(self._client, AsyncClient):
+        if isinstance(self.client, AsyncClient):
             raise TypeError("this was given an AsyncClient: use its async methods, or a Client")
-        return self._client._run(plan)
+        return self.client._run(plan)
 
     async def arun(self, plan: Plan[T]) -> T:
-        if isinstance(self._client, AsyncClient):
-            return await self._client._run(plan)
-        return await asyncio.to_thread(self._client._run, plan)
+        if isinstance(self.client, AsyncClient):
+            return await self.client._run(plan)
+        return await asyncio.to_thread(self.client._run, plan)
 
 
 def or_empty(plan: Plan[T], empty: T) -> Plan[T]:
@@ -76,42 +80,81 @@ def read(database: Operations, queries: Sequence[Query]) -> Plan[list[list[Row]]
     except Error as error:
         if not is_too_large(error):
             raise
-    for _ in range(_PAGED_READ_TRIES - 1):
-        with contextlib.suppress(TransactionLost):
-            return (yield from _read_in_pages(database, queries))
-    return (yield from _read_in_pages(database, queries))
+    pager = _Pager()
+    return (yield from _in_transaction(database, lambda it: pager.read(it, queries), True))
 
 
-def _read_in_pages(database: Operations, queries: Sequence[Query]) -> Plan[list[list[Row]]]:
-    stream, found = Stream(database), []
-    yield from stream.begin(read_only=True)
-    try:
-        for query in queries:
-            found.append((yield from _pages(stream, query)))
-    except Error:
-        yield from stream.roll_back()
-        raise
-    yield from stream.roll_back()
-    return found
+def write(database: Operations, statements: Sequence[Statement]) -> Plan[Result]:
+    """Applies all or none, and gives the last result. It takes one request if they fit in one."""
+    if sum(_size(it[1]) for it in statements if not isinstance(it, str)) <= _BATCH_BYTES:
+        return (yield from database.batch(statements))[-1]
+
+    def one_by_one(stream: Stream) -> Plan[Result]:
+        for statement in statements:
+            result = yield from stream.execute(statement)
+        return result
+
+    return (yield from _in_transaction(database, one_by_one, False))
 
 
-def _pages(stream: Stream, query: Query) -> Plan[list[Row]]:
-    """Rows may have any size, so a page grows while it fits in a reply and shrinks when not."""
-    (sql, args), limit = query, _FIRST_PAGE_ROWS
-    rows: list[Row] = []
-    while True:
+def _in_transaction(
+    database: Operations, work: Callable[[Stream], Plan[T]], read_only: bool
+) -> Plan[T]:
+    def attempt() -> Plan[T]:
+        stream = Stream(database)
+        yield from stream.begin(read_only)
         try:
-            page = f"SELECT * FROM ({sql}) LIMIT {limit} OFFSET {len(rows)}"
-            more = (yield from stream.execute((page, args))).rows
-        except SqlError as error:
-            if limit == 1 or not is_too_large(error):
+            result = yield from work(stream)
+        except Error:
+            yield from stream.roll_back()
+            raise
+        yield from (stream.roll_back() if read_only else stream.commit())
+        return result
+
+    for _ in range(_TRANSACTION_TRIES - 1):
+        with contextlib.suppress(TransactionLost):
+            return (yield from attempt())
+    return (yield from attempt())
+
+
+class _Pager:
+    """Rows may have any size, so each page is sized by the bytes of the one before."""
+
+    def __init__(self) -> None:
+        # Where large rows follow small ones, a page may lose its transaction. The next try then
+        # keeps to shorter pages.
+        self._longest = _LONGEST_PAGE_ROWS
+
+    def read(self, stream: Stream, queries: Sequence[Query]) -> Plan[list[list[Row]]]:
+        found = []
+        for query in queries:
+            found.append((yield from self._pages(stream, query)))
+        return found
+
+    def _pages(self, stream: Stream, query: Query) -> Plan[list[Row]]:
+        (sql, args), limit = query, 2
+        rows: list[Row] = []
+        while True:
+            try:
+                page = f"SELECT * FROM ({sql}) LIMIT {limit} OFFSET {len(rows)}"
+                more = (yield from stream.execute((page, args))).rows
+            except TransactionLost:
+                self._longest = max(limit // 8, 1)
                 raise
-            limit = max(limit // 4, 1)
-            continue
-        rows += more
-        if len(more) < limit:
-            return rows
-        limit *= 2
+            except SqlError as error:
+                if limit == 1 or not is_too_large(error):
+                    raise
+                limit = max(limit // 16, 1)
+                continue
+            rows += more
+            if len(more) < limit:
+                return rows
+            fitting = limit * _PAGE_BYTES // max(sum(map(_size, more)), 1)
+            limit = max(min(4 * limit, fitting, self._longest), 1)
+
+
+def _size(values: Iterable[object]) -> int:
+    return sum(len(value) for value in values if isinstance(value, str | bytes))
 
 
 def is_too_large(error: Error) -> bool:

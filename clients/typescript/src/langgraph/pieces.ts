@@ -22,6 +22,8 @@ export interface Tip {
 
 // Sharing less saves no more than the piece's own row costs to read.
 const MIN_SHARED_BYTES = 256;
+// Far below the limits on a value and on a reply, even of a small node.
+const PIECE_BYTES = 1 << 20;
 
 /** The piece that makes `bytes` in a database that holds `previous`, and the tip that results. */
 export function cut(version: string, bytes: Uint8Array, previous: Tip | undefined): [Piece, Tip] {
@@ -37,6 +39,18 @@ export function cut(version: string, bytes: Uint8Array, previous: Tip | undefine
   }
   const whole = { base: null, shared: 0, data: bytes };
   return [whole, { version, bytes, chainBytes: bytes.length }];
+}
+
+/** A large piece as a chain of small ones, each with its version. The last has `version` itself. */
+export function split(version: string, { base, shared, data }: Piece): [string, Piece][] {
+  const chain: [string, Piece][] = [];
+  for (let start = 0; start === 0 || start < data.length; start += PIECE_BYTES) {
+    const end = start + PIECE_BYTES;
+    const link = end < data.length ? `${version}/${end}` : version;
+    chain.push([link, { base, shared: shared + start, data: data.subarray(start, end) }]);
+    base = link;
+  }
+  return chain;
 }
 
 /** Rebuilds a version from its end backwards, so that each byte is copied once. */

@@ -1,119 +1,126 @@
 /**
- * Ties each save to the read that it follows, and makes a run wait for its saves.
+ * Says which run or update a call of the saver belongs to.
  *
- * LangGraph tells a checkpointer nothing of runs. But a run, like an `updateState`, begins by
- * calling `getTuple`, and all that it does later descends from that caller. So `getTuple` leaves a
- * `Writer` in its caller's asynchronous context, where `put` and `putWrites` find it.
- *
- * By default LangGraph also starts a step while the last is still being saved, so a tool could act
- * on a plan that is then lost. To prevent that, `getTuple` leaves a LangChain callback there too.
- * LangChain awaits it before each node, task and tool.
+ * A run is one call of a root graph, with all its subgraphs. It travels in the config, and never in
+ * the asynchronous context, where a queue or a timer would pass it on to other runs.
  */
 
 import { AsyncLocalStorage } from "node:async_hooks";
-import { BaseCallbackHandler } from "@langchain/core/callbacks/base";
-import { registerConfigureHook, setContextVariable } from "@langchain/core/context";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { Rejected } from "../errors.js";
-import type { Writer } from "./writer.js";
+import type { Statement } from "../hrana.js";
+import { randomId } from "../names.js";
+import { Writer } from "./writer.js";
 
-/** The fields that LangGraph's own config adds, as far as they matter here. */
-interface GraphConfig extends RunnableConfig {
-  /** Only a run has one. */
-  writer?: unknown;
-  durability?: string;
+/** Carries a failure up to the root. Like an interrupt, it is neither retried nor handled. */
+export class RunFailed extends Error {
+  readonly is_bubble_up = true;
 }
 
-interface Entry {
-  saver: Runs;
-  threadId: string;
-  writer: Writer;
-}
+/** A run fails as a whole: once a save has failed, every later one fails with the same error. */
+export class Run {
+  readonly id = randomId();
+  readonly threadId: string;
+  failure: { error: unknown } | undefined;
+  isOver = false;
+  /** Whether its input answers an interrupt. */
+  hasAnswer = false;
+  /** The saves under way, each with its namespace. None of these promises rejects. */
+  readonly saves = new Map<Promise<void>, string>();
+  readonly #writers = new Map<object, Map<string, Writer>>();
 
-interface Context {
-  /** The runs that the caller is inside, the innermost first. */
-  runs: Entry[];
-  /** The caller's latest read that began no run. */
-  read?: Entry | undefined;
-}
-
-const contexts = new AsyncLocalStorage<Context>();
-// Before version 24, Node.js follows promises only once some storage has been used. Until then
-// `enterWith` would put the first run's context on the whole process.
-contexts.run({ runs: [] }, () => {});
-
-export function isOfRun(config: GraphConfig): boolean {
-  return config.writer !== undefined;
-}
-
-/** One saver's view of the context. */
-export class Runs {
-  readonly #newWriter: (threadId: string) => Writer;
-
-  constructor(newWriter: (threadId: string) => Writer) {
-    this.#newWriter = newWriter;
+  constructor(threadId = "") {
+    this.threadId = threadId;
   }
 
-  /** It must be called before the first `await`, or it cannot reach its caller's context. */
-  beginRead(config: GraphConfig, threadId: string): Writer {
-    const { runs = [], read } = contexts.getStore() ?? {};
-    const entry = { saver: this, threadId, writer: this.#newWriter(threadId) };
-    if (!isOfRun(config)) {
-      contexts.enterWith({ runs, read: entry });
-      return entry.writer;
+  /** Its writers share an id, since two clients may reach one database. */
+  writer(client: object, database: string): Writer {
+    const writers = this.#writers.get(client) ?? new Map<string, Writer>();
+    const writer = writers.get(database) ?? new Writer(this.id);
+    this.#writers.set(client, writers.set(database, writer));
+    return writer;
+  }
+
+  async failingWith<T>(work: () => Promise<T>): Promise<T> {
+    if (this.failure) throw this.failure.error;
+    try {
+      return await work();
+    } catch (error) {
+      this.failure ??= { error };
+      throw this.failure.error;
     }
-    // A subgraph saves, and fails, as part of its parent's run.
-    const parent = config.configurable?.checkpoint_ns && this.#find(runs, threadId);
-    if (parent) return parent;
-    contexts.enterWith({ runs: [entry, ...runs], read });
-    if (config.durability !== "async") {
-      const gate = new Gate(entry.writer);
-      registerConfigureHook({ contextVar: gate.name });
-      setContextVariable(gate.name, gate);
-    }
-    return entry.writer;
   }
 
-  /** A save that follows no read, as when checkpoints are copied in, expects nothing. */
-  writerFor(config: GraphConfig, threadId: string): Writer {
-    const { runs = [], read } = contexts.getStore() ?? {};
-    if (!isOfRun(config)) return this.#find([read], threadId) ?? this.#newWriter(threadId);
-    const writer = this.#find(runs, threadId);
-    if (writer) return writer;
-    const advice = "a subclass or a wrapper must call getTuple before it awaits anything";
-    throw new Rejected("UNGUARDED_RUN", `this run cannot be made to wait for its saves; ${advice}`);
-  }
-
-  forgetRead(): void {
-    contexts.enterWith({ runs: contexts.getStore()?.runs ?? [] });
-  }
-
-  #find(entries: (Entry | undefined)[], threadId: string): Writer | undefined {
-    return entries.find((entry) => entry?.saver === this && entry.threadId === threadId)?.writer;
+  stopIfFailed(): void {
+    if (!this.failure) return;
+    throw new RunFailed("RoostSaver has failed in this run", { cause: this.failure.error });
   }
 }
 
-class Gate extends BaseCallbackHandler {
-  readonly name: string;
-  override awaitHandlers = true;
-  override raiseError = true;
-  readonly #writer: Writer;
+/** One call of a graph or a subgraph, one update, or one call of the saver that is made by hand. */
+export class Caller {
+  readonly kind: "graph" | "update" | "hand";
+  readonly run: Run;
+  readonly isRoot: boolean;
+  /** Set by its first read, so it is also true of a saver that wraps a RoostSaver. */
+  usesRoost = false;
+  /** Until then its reads are the graph's own, and afterwards those of its nodes. */
+  hasBegun = false;
+  isOver = false;
+  deltaChannels: readonly string[] = [];
+  /** The latest checkpoint that it has read or saved, by thread and namespace. */
+  readonly latest = new Map<string, string | null>();
+  /** For an update: the writes that wait to be sent with their step's checkpoint, by thread. */
+  readonly unsent = new Map<string, { statements: Statement[]; send: () => Promise<void> }>();
 
-  constructor(writer: Writer) {
-    super();
-    this.name = `roost-gate-${writer.id}`;
-    this.#writer = writer;
+  constructor(kind: Caller["kind"], threadId = "", parent?: Caller) {
+    this.kind = kind;
+    // A graph that a node calls for another thread is a run of its own.
+    this.run = parent?.run.threadId === threadId ? parent.run : new Run(threadId);
+    this.isRoot = this.run !== parent?.run;
   }
 
-  override handleChainStart(): Promise<void> {
-    return this.#writer.untilDurable();
+  /** A graph's own read fails its run. Otherwise a retry would begin a subgraph again from nothing. */
+  reading<T>(read: () => Promise<T>): Promise<T> {
+    if (this.kind !== "graph" || this.hasBegun) return read();
+    this.usesRoost = true;
+    return this.run.failingWith(read);
   }
+}
 
-  override handleToolStart(): Promise<void> {
-    return this.#writer.untilDurable();
-  }
+// LangGraph copies a symbol along with the rest of a config, but neither stores nor shows it.
+const GRAPH = Symbol("roost.graph");
 
-  override copy(): this {
-    return this;
+export function graphOf(config: RunnableConfig | undefined): Caller | undefined {
+  return (config?.configurable as { [GRAPH]?: Caller } | undefined)?.[GRAPH];
+}
+
+export function withGraph(config: RunnableConfig | undefined, graph: Caller): RunnableConfig {
+  return { ...config, configurable: { ...config?.configurable, [GRAPH]: graph } };
+}
+
+/**
+ * The update that is under way, and the graph whose node called it, if any. Each step of an update
+ * has a new config, so this cannot go there.
+ */
+export const updates = new AsyncLocalStorage<{ update: Caller; graph: Caller | undefined }>();
+
+export function callerOf(config: RunnableConfig & { writer?: unknown }): Caller {
+  const [graph, updating] = [graphOf(config), updates.getStore()];
+  // An update calls the graph's routers, and a run that one of those begins inherits its context.
+  if (updating && !updating.update.isOver && (!graph || graph === updating.graph)) {
+    return updating.update;
   }
+  if (graph) return graph;
+  // LangGraph gives a `writer` only to the config of a run.
+  if (config.writer === undefined) return new Caller("hand");
+  throw unguarded(
+    "its graph comes from another copy of @langchain/langgraph than the one that roost-client " +
+      "finds (see `npm ls @langchain/langgraph`), or a wrapper of the saver has dropped part of " +
+      "config.configurable",
+  );
+}
+
+export function unguarded(cause: string): Rejected {
+  return new Rejected("UNGUARDED_RUN", `this run cannot be made to wait for its saves: ${cause}`);
 }

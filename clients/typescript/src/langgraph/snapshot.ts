@@ -9,11 +9,19 @@ import type {
 import type { Database } from "../database.js";
 import type { Value } from "../hrana.js";
 import { join, type Piece, type Tip } from "./pieces.js";
-import { type Query, readRows } from "./reading.js";
+import { type Query, readRows } from "./requests.js";
 import * as sql from "./sql.js";
+import type { Stamp } from "./writer.js";
 
 type Typed = [type: string, data: Uint8Array];
-type CheckpointRow = [ns: string, id: string, parent: string | null, ...Typed, ...Typed];
+type CheckpointRow = [
+  ns: string,
+  id: string,
+  parent: string | null,
+  latest: string,
+  ...Typed,
+  ...Typed,
+];
 type PieceRow = [string, string, string, string, string | null, number, Uint8Array];
 type WriteRow = [ns: string, checkpoint: string, task: string, channel: string, ...Typed];
 
@@ -21,6 +29,8 @@ export interface Stored {
   ns: string;
   id: string;
   parent: string | null;
+  /** The latest checkpoint of its namespace. */
+  latest: string;
   metadata: Typed;
   body: Typed;
 }
@@ -31,7 +41,7 @@ export function keyOf(...parts: string[]): string {
 
 export class Snapshot {
   readonly threadId: string | undefined;
-  readonly stamp: string | null;
+  readonly stamp: Stamp;
   /** The latest first. */
   readonly checkpoints: Stored[];
   readonly #serde: SerializerProtocol;
@@ -53,9 +63,11 @@ export class Snapshot {
     [thread, checkpoints, pieces, writes]: Value[][][],
   ) {
     this.#serde = serde;
-    [this.threadId, this.stamp = null] = (thread?.[0] ?? []) as string[];
-    this.checkpoints = (checkpoints as CheckpointRow[]).map(([ns, id, parent, ...rest]) => {
-      return { ns, id, parent, metadata: [rest[0], rest[1]], body: [rest[2], rest[3]] };
+    const [id, text = null, saves = 0] = (thread?.[0] ?? []) as [string?, string?, number?];
+    this.threadId = id;
+    this.stamp = { text, saves };
+    this.checkpoints = (checkpoints as CheckpointRow[]).map(([ns, id, parent, latest, ...rest]) => {
+      return { ns, id, parent, latest, metadata: [rest[0], rest[1]], body: [rest[2], rest[3]] };
     });
     for (const [ns, channel, version, type, base, shared, data] of pieces as PieceRow[]) {
       this.#pieces.set(keyOf(ns, channel) + version, { type, base, shared, data });
@@ -76,28 +88,29 @@ export class Snapshot {
     const checkpoint: Checkpoint = await this.#serde.loadsTyped(...body);
     for (const [channel, version] of Object.entries(checkpoint.channel_versions)) {
       const key = keyOf(ns, channel);
-      const last = this.#pieces.get(key + version);
       // An empty channel has a version and no value.
-      if (!last) continue;
-      const tip = join(String(version), (link) => this.#pieces.get(key + link));
-      tips?.set(key, tip);
-      checkpoint.channel_values[channel] = await this.#serde.loadsTyped(last.type, tip.bytes);
+      if (!this.#pieces.has(key + version)) continue;
+      checkpoint.channel_values[channel] = await this.#value(key, String(version), tips);
     }
     return checkpoint;
   }
 
   writes({ ns, id }: Stored): Promise<CheckpointPendingWrite[]> {
-    const load = async ([
-      ,
-      ,
-      task,
-      channel,
-      ...value
-    ]: WriteRow): Promise<CheckpointPendingWrite> => [
-      task,
-      channel,
-      await this.#serde.loadsTyped(...value),
-    ];
+    const load = async (row: WriteRow): Promise<CheckpointPendingWrite> => {
+      const [, , task, channel, type, data] = row;
+      const value =
+        type === sql.IN_PIECES
+          ? this.#value(keyOf(ns, channel), String(data))
+          : this.#serde.loadsTyped(type, data);
+      return [task, channel, await value];
+    };
     return Promise.all((this.#writes.get(keyOf(ns, id)) ?? []).map(load));
+  }
+
+  #value(key: string, version: string, tips?: Map<string, Tip>): Promise<unknown> {
+    const tip = join(version, (link) => this.#pieces.get(key + link));
+    // The serializer gives bytes back as they are, and a node may edit them.
+    tips?.set(key, { ...tip, bytes: tip.bytes.slice() });
+    return this.#serde.loadsTyped(String(this.#pieces.get(key + version)?.type), tip.bytes);
   }
 }

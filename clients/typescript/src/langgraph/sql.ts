@@ -1,7 +1,7 @@
 /** A thread's tables and statements. */
 
 export const SCHEMA: readonly string[] = [
-  // One row. Each save leaves a new stamp, which begins with its writer's id.
+  // One row. Each save leaves a new stamp, as `writer.ts` explains.
   "CREATE TABLE IF NOT EXISTS thread (one INTEGER PRIMARY KEY, id TEXT, stamp TEXT NOT NULL)",
   `CREATE TABLE IF NOT EXISTS checkpoints (ns TEXT, id TEXT, parent TEXT, versions TEXT,
   metadata_type TEXT, metadata BLOB, type TEXT, data BLOB, PRIMARY KEY (ns, id))`,
@@ -13,14 +13,53 @@ export const SCHEMA: readonly string[] = [
 ];
 
 /**
- * Begins every save. It takes the thread's id, the writer's id, the stamp that the writer read, and
- * whether it has read at all. If someone else has saved since, the new stamp is NULL, which fails
- * the whole save with `STAMP_REFUSED` in its message.
+ * A statement that fails its transaction unless `condition` holds, with `name` in the message.
+ * SQL can raise no error outside a trigger, but a bad JSON path is quoted in one.
  */
-export const STAMP = `REPLACE INTO thread SELECT 1, ?1,
-  iif(NOT ?4 OR last IS ?3 OR last GLOB ?2 || '*', ?2 || hex(randomblob(8)), NULL)
-  FROM (SELECT (SELECT stamp FROM thread) AS last)`;
-export const STAMP_REFUSED = "thread.stamp";
+function expect(name: string, condition: string): string {
+  return `SELECT json_extract('{}', iif(${condition}, '$', '${name}'))`;
+}
+
+// A stamp is its writer's id, 16 random digits, and from its 49th character the count of saves.
+// One that ends before that counts as 0.
+const SAVES = "CAST(substr(stamp, 49) AS INTEGER)";
+export const THREAD_CHANGED = "THREAD_CHANGED";
+/** It takes the stamp and the count that the writer knows, and the writer's id. */
+export const EXPECT_STAMP = expect(
+  THREAD_CHANGED,
+  `ifnull((SELECT stamp IS ?1 OR ${SAVES} > ?2 AND stamp GLOB ?3 || '*' FROM thread), ?1 IS NULL)`,
+);
+/** It takes the thread's id and the writer's. */
+export const PUT_STAMP = `REPLACE INTO thread
+  SELECT 1, ?, ? || hex(randomblob(8)) || (ifnull(max(${SAVES}), 0) + 1) FROM thread
+  RETURNING stamp, ${SAVES}`;
+
+export const PARALLEL_SUBGRAPH = "PARALLEL_SUBGRAPH";
+/**
+ * The stamp does not tell two graphs of one run apart. This takes a namespace, the new checkpoint,
+ * and the one that must be the latest.
+ */
+export const EXPECT_LATEST = expect(
+  PARALLEL_SUBGRAPH,
+  "(SELECT max(id) FROM checkpoints WHERE ns = ?1 AND id != ?2) IS ?3",
+);
+export const CLOCK_BEHIND = "CLOCK_BEHIND";
+export const EXPECT_GREATEST = expect(
+  CLOCK_BEHIND,
+  "NOT EXISTS (SELECT 1 FROM checkpoints WHERE ns = ? AND id > ?)",
+);
+export const BRANCH_NEEDED = "BRANCH_NEEDED";
+/**
+ * A DeltaChannel is rebuilt from its ancestors' writes, so a new write would change each child that
+ * has no value of its own. It takes a namespace, a checkpoint, a task, an index and the channel.
+ */
+export const EXPECT_NO_CHILD = expect(
+  BRANCH_NEEDED,
+  `EXISTS (SELECT 1 FROM writes WHERE ns = ?1 AND checkpoint = ?2 AND task = ?3 AND idx = ?4)
+  OR NOT EXISTS (SELECT 1 FROM checkpoints c WHERE ns = ?1 AND id > ?2 AND parent = ?2
+    AND NOT EXISTS (SELECT 1 FROM json_each(c.versions) j CROSS JOIN pieces p
+      ON p.ns = ?1 AND p.channel = j.key AND p.version = j.value WHERE j.key = ?5))`,
+);
 
 export const PUT_CHECKPOINT = "REPLACE INTO checkpoints VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
 /** A version never changes, since later ones may be built on it. */
@@ -29,7 +68,10 @@ export const PUT_PIECE = "INSERT OR IGNORE INTO pieces VALUES (?, ?, ?, ?, ?, ?,
 export const PUT_WRITE = `INSERT INTO writes VALUES (?, ?, ?, ?, ?, ?, ?, ?)
   ON CONFLICT DO UPDATE SET type = excluded.type, data = excluded.data WHERE idx < 0`;
 
-export const GET_THREAD = "SELECT id, stamp FROM thread";
+/** The type of a write that is too large for one value. Its data is the version of its pieces. */
+export const IN_PIECES = "pieces";
+
+export const GET_THREAD = `SELECT id, stamp, ${SAVES} FROM thread`;
 
 /** Chooses the latest checkpoints that meet some conditions. */
 export function latest(conditions: readonly string[], limit: number): string {
@@ -51,15 +93,17 @@ export const LINEAGE = `line(channel, id) AS (
 /** The queries for the chosen checkpoints, their values' pieces, and their writes. */
 export function contentsOf(choice: string): string[] {
   const checkpoints = "chosen CROSS JOIN checkpoints c USING (ns, id)";
+  const writes = "chosen CROSS JOIN writes w ON w.ns = chosen.ns AND w.checkpoint = chosen.id";
   return [
-    `SELECT ns, id, parent, metadata_type, metadata, type, data FROM ${checkpoints}
+    `SELECT ns, id, parent, (SELECT max(id) FROM checkpoints WHERE ns = c.ns),
+      metadata_type, metadata, type, data FROM ${checkpoints}
       ORDER BY id DESC, ns DESC`,
     `, needed(ns, channel, version) AS (
       SELECT ns, j.key, j.value FROM ${checkpoints}, json_each(c.versions) j
+      UNION SELECT w.ns, channel, data FROM ${writes} WHERE type = '${IN_PIECES}'
       UNION SELECT ns, channel, base FROM needed CROSS JOIN pieces USING (ns, channel, version))
       SELECT pieces.* FROM needed CROSS JOIN pieces USING (ns, channel, version)`,
-    `SELECT w.ns, checkpoint, task, channel, type, data
-      FROM chosen CROSS JOIN writes w ON w.ns = chosen.ns AND w.checkpoint = chosen.id
+    `SELECT w.ns, checkpoint, task, channel, type, data FROM ${writes}
       ORDER BY w.ns, checkpoint, path, task, idx`,
   ].map((query) => `WITH RECURSIVE ${choice} ${query}`);
 }

@@ -1,87 +1,63 @@
 /**
- * One run's, or one update's, saves to a thread.
+ * The one rule of a save: it applies only if the thread is as its writer last knew it. No I/O.
  *
- * Two rules hold. A save applies only if nobody else has saved to the thread, or deleted it, since
- * this writer read it. And once a save has failed, every later one fails with the same error, so
- * that no handler in the graph can carry on without it.
+ * Every save leaves a new stamp on the thread, and counts itself. A run or an update knows the
+ * stamp that it first read, and then that of its latest acknowledged save. Its saves go in
+ * parallel, so each accepts that very stamp, or a later one of its own.
+ *
+ * Another writer leaves a stamp of its own, a deletion leaves none, and a restore or an import
+ * brings back an earlier one. So after any of those every save is refused, in whichever namespace.
  */
 
-import { setImmediate } from "node:timers/promises";
-import type { Database } from "../database.js";
-import { Conflict, SqlError } from "../errors.js";
+import { Conflict } from "../errors.js";
 import type { Statement } from "../hrana.js";
-import { randomId } from "../names.js";
 import type { Tip } from "./pieces.js";
-import { lacksTable } from "./reading.js";
 import * as sql from "./sql.js";
 
-/** Gives a save's statements, and puts the values that they store in `tips`. */
-export type Prepare = (tips: Map<string, Tip>) => Promise<Statement[]>;
+export interface Stamp {
+  /** It begins with its writer's id. An empty thread has none. */
+  text: string | null;
+  saves: number;
+}
 
+/** What one run or update knows of one thread. */
 export class Writer {
   /** The latest stored value of each channel, by namespace and channel. */
   readonly tips = new Map<string, Tip>();
-  readonly id = randomId();
-  readonly #threadId: string;
-  readonly #database: () => Promise<Database>;
-  readonly #saves = new Set<Promise<void>>();
-  /** Null for a thread that was empty, and undefined until it has been read. */
-  #stampRead: string | null | undefined;
-  #hasBegunSaving = false;
-  #failure: { error: unknown } | undefined;
+  /** Undefined until it has read. A save that is made by hand rests on no read. */
+  known: Stamp | undefined;
+  readonly #id: string;
+  readonly #counts = new Set<number>();
+  #isOvertaken = false;
 
-  constructor(threadId: string, database: () => Promise<Database>) {
-    this.#threadId = threadId;
-    this.#database = database;
+  constructor(id: string) {
+    this.#id = id;
   }
 
-  /** Only the first read counts. A subgraph's later one must not excuse what happened meanwhile. */
-  noteRead(stamp: string | null): void {
-    if (this.#stampRead === undefined) this.#stampRead = stamp;
+  /** A later read, such as a subgraph's, excuses nothing that has happened since the first. */
+  noteRead(found: Stamp, knownBefore: Stamp | undefined): void {
+    this.known ??= found;
+    if (knownBefore === undefined || found.text === knownBefore.text) return;
+    this.#isOvertaken ||= !(found.text?.startsWith(this.#id) && found.saves > knownBefore.saves);
   }
 
-  save(prepare: Prepare): Promise<void> {
-    this.#hasBegunSaving = true;
-    const saving = this.#apply(prepare).finally(() => this.#saves.delete(saving));
-    this.#saves.add(saving);
-    return saving;
+  /** The last statement's row is for `noteSaved`. */
+  guarded(threadId: string, statements: readonly Statement[]): Statement[] {
+    if (this.#isOvertaken) throw conflict();
+    const { known } = this;
+    const before: Statement[] = known?.text ? [] : [...sql.SCHEMA];
+    if (known) before.push([sql.EXPECT_STAMP, [known.text, known.saves, this.#id]]);
+    return [...before, ...statements, [sql.PUT_STAMP, [threadId, this.#id]]];
   }
 
-  /** Returns once every save so far is durable, or throws the first failure. */
-  async untilDurable(): Promise<void> {
-    do {
-      await Promise.allSettled(this.#saves);
-      // LangGraph hands over a checkpoint from a chain of promises, which must get to run first.
-      await setImmediate();
-      // Two workers that resume one checkpoint have nothing to save yet. Only one may go on.
-      if (!this.#hasBegunSaving) await this.save(async () => []);
-    } while (this.#saves.size > 0);
-    if (this.#failure) throw this.#failure.error;
-  }
-
-  async #apply(prepare: Prepare): Promise<void> {
-    if (this.#failure) throw this.#failure.error;
-    try {
-      const tips = new Map<string, Tip>();
-      const [statements, database] = await Promise.all([prepare(tips), this.#database()]);
-      const read = this.#stampRead;
-      const stamp = [this.#threadId, this.id, read ?? null, read !== undefined];
-      await database.batch([...(read ? [] : sql.SCHEMA), [sql.STAMP, stamp], ...statements]);
-      // From now on an empty thread means that someone has deleted it.
-      this.#stampRead = this.id;
-      for (const [key, tip] of tips) this.tips.set(key, tip);
-    } catch (error) {
-      const message = "someone else has saved to this thread, or deleted it, since it was read";
-      this.#failure ??= {
-        error: isRefused(error) ? new Conflict("THREAD_CHANGED", message) : error,
-      };
-      throw this.#failure.error;
-    }
+  noteSaved(left: Stamp): void {
+    // Two saves were under way, and a restore or a deletion took one before the other came.
+    if (this.#counts.has(left.saves)) throw conflict();
+    this.#counts.add(left.saves);
+    if (left.saves > (this.known?.saves ?? 0)) this.known = left;
   }
 }
 
-function isRefused(error: unknown): boolean {
-  return (
-    lacksTable(error) || (error instanceof SqlError && error.message.includes(sql.STAMP_REFUSED))
-  );
+export function conflict(): Conflict {
+  return new Conflict(sql.THREAD_CHANGED, "someone else has changed the thread since it was read");
 }

@@ -15,6 +15,7 @@ from typing import Any
 from langgraph._internal._constants import CONFIG_KEY_RESUME_MAP, CONFIG_KEY_SCRATCHPAD
 from langgraph.checkpoint.base import PendingWrite
 from langgraph.checkpoint.serde.types import ERROR, RESUME
+from langgraph.errors import is_invalid_resume
 from langgraph.types import PregelExecutableTask
 
 # With a task's id, this makes the id of the write. LangGraph ignores a write of an unknown task.
@@ -56,7 +57,10 @@ class Answers:
         self._given[task.id] = len(answers) - 1
 
     def after(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:
-        """Drops an answer that its task failed without taking, such as one that is not valid."""
+        """Drops an answer that was not valid. After any other error it may have been acted on."""
         number, last = self._given.pop(task_id, None), dict(writes)
-        if number is not None and ERROR in last and len(last.get(RESUME, ())) <= number:
+        if number is None or ERROR not in last or not is_invalid_resume(last[ERROR]):
+            return
+        # Otherwise the task took its own answer, and it was a subgraph's that was not valid.
+        if len(last.get(RESUME, ())) <= number:
             self._save(_PREFIX + task_id, [(RESUME, [])])

@@ -2,14 +2,15 @@
 
 Unless the caller chose `durability="async"` or `"exit"`:
 
-1. No node starts until every save that its graph has begun is durable, and so is its answer.
-2. A graph that resumes without saving anything first claims its checkpoint with an empty write.
-   The saver refuses that write if another worker has written since the read.
-3. A `@task`'s result reaches its caller only once it is durable.
+1. No node starts until every save that its graph has begun is durable.
+2. A `@task`'s result reaches its caller, and state reaches a stream, only once it is durable.
 
 Under any durability:
 
-4. Once a save has failed, no node starts, no state is streamed, and the root raises that error.
+3. A graph that resumes first claims the thread, with its answer or else an empty write, and waits
+   for that. The saver refuses the write if another worker has written since the read.
+4. Once a save has failed, no node or tool starts, no state is streamed, and the root raises that
+   error.
 5. A run ends only after its saves, even if it is closed or cancelled.
 
 LangGraph's `durability="sync"` gives less. It does not wait for a run's input, a `Command`, a fork
@@ -23,29 +24,30 @@ A run that never calls a RoostSaver behaves as under LangGraph's own loops.
 import asyncio
 import concurrent.futures
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
-from typing import Any, Self
+from typing import Any, Self, cast
 
 from langchain_core.runnables.config import ContextThreadPoolExecutor
 from langgraph._internal._constants import (
     CONFIG_KEY_DURABILITY,
     CONFIG_KEY_RESUME_MAP,
+    CONFIG_KEY_RESUMING,
     NULL_TASK_ID,
+    RESUME,
 )
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel import main
 from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
+from langgraph.pregel._runner import PregelRunner
+from langgraph.pregel.protocol import StreamProtocol
 from langgraph.types import Command, PregelExecutableTask
 
 from ._answers import Answers
-from ._run import RUN_KEY, Run, run_of
+from ._chunks import HeldChunks
+from ._run import RUN_KEY, Run, ToolGate, run_of
 
 FAILURE_NOTE = "The LangGraph run has stopped, because its checkpointer failed."
-
-
-class _RunFailed(GraphBubbleUp):
-    """Carries the failure up to the root. Like an interrupt, it is neither retried nor handled."""
 
 
 class _Loop(PregelLoop):
@@ -55,8 +57,11 @@ class _Loop(PregelLoop):
     _run_and_save: Callable[..., Any]
 
     def _join_run(self) -> None:
+        thread_id = str(self.config["configurable"].get("thread_id"))
         inherited = run_of(self.config)
-        self._run, self._is_root = inherited or Run(), inherited is None
+        # A graph that a node calls for another thread is a run of its own.
+        self._run = inherited if inherited and inherited.thread_id == thread_id else Run(thread_id)
+        self._is_root = self._run is not inherited
         for config in (self.config, self.checkpoint_config):
             config["configurable"][RUN_KEY] = self._run
         self._has_saved = False
@@ -68,6 +73,22 @@ class _Loop(PregelLoop):
         self._saves: dict[Future[None], str | None] = {}
         # The `@task`s whose result this loop has saved before LangGraph asks it to.
         self._saved_early: set[str] = set()
+        # The saves of a claim or an answer, which a node waits for under any durability.
+        self._claims: list[Future[None]] = []
+        self._stock_stream = cast("Callable[[Any], None]", self.stream)
+        self._chunks = HeldChunks(self._run, self._stock_stream)
+        if self.stream is not None:
+            self.stream = StreamProtocol(self._show, self.stream.modes)
+
+    def _show(self, chunk: Any) -> None:
+        if self._waits:
+            self._chunks.hold(chunk, self._saves.copy())
+        else:
+            self._stock_stream(chunk)
+
+    def _saves_of_earlier_attempts(self) -> list[Future[None]]:
+        """A subgraph that was given up may still be saving what this one is about to read."""
+        return [save for save, ns in self._run.saves.copy().items() if ns == self.checkpoint_ns]
 
     @property
     def _waits(self) -> bool:
@@ -106,13 +127,14 @@ class _Loop(PregelLoop):
                 error = save.exception()
             self._run.failure = self._run.failure or error
             del self._saves[settled]
-            self._run.saves.remove(settled)
+            del self._run.saves[settled]
+            self._chunks.release()
             settled.set_result(None)
 
         save = self._start_save(work, *args)
         self._has_saved = True
+        self._run.saves[settled] = self.checkpoint_ns
         self._saves[settled] = waiter
-        self._run.saves.add(settled)
         save.add_done_callback(settle)
         return save
 
@@ -120,23 +142,39 @@ class _Loop(PregelLoop):
         return [save for save, it in self._saves.copy().items() if it == waiter]
 
     def _saves_before_a_node(self) -> list[Future[None]]:
-        if not self._waits or self.checkpointer_put_writes is None:
+        if not self._run.uses_roost or self.checkpointer_put_writes is None:
             return []
         # Several threads may call `@task`s at once.
         with self._starting:
-            if self._answers is None:
-                is_by_id = CONFIG_KEY_RESUME_MAP in self.config["configurable"]
-                is_plain = self._run.has_answer and not is_by_id
-                self._answers = Answers(self.checkpoint_pending_writes, is_plain, self._save_writes)
+            is_first_step = self._answers is None
+            self._answers = self._answers or self._load_answers()
             for task in self.tasks.copy().values():
                 self._answers.before(task)
-            if self._has_persisted_parent and not self._has_saved:
+            if is_first_step:
+                self._claim()
+        return self._saves_of(None) if self._waits else self._claims.copy()
+
+    def _load_answers(self) -> Answers:
+        is_plain = self._run.has_answer and CONFIG_KEY_RESUME_MAP not in self.config["configurable"]
+        return Answers(self.checkpoint_pending_writes, is_plain, self._save_writes)
+
+    def _claim(self) -> None:
+        is_resuming = self.config["configurable"].get(CONFIG_KEY_RESUMING)
+        if self._has_persisted_parent and (is_resuming or self._waits):
+            if not self._has_saved:
                 self._save_writes(NULL_TASK_ID, ())
-        return self._saves_of(None)
+            self._claims = self._saves_of(None)
+
+    def _first(self, **options: Any) -> Any:
+        """LangGraph calls this after its read, and before it prepares any task."""
+        if self._run.uses_roost and (manager := self.manager):
+            manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
+        return super()._first(**options)
 
     def _save_writes(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:
         path = [""] if self.checkpointer_put_writes_accepts_task_path else []
         self._submit(self.checkpointer_put_writes, self.checkpoint_config, writes, task_id, *path)
+        self._claims = self._saves_of(None)
 
     def _save_result(self, task: PregelExecutableTask) -> list[Future[None]]:
         self._saved_early.add(task.id)
@@ -155,17 +193,14 @@ class _Loop(PregelLoop):
         if self._run.failure is None:
             super()._emit(*args, **options)
 
-    def _stop_if_failed(self) -> None:
-        if self._run.failure is not None:
-            raise _RunFailed("RoostSaver has failed in this run") from self._run.failure
-
     def _end(self, error: BaseException | None) -> None:
         """Raises the run's failure in place of `error`, unless the caller needs to see that."""
         failure = self._run.failure
+        self._run.is_over |= self._is_root
         is_quiet = error is None or isinstance(error, GraphBubbleUp | GeneratorExit)
         if not self._is_root:
             if is_quiet or isinstance(error, Exception):
-                self._stop_if_failed()
+                self._run.stop_if_failed()
         elif failure is not None and (is_quiet or isinstance(error, asyncio.CancelledError)):
             failure.add_note(FAILURE_NOTE)
             raise failure
@@ -174,6 +209,7 @@ class _Loop(PregelLoop):
 class _SyncLoop(_Loop, SyncPregelLoop):
     def __enter__(self) -> Self:
         self._join_run()
+        concurrent.futures.wait(self._saves_of_earlier_attempts())
         self._savers = ContextThreadPoolExecutor()
         self._start_save = self._savers.submit
         try:
@@ -210,12 +246,13 @@ class _SyncLoop(_Loop, SyncPregelLoop):
 
     def _wait_for(self, saves: list[Future[None]]) -> None:
         concurrent.futures.wait(saves)
-        self._stop_if_failed()
+        self._run.stop_if_failed()
 
 
 class _AsyncLoop(_Loop, AsyncPregelLoop):
     async def __aenter__(self) -> Self:
         self._join_run()
+        await _settled(self._saves_of_earlier_attempts())
         try:
             return await super().__aenter__()
         except BaseException as error:
@@ -272,7 +309,54 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
 
     async def _wait_for(self, saves: list[Future[None]]) -> None:
         await _settled(saves)
-        self._stop_if_failed()
+        self._run.stop_if_failed()
+
+
+class _Runner(PregelRunner):
+    """A stream's reader gets its turn only when the runner yields, as it does when a task ends.
+
+    If other tasks are still at work, or one has failed, the next turn may be far off or never
+    come. So the runner then waits for the chunks that are held. Otherwise the step goes on to its
+    checkpoint, and one wait serves both.
+    """
+
+    def tick(self, tasks: Iterable[PregelExecutableTask], **options: Any) -> Iterator[None]:
+        tasks = [*tasks]
+        try:
+            for _ in super().tick(tasks, **options):
+                if any(map(_is_at_work, tasks)):
+                    concurrent.futures.wait(self._awaited())
+                yield
+        except GraphBubbleUp:
+            raise
+        except Exception:
+            concurrent.futures.wait(self._awaited())
+            yield
+            raise
+
+    async def atick(
+        self, tasks: Iterable[PregelExecutableTask], **options: Any
+    ) -> AsyncIterator[None]:
+        tasks = [*tasks]
+        try:
+            async for _ in super().atick(tasks, **options):
+                if any(map(_is_at_work, tasks)):
+                    await _settled(self._awaited())
+                yield
+        except GraphBubbleUp:
+            raise
+        except Exception:
+            await _settled(self._awaited())
+            yield
+            raise
+
+    def _awaited(self) -> set[Future[None]]:
+        loop = getattr(self.put_writes(), "__self__", None)
+        return loop._chunks.awaited() if isinstance(loop, _Loop) else set()
+
+
+def _is_at_work(task: PregelExecutableTask) -> bool:
+    return all(channel == RESUME for channel, _ in task.writes.copy())
 
 
 async def _settled(saves: Iterable[Future[None]]) -> None:
@@ -281,4 +365,4 @@ async def _settled(saves: Iterable[Future[None]]) -> None:
 
 
 def install_loops() -> None:
-    vars(main).update(SyncPregelLoop=_SyncLoop, AsyncPregelLoop=_AsyncLoop)
+    vars(main).update(SyncPregelLoop=_SyncLoop, AsyncPregelLoop=_AsyncLoop, PregelRunner=_Runner)

@@ -12,13 +12,15 @@ from collections import OrderedDict
 from collections.abc import Mapping
 from typing import NamedTuple, TypeAlias
 
-# The longest header in MessagePack. Any other format is stored correctly, but may share nothing.
-HEAD_BYTES = 5
+# A head starts as long as MessagePack's longest header. A header grows by two bytes at 16 items and
+# at 65,536, and the head grows with it. Any other format is stored too, but may share nothing.
+_HEAD_BYTES = (5, 7, 9)
+# Far below the limits on a value and on a reply, even of a small node.
+_PIECE_BYTES = 1 << 20
 # Up to here, a value is all head.
 INLINE_BYTES = 256
 _REMEMBERED_THREADS = 4096
 _REMEMBERED_CHANNELS = 64
-_REMEMBERED_SAVES = 16384
 
 
 class Tip(NamedTuple):
@@ -38,14 +40,24 @@ Tips: TypeAlias = Mapping[tuple[str, str], Tip]
 """By namespace and channel."""
 
 
-def cut(body: bytes, previous: Tip | None) -> Piece:
-    """The smallest piece that makes `body`, for a database that holds `previous`."""
-    shared = 0 if previous is None else previous.size
-    hasher = hashlib.sha256(body[:shared])
-    base = previous if previous is not None and hasher.digest() == previous.digest else None
-    hasher.update(body[shared:])
-    added = body if base is None else body[shared:]
-    return Piece(Tip(hasher.digest(), len(body)), base, zlib.compress(added))
+def split(value: bytes, previous: Tip | None) -> tuple[bytes, list[Piece]]:
+    """The head, and the least pieces that make the body in a database that holds `previous`."""
+    if previous is not None:
+        for start in _HEAD_BYTES:
+            if hashlib.sha256(value[start : start + previous.size]).digest() == previous.digest:
+                return value[:start], cut(value[start:], previous)
+    return value[: _HEAD_BYTES[0]], cut(value[_HEAD_BYTES[0] :], None)
+
+
+def cut(body: bytes, base: Tip | None) -> list[Piece]:
+    """A chain from `base`, which `body` begins with. The last piece's tip is the whole body."""
+    shared = 0 if base is None else base.size
+    hasher, pieces = hashlib.sha256(body[:shared]), []
+    for start in range(shared, len(body), _PIECE_BYTES) or [shared]:
+        hasher.update(added := body[start : start + _PIECE_BYTES])
+        pieces.append(Piece(Tip(hasher.digest(), start + len(added)), base, zlib.compress(added)))
+        base = pieces[-1].tip
+    return pieces
 
 
 def join(digest: bytes, pieces: Mapping[bytes, tuple[bytes | None, bytes]]) -> bytes:
@@ -65,25 +77,11 @@ class Hints:
     """The databases that were last seen with their tables, and their latest bodies.
 
     Each save has the database check the hints that it uses, so a wrong one costs only time.
-
-    It also has the ids of the latest saves. LangGraph may store a task's writes before their
-    checkpoint, so only one that is known to have been saved can be missed.
     """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._tips: OrderedDict[str, Tips] = OrderedDict()
-        self._saved: OrderedDict[str, None] = OrderedDict()
-
-    def note_saved(self, checkpoint_id: str) -> None:
-        with self._lock:
-            self._saved[checkpoint_id] = None
-            if len(self._saved) > _REMEMBERED_SAVES:
-                self._saved.popitem(last=False)
-
-    def was_saved(self, checkpoint_id: str) -> bool:
-        with self._lock:
-            return checkpoint_id in self._saved
 
     def get(self, database: str) -> Tips | None:
         with self._lock:

@@ -8,17 +8,17 @@ from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import CheckpointTuple, DeltaChannelHistory, get_checkpoint_id
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .._databases import is_too_large, or_empty, read
-from .._errors import Conflict, Error
+from .._databases import Databases, Query, is_too_large, or_empty, read
+from .._errors import Conflict, Error, SqlError
 from .._hrana import Row, Statement, Value
-from .._operations import Operations
 from .._plan import Plan
 from . import _sql as sql
 from ._delta import gather
 from ._pieces import Hints
 from ._run import run_of
 from ._stored import Checkpoints, ReadId, Stored, unpack
-from ._update import Update, update_of
+from ._update import Update, update_of, writers_of
+from ._writer import Stamp, Writer
 
 # How many checkpoints a search reads the metadata of, and a listing reads whole, in one request.
 _PAGE_ROWS = 256
@@ -26,10 +26,11 @@ _PAGE_ROWS = 256
 
 class Reader:
     def __init__(
-        self, thread_id: object, database: Operations, serde: SerializerProtocol, hints: Hints
+        self, thread_id: object, databases: Databases, serde: SerializerProtocol, hints: Hints
     ) -> None:
         self._id = thread_id
-        self._database = database
+        self._client = databases.client
+        self._database = databases.database(thread_id)
         self._serde = serde
         self._hints = hints
 
@@ -37,7 +38,12 @@ class Reader:
         ns, wanted = namespace(config), get_checkpoint_id(config) or None
         update, place = update_of(config), (self._database.name, ns)
         first_read = (update or Update()).latest
-        found = yield from self._read(sql.GET_ONE, [ns, wanted])
+        known = (writer := self._writer(config)).known
+        queries = [(query, [ns, wanted]) for query in sql.GET_ONE]
+        results = yield from or_empty(self._read_with_stamp(queries), [])
+        stamps = results.pop() if results else []
+        writer.note_read(Stamp(*stamps[0]) if stamps else Stamp(), known)
+        found = self._checkpoints(results)
         if not found:
             if not wanted:
                 first_read.setdefault(place, None)
@@ -118,8 +124,22 @@ class Reader:
             conditions["(id, ns) < (?, ?)"] = list(rows[-1][:2])
         return Listing(self, found[:limit])
 
+    def _writer(self, config: RunnableConfig) -> Writer:
+        return writers_of(config).of(self._client, self._database.name)
+
+    def _read_with_stamp(self, queries: Sequence[Query]) -> Plan[list[list[Row]]]:
+        try:
+            return (yield from read(self._database, [*queries, (sql.GET_STAMP, ())]))
+        except SqlError as error:
+            if sql.HAS_NO_STAMP not in error.message:
+                raise
+        return (yield from read(self._database, [*queries, (sql.GET_STAND_IN, ())]))
+
     def _read(self, queries: list[str], args: list[Value]) -> Plan[Checkpoints]:
         results = yield from or_empty(read(self._database, [(it, args) for it in queries]), [])
+        return self._checkpoints(results)
+
+    def _checkpoints(self, results: list[list[Row]]) -> Checkpoints:
         if not results:
             self._hints.forget(self._database.name)
         return Checkpoints.from_rows(results)

@@ -10,26 +10,56 @@ So a run keeps the saver's first error, and the saver serves that run no more. T
 """
 
 import contextlib
-import secrets
 from collections.abc import Iterator
 from concurrent.futures import Future
+from typing import Any
 
+from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.runnables import RunnableConfig
+from langgraph.errors import GraphBubbleUp
+
+from ._writer import Writers
 
 # Subgraphs inherit it. LangGraph leaves keys with this prefix out of what it stores and shows.
 RUN_KEY = "__pregel_roost_run"
 
 
+class RunFailed(GraphBubbleUp):
+    """Carries the failure up to the root. Like an interrupt, it is neither retried nor handled."""
+
+
 class Run:
-    def __init__(self) -> None:
-        self.id = secrets.token_hex(8)
+    def __init__(self, thread_id: str = "") -> None:
+        self.thread_id = thread_id
+        self.writers = Writers()
+        self.is_over = False
         self.failure: BaseException | None = None
         self.uses_roost = False
         """Set by the run's first read, so it is also true of a saver that wraps a RoostSaver."""
         self.has_answer = False
         """Whether its input answers an interrupt."""
-        self.saves: set[Future[None]] = set()
-        """Those under way, in any of its graphs."""
+        self.saves: dict[Future[None], tuple[str, ...]] = {}
+        """Those under way, in any of its graphs, each with its namespace."""
+
+    def stop_if_failed(self) -> None:
+        if self.failure is not None:
+            raise RunFailed("RoostSaver has failed in this run") from self.failure
+
+
+class ToolGate(BaseCallbackHandler):
+    """Keeps a node that is still at work from starting a tool once its run has failed."""
+
+    raise_error = run_inline = True
+    ignore_llm = ignore_chat_model = ignore_chain = ignore_retriever = True
+
+    def __init__(self, run: Run) -> None:
+        self._run = run
+
+    def on_tool_start(self, *_: Any, metadata: dict[str, Any] | None = None, **__: Any) -> None:
+        # A queue that a node began keeps that node's context, and may serve other runs in it.
+        thread_id = str((metadata or {}).get("thread_id", self._run.thread_id))
+        if not self._run.is_over and thread_id == self._run.thread_id:
+            self._run.stop_if_failed()
 
 
 def run_of(config: RunnableConfig | None) -> Run | None:

@@ -17,6 +17,7 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .._async import AsyncClient
 from .._databases import Databases
+from .._errors import NotExecuted, OutcomeUnknown
 from .._plan import Plan
 from .._sync import Client
 from ._loop import install_loops
@@ -184,8 +185,15 @@ class RoostSaver(BaseCheckpointSaver[str]):
     def _prune(self, thread_ids: Sequence[str], strategy: str) -> Plan[None]:
         if strategy not in ("keep_latest", "delete"):
             raise ValueError(f"the strategy is keep_latest or delete, not {strategy!r}")
-        for thread in map(self._thread, thread_ids):
-            yield from (thread.delete() if strategy == "delete" else thread.keep_latest())
+        for done, thread in enumerate(map(self._thread, thread_ids)):
+            try:
+                yield from (thread.delete() if strategy == "delete" else thread.keep_latest())
+            except NotExecuted as error:
+                if not done:
+                    raise
+                # `NotExecuted` would say that no thread has changed.
+                message = f"only the first {done} of the threads were pruned: {error.message}"
+                raise OutcomeUnknown(error.code, message) from error
 
     def _thread_of(self, config: RunnableConfig | None) -> Thread:
         thread_id = (config or {}).get("configurable", {}).get("thread_id")
@@ -194,7 +202,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         return self._thread(thread_id)
 
     def _thread(self, thread_id: object) -> Thread:
-        return Thread(thread_id, self._databases.database(thread_id), self.serde, self._hints)
+        return Thread(thread_id, self._databases, self.serde, self._hints)
 
 
 install_loops()

@@ -2,9 +2,8 @@
 
 from .._databases import expect
 
-# Which run made a write, unless that was the run that made its checkpoint. A copy needs none.
-WRITERS = """CREATE TABLE IF NOT EXISTS writers (ns TEXT, checkpoint TEXT, task TEXT, idx INTEGER,
-  run TEXT, PRIMARY KEY (ns, checkpoint, task, idx)) WITHOUT ROWID"""
+_LAST_WRITE = "versions ->> '$.__last_write__'"
+_VOID_STAMP = "BEGIN UPDATE thread SET stamp = hex(randomblob(8)); END"
 SCHEMA = [
     """CREATE TABLE IF NOT EXISTS checkpoints (ns TEXT, id TEXT, parent TEXT, versions TEXT,
   metadata_type TEXT, metadata BLOB, type TEXT, data BLOB, PRIMARY KEY (ns, id))""",
@@ -14,11 +13,36 @@ SCHEMA = [
   size INTEGER NOT NULL, data BLOB)""",
     """CREATE TABLE IF NOT EXISTS writes (ns TEXT, checkpoint TEXT, task TEXT, path TEXT,
   idx INTEGER, channel TEXT, type TEXT, data BLOB, PRIMARY KEY (ns, checkpoint, task, idx))""",
-    WRITERS,
+    # One row: see `_writer.py`.
+    "CREATE TABLE IF NOT EXISTS thread (one INTEGER PRIMARY KEY, stamp TEXT, saves INTEGER)",
+    # In a rolling upgrade some workers leave no stamp. These make their saves change it too.
+    f"CREATE TRIGGER IF NOT EXISTS saved AFTER INSERT ON checkpoints {_VOID_STAMP}",
+    f"""CREATE TRIGGER IF NOT EXISTS marked AFTER UPDATE ON checkpoints
+  WHEN old.{_LAST_WRITE} IS NOT new.{_LAST_WRITE} {_VOID_STAMP}""",
 ]
 
 TABLES = ["checkpoints", "channels", "pieces", "writes"]
 IS_IN_USE = "SELECT 1 FROM checkpoints UNION ALL SELECT 1 FROM writes LIMIT 1"
+
+GET_STAMP = "SELECT stamp, saves FROM thread"
+HAS_NO_STAMP = "no such table: thread"
+# A thread that was stored before there were stamps is known by its latest checkpoints and their
+# marks. That is NULL only if it is empty.
+_STAND_IN = f"""(SELECT group_concat(latest) FROM (
+  SELECT max(id) || ifnull({_LAST_WRITE}, '') AS latest FROM checkpoints GROUP BY ns))"""
+GET_STAND_IN = f"SELECT {_STAND_IN}, 0"
+# It takes the stamp and the count that the writer knows, and the writer's id.
+THREAD_CHANGED = "THREAD_CHANGED"
+EXPECT_STAMP = expect(
+    THREAD_CHANGED,
+    "ifnull((SELECT stamp IS ?1 OR saves>?2 AND stamp GLOB ?3||'*' FROM thread),"
+    f"{_STAND_IN} IS ?1)",
+)
+PUT_STAMP = """REPLACE INTO thread
+  SELECT 1,?||hex(randomblob(8)),ifnull(max(saves),0)+1 FROM thread RETURNING stamp,saves"""
+# Workers that know no stamps notice a rival's writes by this mark on their checkpoint.
+MARK_LAST_WRITE = """UPDATE checkpoints
+  SET versions=json_set(versions,'$.__last_write__',hex(randomblob(8))) WHERE ns=? AND id=?"""
 
 PUT_CHECKPOINT = "REPLACE INTO checkpoints VALUES(?,?,?,?,?,?,?,?)"
 PUT_CHANNELS = "REPLACE INTO channels VALUES{}"
@@ -29,14 +53,12 @@ PUT_NEXT_PIECE = (
     " ON CONFLICT DO NOTHING"
 )
 BASE_IS_GONE = "pieces.size"
-# These two follow PUT_CHECKPOINT. The first takes a namespace, the new checkpoint, the one that
-# must have been the latest, and the parent.
-THREAD_CHANGED = "THREAD_CHANGED"
-EXPECT_LATEST = expect(
-    THREAD_CHANGED,
-    "(SELECT max(id) FROM checkpoints WHERE ns=?1 AND id!=?2) IS ?3"
-    " AND (?4 IS NULL OR EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id=?4))",
-)
+# The stamp does not tell two graphs of one run apart. This takes a namespace, the new checkpoint,
+# and the one that must have been the latest.
+NOT_LATEST = "NOT_LATEST"
+EXPECT_LATEST = expect(NOT_LATEST, "(SELECT max(id) FROM checkpoints WHERE ns=?1 AND id!=?2) IS ?3")
+# A prune leaves the stamp alone, so that a run may go on beside it.
+EXPECT_NOT_PRUNED = expect(THREAD_CHANGED, "EXISTS(SELECT 1 FROM checkpoints WHERE ns=? AND id=?)")
 # It takes a namespace, and the versions of the channels that were not sent.
 CHANNEL_IS_GONE = "CHANNEL_IS_GONE"
 EXPECT_CHANNELS = expect(
@@ -50,66 +72,24 @@ PUT_WRITES = (
     " SET type=excluded.type,data=excluded.data WHERE idx<0"
 )
 # A DeltaChannel is rebuilt from its ancestors' writes, so a run saves those before the checkpoint
-# that follows. One that comes later is an overtaken run's, and would change another's state.
+# that follows. One that comes later is another branch's, and would change a saved state.
 # A checkpoint's `versions` lists such channels under this key, which is no channel's name.
 REBUILT = "__rebuilt__"
-# The next two precede PUT_WRITES. They take a namespace, a checkpoint, a task, and the channel of
-# each of its results by index. A task that is replayed adds none, since its first results stand.
+# EXPECT_NO_CHILD precedes PUT_WRITES. It takes a namespace, a checkpoint, a task, and the channel
+# of each of its results by index. A replayed task adds none, since its first results stand.
 _ADDED = """FROM json_each(?4) w WHERE NOT EXISTS(
   SELECT 1 FROM writes WHERE ns=?1 AND checkpoint=?2 AND task=?3 AND idx=w.key)"""
-PUT_WRITERS = f"REPLACE INTO writers SELECT ?1,?2,?3,w.key,?5 {_ADDED}"
+BRANCH_NEEDED = "BRANCH_NEEDED"
 EXPECT_NO_CHILD = expect(
-    THREAD_CHANGED,
+    BRANCH_NEEDED,
     f"NOT EXISTS(SELECT 1 FROM checkpoints c,json_each(c.versions,'$.{REBUILT}') j"
     f" WHERE c.ns=?1 AND c.id>?2 AND c.parent=?2 AND j.value IN(SELECT w.value {_ADDED}))",
 )
-# And one that came earlier must be known to the run that saves the child. It takes a namespace, the
-# parent, the rebuilt channels, the run, and how many writes to those channels the run had read.
-EXPECT_KNOWN_WRITES = expect(
-    THREAD_CHANGED,
-    "(SELECT count(*) FROM writes LEFT JOIN writers USING(ns,checkpoint,task,idx) WHERE ns=?1"
-    " AND checkpoint=?2 AND channel IN(SELECT value FROM json_each(?3)) AND run IS NOT ?4)=?5",
-)
-# A run may end with results that are only pending writes. Another run must neither show its own
-# for that task, since the first stand, nor save a child without them. It takes a namespace, a
-# checkpoint, a task or NULL for all, the run, and how many of those results the run had read.
-EXPECT_KNOWN_RESULTS = expect(
-    THREAD_CHANGED,
-    "(SELECT count(*) FROM writes LEFT JOIN writers USING(ns,checkpoint,task,idx) WHERE ns=?1"
-    " AND checkpoint=?2 AND task=coalesce(?3,task) AND idx>=0 AND run IS NOT ?4)<=?5",
-)
-# Nor may they be added to a checkpoint that another run has left behind. They can arrive after
-# their own run's next checkpoint, so that notes the run under a task of no name. Both take a
-# namespace, the checkpoint that was read and the run, and the second also the one that was latest.
-PUT_CHILDS_RUN = "REPLACE INTO writers VALUES(?,?,'',0,?)"
-EXPECT_NOT_OVERTAKEN = expect(
-    THREAD_CHANGED,
-    "NOT EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id>?4) OR"
-    " EXISTS(SELECT 1 FROM writers WHERE ns=?1 AND checkpoint=?2 AND task='' AND run=?3)",
-)
-# A run that stops at an interrupt leaves only writes, and its answers replace earlier ones. So each
-# of a run's writes leaves a new mark on its checkpoint, which begins with its run. Both take a
-# namespace, the checkpoint and the run, and the second also the mark that was read.
-_LAST_WRITE = "versions ->> '$.__last_write__'"
-MARK_LAST_WRITE = """UPDATE checkpoints
-  SET versions=json_set(versions,'$.__last_write__',?3||hex(randomblob(8))) WHERE ns=?1 AND id=?2"""
-EXPECT_LAST_WRITE = expect(
-    THREAD_CHANGED,
-    "NOT EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id=?2"
-    f" AND {_LAST_WRITE} IS NOT ?4 AND {_LAST_WRITE} NOT GLOB ?3||'*')",
-)
-# A checkpoint that was there has not gone with its thread. A prune leaves a later one.
-EXPECT_NOT_GONE = expect(THREAD_CHANGED, "EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id>=?2)")
-# A run that ends in an interrupt saves no checkpoint after it, so these two precede that write.
-EXPECT_NONE_LATER = expect(
-    THREAD_CHANGED, "NOT EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id>?2)"
-)
-# It takes a namespace, a checkpoint, a task, the index of its answers, and those that were read.
-EXPECT_ANSWERS = expect(
-    THREAD_CHANGED,
-    "EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id=?2) AND"
-    " (SELECT data FROM writes WHERE ns=?1 AND checkpoint=?2 AND task=?3 AND idx=?4) IS ?5",
-)
+
+# A write that is too large for one value is stored as pieces. Its type then begins with this, and
+# its data is their digest.
+IN_PIECES = "pieces:"
+_IS_IN_PIECES = f"type GLOB '{IN_PIECES}*'"
 
 # See UNLIST_BEFORE.
 IS_LISTED = "json_type(versions, '$.__pruned__') IS NULL"
@@ -123,15 +103,16 @@ def _get(wanted: str, only: str = "") -> list[str]:
     checkpoints = "FROM wanted CROSS JOIN checkpoints c USING (ns, id)"
     channels = f"""{checkpoints}, json_each(c.versions) j
   CROSS JOIN channels v ON v.ns = c.ns AND v.channel = j.key AND v.version = j.value {only}"""
+    writes = f"FROM wanted CROSS JOIN writes w ON w.ns = wanted.ns AND checkpoint = id {only}"
     return [
         f"""WITH RECURSIVE {wanted} SELECT c.ns, c.id, parent, metadata_type, metadata, type, data,
-  (SELECT max(id) FROM checkpoints WHERE ns = c.ns), {_LAST_WRITE}, {IS_LISTED} {checkpoints}""",
+  (SELECT max(id) FROM checkpoints WHERE ns = c.ns), {IS_LISTED} {checkpoints}""",
         f"WITH RECURSIVE {wanted} SELECT c.ns, c.id, v.channel, v.type, v.head, v.body {channels}",
         f"""WITH RECURSIVE {wanted}, needed(digest) AS (
-  SELECT v.body {channels} UNION SELECT base FROM needed JOIN pieces USING (digest))
+  SELECT v.body {channels} UNION SELECT data {writes} WHERE {_IS_IN_PIECES}
+  UNION SELECT base FROM needed JOIN pieces USING (digest))
   SELECT digest, base, data FROM needed JOIN pieces USING (digest)""",
-        f"""WITH RECURSIVE {wanted} SELECT w.ns, id, task, channel, type, data
-  FROM wanted CROSS JOIN writes w ON w.ns = wanted.ns AND checkpoint = id {only}
+        f"""WITH RECURSIVE {wanted} SELECT w.ns, id, task, channel, type, data {writes}
   ORDER BY w.ns, id, path, task, idx""",
     ]
 
@@ -174,7 +155,6 @@ DELTA_ORIGIN = """WITH RECURSIVE line(id) AS (
 DROP_BEFORE = [
     "DELETE FROM checkpoints WHERE ns = ? AND id < ?",
     "DELETE FROM writes WHERE ns = ? AND checkpoint < ?",
-    "DELETE FROM writers WHERE ns = ? AND checkpoint < ?",
 ]
 # The older ones that stay may have lost ancestors of their own, so they are no longer history.
 UNLIST_BEFORE = """UPDATE checkpoints SET versions = json_set(versions, '$.__pruned__', '')
@@ -189,7 +169,8 @@ EXPECT_NO_BRANCH = expect(
 SWEEP = [
     """DELETE FROM channels WHERE (ns, channel, version) NOT IN (
   SELECT c.ns, j.key, j.value FROM checkpoints c, json_each(c.versions) j)""",
-    """WITH RECURSIVE needed(digest) AS (
-  SELECT body FROM channels UNION SELECT base FROM needed JOIN pieces USING (digest))
+    f"""WITH RECURSIVE needed(digest) AS (
+  SELECT body FROM channels UNION SELECT data FROM writes WHERE {_IS_IN_PIECES}
+  UNION SELECT base FROM needed JOIN pieces USING (digest))
   DELETE FROM pieces WHERE digest NOT IN (SELECT digest FROM needed WHERE digest IS NOT NULL)""",
 ]

@@ -1,38 +1,26 @@
 """Checkpoints as they are stored: reads the rows of any number at once, and decodes each later."""
 
-import secrets
 import zlib
-from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
-from langgraph.checkpoint.base import WRITES_IDX_MAP, Checkpoint, PendingWrite
+from langgraph.checkpoint.base import Checkpoint, PendingWrite
 from langgraph.checkpoint.serde.base import SerializerProtocol
-from langgraph.checkpoint.serde.types import RESUME
 
 from .._hrana import Row
 from ._pieces import Tip, Tips, join
+from ._sql import IN_PIECES
 
 
 class ReadId(str):
     """A checkpoint's id as a read gave it, which knows what else that read saw.
 
-    LangGraph hands it back with a run's first writes, and as the parent of its first save. Nothing
-    else tells which run those are of, nor a run that set out from an older checkpoint on purpose
-    from one that another worker has overtaken.
+    LangGraph hands it back as the parent of a graph's first checkpoint.
     """
 
-    run: str
     latest: str | None
-    last_write: str | None
-    """The mark that the latest run to add to it had left."""
-    written: list[str]
-    """The channel of each pending write."""
-    results: Counter[str]
-    """How many of those are each task's results."""
-    answers: dict[str, bytes]
-    """What each task's interrupts had been answered with."""
+    """The latest checkpoint of its namespace."""
     listed_with: "Checkpoints | None" = None
     """What its listing has read, from which a `DeltaChannel` can be rebuilt with no request."""
 
@@ -51,19 +39,13 @@ class Stored:
     type: str
     data: bytes
     latest: str
-    last_write: str | None
     is_listed: bool
     channels: dict[str, Row] = field(default_factory=dict)
     writes: list[Row] = field(default_factory=list)
 
     def read_id(self) -> ReadId:
-        found, writes = ReadId(self.id), self.writes
-        found.run = secrets.token_hex(8)
+        found = ReadId(self.id)
         found.latest = self.latest
-        found.last_write = self.last_write
-        found.written = [name for _, name, *_ in writes]
-        found.results = Counter(task for task, name, *_ in writes if name not in WRITES_IDX_MAP)
-        found.answers = {task: data for task, name, _, data in writes if name == RESUME}
         return found
 
     def without_values(self, serde: SerializerProtocol) -> Checkpoint:
@@ -84,10 +66,15 @@ class Stored:
         self, serde: SerializerProtocol, only: str | None = None
     ) -> list[PendingWrite]:
         return [
-            (task, name, unpack(serde, kind, packed))
+            (task, name, self._written(serde, kind, packed))
             for task, name, kind, packed in self.writes
             if only in (None, name)
         ]
+
+    def _written(self, serde: SerializerProtocol, kind: str, data: bytes) -> Any:
+        if kind.startswith(IN_PIECES):
+            return serde.loads_typed((kind.removeprefix(IN_PIECES), join(data, self.pieces)))
+        return unpack(serde, kind, data)
 
 
 class Checkpoints(dict[tuple[str, str], Stored]):

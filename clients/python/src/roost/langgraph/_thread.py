@@ -14,21 +14,23 @@ from langgraph.checkpoint.base import (
     get_checkpoint_id,
     get_serializable_checkpoint_metadata,
 )
-from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
-from .._databases import inserts, lacks_table, or_empty, read
+from .._databases import inserts, lacks_table, or_empty, read, write
 from .._errors import Conflict, Error, Rejected, SqlError
 from .._hrana import Row, Statement, Value
 from .._plan import Plan
 from .._stream import Stream
 from . import _sql as sql
-from ._pieces import HEAD_BYTES, INLINE_BYTES, Piece, Tips, cut
+from ._pieces import INLINE_BYTES, Piece, Tip, Tips, cut, split
 from ._reader import Reader, namespace
-from ._run import require_watched, run_of
+from ._run import require_watched
 from ._stored import ReadId
 from ._update import Update, update_of
+from ._writer import Stamp, conflict
 
 _REQUEST_BYTES = 4 << 20
+# A row may have 16 MiB.
+_LARGEST_WRITE_BYTES = 15 << 20
 
 _Statements: TypeAlias = Callable[[Tips, bool], tuple[list[Statement], Tips]]
 
@@ -52,21 +54,12 @@ class Thread(Reader):
             *self._pack(get_serializable_checkpoint_metadata(config, metadata)),
             *self._pack({**checkpoint, "channel_values": {}}),
         ]
-        expectations = _expect_no_rival(config, checkpoint["id"], metadata)
-        if expectations and (parent := get_checkpoint_id(config)):
-            expectations.append(_expect_known_results(ns, parent, None))
-            if isinstance(parent, ReadId):
-                expectations.append((sql.PUT_CHILDS_RUN, [ns, parent, parent.run]))
-                expectations += _expect_no_rival_since_read(config, ns, parent)
-        if expectations and rebuilt:
-            expectations.append(_expect_known_writes(config, rebuilt))
+        expectations = _expect_to_hide_nothing(config, checkpoint["id"], metadata)
         place, update = (self._database.name, ns), update_of(config) or Update()
         writes = update.writes.pop(place, [])
         if place in update.latest and not expectations:
             # It is an update's, and builds on no parent: a copy, or the first of its namespace.
-            expectations.append(_expect_latest(ns, checkpoint["id"], update.latest[place], None))
-        if ns and metadata.get("source") in ("input", "loop"):
-            expectations += _expect_no_rival_at_root(config)
+            expectations = _expect_latest(ns, checkpoint["id"], update.latest[place], None)
         held = {name: version for name, version in versions.items() if name in values}
         changed = {name: str(version) for name, version in new_versions.items() if name in values}
 
@@ -74,81 +67,79 @@ class Thread(Reader):
             sent = held | changed if is_whole else changed
             unsent = {name: version for name, version in held.items() if name not in sent}
             channels: list[list[Value]] = []
-            pieces: dict[tuple[str, str], Piece] = {}
+            pieces: list[Piece] = []
+            tips: dict[tuple[str, str], Tip] = {}
             for name, version in sent.items():
                 kind, data = self._serde.dumps_typed(values[name])
-                head, digest = data, None
+                # The serializer gives a `bytearray` back as it is.
+                head, digest = bytes(data), None
                 if len(data) > INLINE_BYTES:
                     # A subgraph's channel usually starts as a copy of the root's.
                     previous = known.get((ns, name)) or known.get(("", name))
-                    piece = pieces[ns, name] = cut(data[HEAD_BYTES:], previous)
-                    head, digest = data[:HEAD_BYTES], piece.tip.digest
+                    head, chain = split(head, previous)
+                    pieces += chain
+                    tips[ns, name], digest = chain[-1].tip, chain[-1].tip.digest
                 channels.append([name, version, kind, head, digest])
             return [
                 *writes,
-                *map(_put_piece, pieces.values()),
+                *map(_put_piece, pieces),
                 *inserts(sql.PUT_CHANNELS, [ns], channels),
                 (sql.PUT_CHECKPOINT, row),
                 *expectations,
                 *([(sql.EXPECT_CHANNELS, [ns, _json(unsent)])] if unsent else []),
-            ], {key: piece.tip for key, piece in pieces.items()}
+            ], tips
 
-        yield from self._save(statements)
-        self._hints.note_saved(checkpoint["id"])
+        yield from self._save(config, statements)
         update.latest[place] = checkpoint["id"]
         return self._config(ns, checkpoint["id"])
 
     def put_writes(
         self, config: RunnableConfig, writes: Sequence[tuple[str, Any]], task: str, path: str
     ) -> Plan[None]:
-        rows: list[list[Value]] = [
-            [WRITES_IDX_MAP.get(channel, index), channel, *self._pack(value)]
-            for index, (channel, value) in enumerate(writes)
-        ]
         ns, checkpoint_id = namespace(config), config["configurable"]["checkpoint_id"]
-        batch: list[Statement] = []
-        if results := {index: name for index, name, *_ in rows if name not in WRITES_IDX_MAP}:
-            added = [ns, checkpoint_id, task, _json(results)]
-            batch.append((sql.EXPECT_NO_CHILD, added))
-            if isinstance(checkpoint_id, ReadId):
-                batch.append((sql.PUT_WRITERS, [*added, checkpoint_id.run]))
-        if _is_of_a_run(config):
-            if isinstance(checkpoint_id, ReadId) or self._hints.was_saved(checkpoint_id):
-                batch.append((sql.EXPECT_NOT_GONE, [ns, checkpoint_id]))
-            if results:
-                batch.append(_expect_known_results(ns, checkpoint_id, task))
-            if isinstance(checkpoint_id, ReadId):
-                batch += _expect_no_rival_since_read(config, ns, checkpoint_id)
-            elif run := run_of(config):
-                batch.append((sql.MARK_LAST_WRITE, [ns, checkpoint_id, run.id]))
-            if isinstance(root := _root_checkpoint(config), ReadId):
-                batch += _expect_no_rival_since_read(config, "", root)
-            if any(name == INTERRUPT for name, _ in writes):
-                batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
-        batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
+        batch: list[Statement] = [(sql.MARK_LAST_WRITE, [ns, checkpoint_id])]
+        if isinstance(checkpoint_id, ReadId) and (_is_of_a_run(config) or update_of(config)):
+            results = {
+                at: name for at, (name, _) in enumerate(writes) if name not in WRITES_IDX_MAP
+            }
+            batch.append((sql.EXPECT_NO_CHILD, [ns, checkpoint_id, task, _json(results)]))
+        rows: list[Row] = []
+        for index, (channel, value) in enumerate(writes):
+            kind, data = self._serde.dumps_typed(value)
+            if len(packed := zlib.compress(data)) > _LARGEST_WRITE_BYTES:
+                batch += map(_put_piece, chain := cut(data, None))
+                kind, packed = sql.IN_PIECES + kind, chain[-1].tip.digest
+            rows.append((WRITES_IDX_MAP.get(channel, index), channel, kind, packed))
+        for some in _in_requests(rows):
+            batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], some)
         if isinstance(checkpoint_id, ReadId) and (update := update_of(config)):
             update.writes.setdefault((self._database.name, ns), []).extend(batch)
-        elif batch:
-            # With no writes, this only claims the checkpoint for a run that resumes from it.
-            yield from self._save(lambda *_: (batch, {}))
+        else:
+            # With no writes, this only claims the thread for a run that resumes it.
+            yield from self._save(config, lambda *_: (batch, {}))
 
-    def _save(self, statements: _Statements) -> Plan[None]:
-        """One request, unless what it builds on has been deleted or pruned. Then it sends all."""
-        name = self._database.name
+    def _save(self, config: RunnableConfig, statements: _Statements) -> Plan[None]:
+        """One transaction. It is sent again, with more, if a table or a value is not there."""
+        name, writer = self._database.name, self._writer(config)
         known, is_whole = self._hints.get(name), False
+        schema = sql.SCHEMA if known is None else []
         while True:
             batch, tips = statements(known or {}, is_whole)
             try:
-                yield from self._database.batch([*sql.SCHEMA, *batch] if known is None else batch)
+                last = yield from write(self._database, [*schema, *writer.guarded(batch)])
             except SqlError as error:
-                if sql.THREAD_CHANGED in error.message:
-                    raise _conflict() from None
+                if refusal := _refusal(error, config):
+                    raise refusal from None
                 is_gone = any(it in error.message for it in (sql.BASE_IS_GONE, sql.CHANNEL_IS_GONE))
-                if is_whole or not (is_gone or lacks_table(error)):
+                if lacks_table(error) and not schema:
+                    schema = sql.SCHEMA
+                elif is_gone and not is_whole:
+                    self._hints.forget(name)
+                    known, is_whole = None, True
+                else:
                     raise
-                self._hints.forget(name)
-                known, is_whole = None, True
             else:
+                writer.note_saved(Stamp(*last.rows[0]))
                 self._hints.learn(name, tips)
                 return
 
@@ -213,10 +204,10 @@ class Thread(Reader):
             drops += [(sql.UNLIST_BEFORE, [ns, first]), (sql.EXPECT_NO_BRANCH, [ns, latest])]
         try:
             if drops:
-                yield from or_empty(self._database.batch([sql.WRITERS, *drops, *sql.SWEEP]), [])
+                yield from or_empty(self._database.batch([*drops, *sql.SWEEP]), [])
         except SqlError as error:
             if sql.THREAD_CHANGED in error.message:
-                raise _conflict() from None
+                raise conflict() from None
             raise
 
     def _pack(self, value: object) -> tuple[str, bytes]:
@@ -228,16 +219,10 @@ def _is_of_a_run(config: RunnableConfig) -> bool:
     return any(key.startswith("__pregel_") for key in config["configurable"])
 
 
-def _root_checkpoint(config: RunnableConfig) -> str | None:
-    """For a running subgraph, the checkpoint that the root graph is at."""
-    root: str | None = config["configurable"].get("checkpoint_map", {}).get("")
-    return root if namespace(config) and _is_of_a_run(config) else None
-
-
-def _expect_no_rival(
+def _expect_to_hide_nothing(
     config: RunnableConfig, checkpoint_id: str, metadata: CheckpointMetadata
 ) -> list[Statement]:
-    """Makes a run's save a compare-and-swap on the latest checkpoint, so that it hides no other's.
+    """A graph's checkpoint follows the latest that the graph has seen in its namespace.
 
     A checkpoint that was made by hand rests on no read, and is stored as it is.
     """
@@ -245,24 +230,25 @@ def _expect_no_rival(
     latest: str | None
     if isinstance(parent, ReadId):
         latest = parent.latest
-    elif parent and source == "loop":
+    elif parent and source == "loop" and _is_of_a_run(config):
         latest = parent
     elif not parent and _found_nothing(config, source):
         latest = None
     else:
         return []
-    return [_expect_latest(ns, checkpoint_id, latest, parent or None)]
+    return _expect_latest(ns, checkpoint_id, latest, parent or None)
 
 
 def _expect_latest(
     ns: str, checkpoint_id: str, latest: str | None, parent: str | None
-) -> Statement:
+) -> list[Statement]:
     if latest is not None and checkpoint_id < latest:
         message = (
             "the latest checkpoint is dated later than this one; is this machine's clock slow?"
         )
         raise Conflict(sql.THREAD_CHANGED, message)
-    return sql.EXPECT_LATEST, [ns, checkpoint_id, latest, parent]
+    has_parent = [(sql.EXPECT_NOT_PRUNED, [ns, parent])] if parent else []
+    return [*has_parent, (sql.EXPECT_LATEST, [ns, checkpoint_id, latest])]
 
 
 def _found_nothing(config: RunnableConfig, source: str | None) -> bool:
@@ -275,58 +261,22 @@ def _found_nothing(config: RunnableConfig, source: str | None) -> bool:
     return _is_of_a_run(config) and not config["configurable"].get("__pregel_replay_state")
 
 
-def _expect_no_rival_at_root(config: RunnableConfig) -> list[Statement]:
-    """A subgraph may keep its state from run to run, so one that is overtaken must save no more."""
-    if not (root := _root_checkpoint(config)):
-        return []
-    if not isinstance(root, ReadId):
-        return [(sql.EXPECT_NONE_LATER, ["", root])]
-    return [
-        (sql.EXPECT_NONE_LATER, ["", root.latest]),
-        *_expect_no_rival_since_read(config, "", root),
-    ]
-
-
-def _expect_known_results(ns: str, checkpoint_id: str, task: str | None) -> Statement:
-    run, count = None, 0
-    if isinstance(checkpoint_id, ReadId):
-        run, results = checkpoint_id.run, checkpoint_id.results
-        count = results.total() if task is None else results[task]
-    return sql.EXPECT_KNOWN_RESULTS, [ns, checkpoint_id, task, run, count]
-
-
-def _expect_known_writes(config: RunnableConfig, rebuilt: list[str]) -> Statement:
-    """The parent's writes to these channels are the run's own, or were there when it read."""
-    parent = get_checkpoint_id(config)
-    run, seen = (parent.run, parent.written) if isinstance(parent, ReadId) else (None, [])
-    count = sum(name in rebuilt for name in seen)
-    return sql.EXPECT_KNOWN_WRITES, [namespace(config), parent, _json(rebuilt), run, count]
-
-
-def _expect_no_rival_since_read(config: RunnableConfig, ns: str, read: ReadId) -> list[Statement]:
-    """Refuses an overtaken run at its first write, which may hold its input."""
-    # A subgraph that is tried again has read anew, but is no rival to its earlier attempt.
-    writer = run.id if (run := run_of(config)) else read.run
-    return [
-        (sql.EXPECT_NOT_OVERTAKEN, [ns, read, read.run, read.latest]),
-        (sql.EXPECT_LAST_WRITE, [ns, read, writer, read.last_write]),
-        (sql.MARK_LAST_WRITE, [ns, read, writer]),
-    ]
-
-
-def _expect_no_rival_at_interrupt(ns: str, checkpoint_id: str, task: str) -> list[Statement]:
-    """Nobody else has moved the thread on, nor answered the task, since the run read or saved."""
-    if not isinstance(checkpoint_id, ReadId):
-        return [(sql.EXPECT_NONE_LATER, [ns, checkpoint_id])]
-    answers = [WRITES_IDX_MAP[RESUME], checkpoint_id.answers.get(task)]
-    return [
-        (sql.EXPECT_NONE_LATER, [ns, checkpoint_id.latest]),
-        (sql.EXPECT_ANSWERS, [ns, checkpoint_id, task, *answers]),
-    ]
-
-
-def _conflict() -> Conflict:
-    return Conflict(sql.THREAD_CHANGED, "someone else has changed the thread since it was read")
+def _refusal(error: SqlError, config: RunnableConfig) -> Error | None:
+    """What it means for the caller that one of a save's expectations has failed."""
+    if sql.BRANCH_NEEDED in error.message:
+        return Rejected(
+            sql.BRANCH_NEEDED,
+            "this would change a DeltaChannel in the checkpoints after the one that it starts "
+            "from; make a branch with update_state first",
+        )
+    if sql.NOT_LATEST in error.message and namespace(config) and _is_of_a_run(config):
+        return Rejected(
+            "PARALLEL_SUBGRAPH",
+            "a subgraph that has checkpointer=True was called twice at once, so one call would "
+            "hide what the other saved; call it once at a time",
+        )
+    is_changed = sql.THREAD_CHANGED in error.message or sql.NOT_LATEST in error.message
+    return conflict() if is_changed else None
 
 
 def _json(value: object) -> str:

@@ -18,6 +18,7 @@ from langgraph.pregel import Pregel
 
 from .._hrana import Statement
 from ._run import run_of
+from ._writer import Writers
 
 Place: TypeAlias = tuple[str, str]
 """A database and a namespace."""
@@ -29,6 +30,7 @@ class Update:
     """What it first read as the latest checkpoint, or last saved."""
     writes: dict[Place, list[Statement]] = field(default_factory=dict)
     """Those that wait to be sent with their step's checkpoint."""
+    writers: Writers = field(default_factory=Writers)
     run: object = None
     """The one whose node has called it, if any."""
     is_over: bool = False
@@ -45,6 +47,12 @@ def update_of(config: RunnableConfig) -> Update | None:
     if not update.latest:
         update.run = run_of(config)
     return update if run_of(config) in (None, update.run) else None
+
+
+def writers_of(config: RunnableConfig) -> Writers:
+    """Those of the run or the update that makes a call. A call made by hand has its own."""
+    caller = run_of(config) or update_of(config)
+    return caller.writers if caller else Writers()
 
 
 def watch_updates() -> None:
