@@ -349,6 +349,11 @@ impl Client {
         Miss::InDoubt(format!("no whole answer from {}: {}", self.url(), root_cause(error)))
     }
 
+    /// If not, no node has had a request from this command.
+    pub fn has_connected(&self) -> bool {
+        self.has_connected.get()
+    }
+
     pub fn url(&self) -> &str {
         self.urls[self.turn.get() % self.urls.len()].as_str().trim_end_matches('/')
     }

@@ -1,20 +1,23 @@
 //! `roost delete`: one database, or all under a prefix that have been idle for some time.
 
+use std::cell::RefCell;
+use std::future::ready;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use reqwest::Method;
 use roost_format::DatabaseName;
 use roost_node::{Details, Failure, Listing, ListingQuery};
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::client::{Client, Connection};
 use crate::error::{Error, Exit, Result};
 use crate::files::confirm_loss;
 use crate::output::{Output, count};
+use crate::setbacks::Setbacks;
 use crate::{list, unless_interrupted};
 
 const EXAMPLES: &str = "It cannot be undone. The data leaves the bucket within 15 minutes.
@@ -58,7 +61,8 @@ struct Totals {
     deleted_bytes: u64,
     /// These were written to after they had been listed.
     kept: u64,
-    failed: u64,
+    #[serde(flatten)]
+    setbacks: Setbacks,
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
@@ -76,14 +80,11 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let mut totals = Totals { dry_run: !yes, ..Totals::default() };
     let ended =
         unless_interrupted(delete_idle(&client, query, parallel, output, &mut totals)).await;
-    if ended.is_ok() || yes && totals.deleted > 0 {
+    let (ended, has_deleted) = (totals.setbacks.conclude(ended), yes && totals.deleted > 0);
+    if ended.is_ok() || has_deleted {
         output.report(&totals, || totals.summary());
     }
-    ended.map_err(|error| match error.exit {
-        // That exit code would say that nothing was done.
-        Exit::Unavailable if yes && totals.deleted > 0 => Error::failed(error.message),
-        _ => error,
-    })
+    ended.map_err(|error| if has_deleted { error.part_way("it stopped part way") } else { error })
 }
 
 async fn delete_idle(
@@ -95,14 +96,20 @@ async fn delete_idle(
 ) -> Result<()> {
     let is_dry = totals.dry_run;
     let delete = async |it: Details| {
-        Ok((if is_dry { Ok(()) } else { delete_unless_written(client, &it).await }, it))
+        (if is_dry { Ok(()) } else { delete_unless_written(client, &it).await }, it)
+    };
+    // Why no more deletions are begun. Those under way are waited for, since each may still apply.
+    let stop = RefCell::new(None);
+    let stop_for = |error| {
+        stop.borrow_mut().get_or_insert(error);
     };
     let each = |page: Listing| stream::iter(page.details.into_iter().flatten().map(Result::Ok));
     let pages = list::pages(query, async |query| list::page(client, query).await, output);
-    let idle = pages.map_ok(each).try_flatten();
-    let mut ended = pin!(idle.map_ok(&delete).try_buffer_unordered(parallel.into()));
+    let idle = pages.map_ok(each).try_flatten().take_while(|_| ready(stop.borrow().is_none()));
+    let idle = idle.filter_map(|listed| ready(listed.map_err(stop_for).ok()));
+    let mut ended = pin!(idle.map(&delete).buffer_unordered(parallel.into()));
     let progress = output.progress("{spinner} {human_pos} idle databases, {elapsed}");
-    while let Some((outcome, it)) = ended.try_next().await? {
+    while let Some((outcome, it)) = ended.next().await {
         progress.inc(1);
         match outcome {
             Ok(()) => {
@@ -113,20 +120,12 @@ async fn delete_idle(
             Err(error) if error.code == Failure::DATABASE_CHANGED => totals.kept += 1,
             Err(error) if error.exit == Exit::NoSuchDatabase => {}
             Err(error) if matches!(error.exit, Exit::Denied | Exit::Unavailable) => {
-                return Err(error);
+                stop_for(error);
             }
-            Err(Error { message, code, .. }) => {
-                totals.failed += 1;
-                let failure = json!({"database": it.name, "message": message, "code": code});
-                let text = || format!("FAILED {}: {message}", it.name);
-                progress.suspend(|| output.report(&failure, text));
-            }
+            Err(error) => progress.suspend(|| totals.setbacks.report(&it.name, &error, output)),
         }
     }
-    match totals.failed {
-        0 => Ok(()),
-        some => Err(Error::failed(format!("it failed on {}", count(some, "database")))),
-    }
+    stop.take().map_or(Ok(()), Err)
 }
 
 /// The listing has shown that this transaction is old. The owner decides whether it is still the last.

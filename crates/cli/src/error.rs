@@ -55,6 +55,14 @@ impl Error {
         Self::new(Exit::Failed, message)
     }
 
+    /// For a command that may have done a part of its work, and so must not say that nothing was executed.
+    pub fn part_way(self, what_stays: &str) -> Self {
+        match self.exit {
+            Exit::Unavailable => Self::failed(format_args!("{what_stays}: {}", self.message)),
+            _ => self,
+        }
+    }
+
     pub fn io(what: impl Display) -> impl Fn(io::Error) -> Self {
         move |error| Self::failed(format_args!("{what}: {error}"))
     }

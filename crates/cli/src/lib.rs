@@ -15,6 +15,7 @@ mod output;
 mod quarantine;
 mod refusal;
 mod revocation;
+mod setbacks;
 mod sql;
 mod status;
 mod table;

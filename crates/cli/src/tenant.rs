@@ -112,8 +112,15 @@ impl Command {
             Self::Quota(args) => args.run(set_quota),
             Self::Recount(args) => args.run(async |Named { tenant, connection }, output| {
                 let client = connection.open()?;
-                recount(&client, &tenant, output).await?;
-                show(&client, &tenant, output).await
+                match recount(&client, &tenant, output).await {
+                    // Even a request that ends with 503 may have measured some.
+                    Err(error) if client.has_connected() => {
+                        return Err(error.part_way("the recount is unfinished, so run it again"));
+                    }
+                    counted => counted?,
+                }
+                let shown = show(&client, &tenant, output).await;
+                shown.map_err(|error| error.part_way("the recount is done, but cannot be shown"))
             }),
         }
     }

@@ -87,7 +87,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
             args.place.bucket, scratch.prefix
         ));
     }
-    let report = report?;
+    let report = report.map_err(|error| match scratch.bucket.has_answered() {
+        true => error.part_way("the tests were begun, and not finished"),
+        false => error,
+    })?;
     output.show(&report, || report.text())?;
     if !report.fit {
         let advice = "fix what failed, or use another store";

@@ -9,6 +9,7 @@ use std::cell::Cell;
 use roost_format::DatabaseName;
 use serde_json::Value;
 
+use super::controls::{self, BEGIN_READ_ONLY, Ending};
 use super::rows::Rows;
 use super::split;
 use super::stream::{Ran, Stream};
@@ -16,12 +17,15 @@ use crate::client::Client;
 use crate::error::{Error, Exit, Result};
 
 const MARKS: &str = "_roost_jobs";
+const BEGIN_WRITING: &str = "BEGIN IMMEDIATE";
 
 pub struct Job<'a> {
     pub name: DatabaseName,
     statements: Vec<&'a str>,
     args: &'a [String],
     is_dry_run: bool,
+    /// False if the script asks for a read-only transaction.
+    may_write: bool,
     /// SQLite has said, on some database, that the script writes.
     writes: Cell<bool>,
 }
@@ -42,17 +46,20 @@ impl<'a> Job<'a> {
         args: &'a [String],
         is_dry_run: bool,
     ) -> Result<Self> {
+        if statements.iter().any(|sql| controls::is_rollback(sql)) {
+            let advice = "leave out the ROLLBACK; --dry-run shows what a script would do";
+            return Err(Error::new(Exit::Usage, advice));
+        }
+        match controls::rehearse(&statements)? {
+            Ending::Whole => {}
+            Ending::InsideTransaction => return Err(controls::left_open()),
+            Ending::Refused(why) => return Err(Error::failed(why + ". Nothing was run")),
+        }
         // The job's transaction takes the place of the script's own.
-        statements.retain(|sql| !["begin", "commit", "end"].contains(&&*split::first_word(sql)));
-        let rolls_back = |sql: &&str| {
-            split::first_word(sql) == "rollback"
-                && !split::tokens(sql).any(|word| word.eq_ignore_ascii_case("to"))
-        };
+        let may_write = !statements.iter().any(|sql| controls::begins_read_only(sql));
+        statements.retain(|sql| !controls::is_boundary(sql));
         let problem = match &statements[..] {
             [] => Some("there is nothing in that but BEGIN and COMMIT"),
-            all if all.iter().any(rolls_back) => {
-                Some("leave out the ROLLBACK; --dry-run shows what a script would do")
-            }
             [_, _, ..] if statements.iter().any(is_vacuum) => {
                 Some("VACUUM cannot share a transaction, so run it by itself")
             }
@@ -62,19 +69,18 @@ impl<'a> Job<'a> {
             return Err(Error::new(Exit::Usage, problem));
         }
         let name = name.unwrap_or_else(|| name_for(&statements, args));
-        Ok(Self { name, statements, args, is_dry_run, writes: Cell::new(false) })
+        Ok(Self { name, statements, args, is_dry_run, may_write, writes: Cell::new(false) })
     }
 
     pub async fn run(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
         if self.statements.iter().all(is_vacuum) {
-            // It changes no row, so it needs no mark.
-            let vacuum = if self.is_dry_run { &[][..] } else { &self.statements };
-            let ran = Stream::new(client, database).run_and_close(vacuum, self.args).await?;
-            return ran.error.map_or(Ok(Done::Wrote(ran.results)), Err);
+            return self.vacuum(client, database).await;
         }
         if !self.writes.get() {
-            match self.within(client, database, &["BEGIN TRANSACTION READONLY"], "COMMIT").await? {
-                Ran { error: Some(error), .. } if error.code == "SQLITE_READONLY" => {
+            match self.within(Stream::new(client, database), &[BEGIN_READ_ONLY], "COMMIT").await? {
+                Ran { error: Some(error), .. }
+                    if error.code == "SQLITE_READONLY" && self.may_write =>
+                {
                     self.writes.set(true);
                 }
                 Ran { error: Some(_), .. } if !exists(client, database).await? => {
@@ -88,11 +94,45 @@ impl<'a> Job<'a> {
                 ran => return self.own_results(ran).map(Done::Read),
             }
         }
-        match self.write(client, database, false).await? {
-            Done::Gone if exists(client, database).await? => {
-                self.write(client, database, true).await
-            }
+        match self.write(Stream::new(client, database)).await? {
+            Done::Gone => self.write_if_it_exists(client, database).await,
             done => Ok(done),
+        }
+    }
+
+    /// For a database with nothing in its schema, which SQL cannot tell from a deleted one.
+    ///
+    /// The transaction is open before the question is asked. So a deletion either comes in time for the
+    /// answer, or ends the transaction, and the write cannot bring the database back.
+    async fn write_if_it_exists(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
+        let mut stream = Stream::new(client, database);
+        stream.run(&[BEGIN_WRITING], &[]).await?.error.map_or(Ok(()), Err)?;
+        let found = exists(client, database).await;
+        if !matches!(found, Ok(true)) {
+            stream.close().await;
+            return found.map(|_| Done::Gone);
+        }
+        match self.write(stream).await {
+            Err(error) if error.code == "TRANSACTION_LOST" && !exists(client, database).await? => {
+                Ok(Done::Gone)
+            }
+            done => done,
+        }
+    }
+
+    /// A VACUUM changes no row, so it needs no mark. It would give a deleted database a first page,
+    /// so it follows a statement that fails if there is none.
+    async fn vacuum(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
+        const HAS_PAGES: &str = "SELECT json(iif(page_count, '1', '')) FROM pragma_page_count";
+        let vacuum = self.statements.iter().filter(|_| !self.is_dry_run);
+        let steps = [(HAS_PAGES, &[][..])].into_iter().chain(vacuum.map(|sql| (*sql, self.args)));
+        match Stream::new(client, database).run_steps_and_close(steps).await? {
+            Ran { results, error: None } => Ok(Done::Wrote(results.into_iter().skip(1).collect())),
+            Ran { error: Some(error), .. } if !error.message.contains("malformed JSON") => {
+                Err(error)
+            }
+            _ if exists(client, database).await? => Ok(Done::Wrote(Vec::new())),
+            _ => Ok(Done::Gone),
         }
     }
 
@@ -102,14 +142,10 @@ impl<'a> Job<'a> {
         Ok(ran.results.first().is_some_and(|found| !found.rows.is_empty()))
     }
 
-    /// A write would create a database that has been deleted. So unless it `may_be_empty`, one with
-    /// nothing in its schema is taken to be gone.
-    async fn write(
-        &self,
-        client: &Client,
-        database: &DatabaseName,
-        may_be_empty: bool,
-    ) -> Result<Done> {
+    /// A write would create a database that has been deleted. So one with nothing in its schema is
+    /// taken to be gone, unless `stream` has a transaction open in which it was found to exist.
+    async fn write(&self, stream: Stream<'_>) -> Result<Done> {
+        let may_be_empty = stream.is_in_transaction();
         let create = format!(
             "CREATE TABLE IF NOT EXISTS {MARKS} (name TEXT PRIMARY KEY, at TEXT NOT NULL) WITHOUT ROWID"
         );
@@ -119,9 +155,10 @@ impl<'a> Job<'a> {
              WHERE name <> '{MARKS}' OR {may_be_empty}))",
             self.name
         );
-        let opening = ["BEGIN IMMEDIATE", &create, &mark];
+        let begin = (!stream.is_in_transaction()).then_some(BEGIN_WRITING);
+        let opening = Vec::from_iter(begin.into_iter().chain([&*create, &*mark]));
         let end = if self.is_dry_run { "ROLLBACK" } else { "COMMIT" };
-        let ran = self.within(client, database, &opening, end).await?;
+        let ran = self.within(stream, &opening, end).await?;
         let mark_failed_on = |column| {
             let is_it = |error: &Error| error.message.ends_with(&format!("{MARKS}.{column}"));
             ran.results.len() + 1 == opening.len() && ran.error.as_ref().is_some_and(is_it)
@@ -134,17 +171,11 @@ impl<'a> Job<'a> {
     }
 
     /// Runs the script between `opening` and `end`, in one request. After an error the close rolls back.
-    async fn within(
-        &self,
-        client: &Client,
-        database: &DatabaseName,
-        opening: &[&str],
-        end: &str,
-    ) -> Result<Ran> {
+    async fn within(&self, mut stream: Stream<'_>, opening: &[&str], end: &str) -> Result<Ran> {
         let steps = (opening.iter().map(|sql| (*sql, &[][..])))
             .chain(self.statements.iter().map(|sql| (*sql, self.args)))
             .chain([(end, &[][..])]);
-        Stream::new(client, database).run_steps_and_close(steps).await
+        stream.run_steps_and_close(steps).await
     }
 
     fn own_results(&self, Ran { mut results, error }: Ran) -> Result<Vec<Rows>> {

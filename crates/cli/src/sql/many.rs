@@ -1,8 +1,10 @@
 //! `roost sql --prefix`: one [job](super::job) on every database whose name begins so.
 
+use std::cell::RefCell;
+use std::future::ready;
 use std::pin::pin;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use roost_format::DatabaseName;
 use roost_node::ListingQuery;
 use serde::Serialize;
@@ -13,6 +15,7 @@ use super::labelled::Labelled;
 use crate::client::Client;
 use crate::error::{Error, Exit, Result};
 use crate::output::{Output, count};
+use crate::setbacks::Setbacks;
 use crate::{list, unless_interrupted};
 
 /// If this many databases fail before any succeeds, the script is probably wrong.
@@ -50,7 +53,8 @@ struct Totals {
     read: u64,
     written: u64,
     done_before: u64,
-    failed: u64,
+    #[serde(flatten)]
+    setbacks: Setbacks,
     changed_rows: u64,
     /// Every database up to this one has succeeded.
     complete_to: Option<DatabaseName>,
@@ -74,20 +78,15 @@ pub async fn run(
     let report = json!({"job": job.name, "dry_run": args.dry_run, "totals": totals});
     let after = totals.complete_to.as_ref().map(|name| format!(" (--after {name} saves time)"));
     let advice = format!("Run it again to do the rest{}", after.unwrap_or_default());
-    match ended {
-        Err(error) if error.exit == Exit::ClosedPipe || totals.succeeded() == 0 => Err(error),
+    let is_untouched = totals.succeeded() + totals.setbacks.unknown == 0;
+    match totals.setbacks.conclude(ended) {
+        Err(error) if error.exit == Exit::ClosedPipe || is_untouched => Err(error),
         ended => {
             output.report(&report, || summary(&totals, &job, args));
-            match ended {
-                // That exit code would say that nothing was done.
-                Err(Error { exit: Exit::Unavailable, message, .. }) => {
-                    Err(Error::failed(format!("{message}. {advice}")))
-                }
-                Err(error) => {
-                    Err(Error { message: format!("{}. {advice}", error.message), ..error })
-                }
-                Ok(()) => Ok(()),
-            }
+            ended.map_err(|error| {
+                let error = error.part_way("it stopped part way");
+                Error { message: format!("{}. {advice}", error.message), ..error }
+            })
         }
     }
 }
@@ -106,10 +105,17 @@ async fn run_on_each(
         limit: usize::MAX,
         ..ListingQuery::default()
     };
-    let run = async |name| Ok((job.run(client, &name).await, name));
+    // Why no more databases are begun. Those under way are seen through, so that each is reported.
+    let stop = RefCell::new(None);
+    // A failure of the listing takes its place in line, for the same reason.
+    let run = async |listed: Result<DatabaseName>| {
+        let name = listed?;
+        Ok::<_, Error>((job.run(client, &name).await, name))
+    };
     let names = list::names(query, async |query| list::page(client, query).await, output);
+    let names = names.take_while(|_| ready(stop.borrow().is_none()));
     // In the listing's order, so that one name says how far it has come.
-    let mut ran = pin!(names.map_ok(&run).try_buffered(args.parallel.into()));
+    let mut ran = pin!(names.map(&run).buffered(args.parallel.into()));
     let progress = output.progress("{spinner} {human_pos} databases, {elapsed}");
     let mut printer = Labelled::new(output, args.csv);
     while let Some((done, name)) = ran.try_next().await? {
@@ -129,41 +135,38 @@ async fn run_on_each(
                 Vec::new()
             }
             Ok(Done::Gone) => Vec::new(),
-            Err(Error { message, code, exit }) => {
-                totals.failed += 1;
-                let failure = json!({"database": name, "message": message, "code": code});
-                progress
-                    .suspend(|| output.report(&failure, || format!("FAILED {name}: {message}")));
-                if code.starts_with("TOKEN_") {
-                    return Err(Error { message, code, exit });
-                }
-                if totals.failed == FIRST_FAILURES && totals.succeeded() == 0 && !args.keep_going {
-                    return Err(Error::failed(format!(
+            Err(error) => {
+                progress.suspend(|| totals.setbacks.report(&name, &error, output));
+                let is_hopeless =
+                    totals.setbacks.total() == FIRST_FAILURES && totals.succeeded() == 0;
+                if error.code.starts_with("TOKEN_") {
+                    stop.borrow_mut().get_or_insert(error);
+                } else if is_hopeless && !args.keep_going {
+                    stop.borrow_mut().get_or_insert(Error::failed(format!(
                         "it failed on each of the first {FIRST_FAILURES} databases, so no more were \
-                         tried. Mend it, or pass --keep-going"
+                         begun. Mend it, or pass --keep-going"
                     )));
                 }
                 continue;
             }
         };
         progress.suspend(|| results.iter().try_for_each(|rows| printer.show(&name, rows)))?;
-        if totals.failed == 0 {
+        if totals.setbacks.total() == 0 {
             totals.complete_to = Some(name);
         }
     }
-    match totals.failed {
-        0 => Ok(()),
-        some => Err(Error::failed(format!("it failed on {}", count(some, "database")))),
-    }
+    stop.take().map_or(Ok(()), Err)
 }
 
 fn summary(totals: &Totals, job: &Job, args: &Args) -> String {
     let Totals { read, written, done_before, changed_rows, .. } = *totals;
     let (name, databases) = (&job.name, |number| count(number, "database"));
+    let unknown = totals.setbacks.unknown;
     let verb = if args.dry_run { "would apply" } else { "applied" };
     let rows = count(changed_rows, "row");
     let sentences = [
-        (totals.succeeded() == 0, "No database has such a name.".into()),
+        (totals.succeeded() + unknown == 0, "No database has such a name.".into()),
+        (unknown > 0, format!("The outcome is unknown on {}.", databases(unknown))),
         (read > 0, format!("Read {}.", databases(read))),
         (written > 0, format!("Job {name} {verb} to {}, changing {rows}.", databases(written))),
         (
@@ -171,7 +174,7 @@ fn summary(totals: &Totals, job: &Job, args: &Args) -> String {
             format!("Skipped {} that had job {name} already.", databases(done_before)),
         ),
         (
-            done_before > 0 && written == 0,
+            done_before > 0 && (written == 0 || args.job.is_none()),
             "To apply it once more, name a new job with --job.".into(),
         ),
     ];

@@ -1,6 +1,7 @@
 //! `roost sql`, and what it shares with the shell.
 
 mod batch;
+mod controls;
 pub mod dump;
 mod input;
 mod job;
@@ -17,7 +18,8 @@ use std::io::{Read, stdin};
 
 use roost_format::DatabaseName;
 
-use self::stream::Stream;
+use self::controls::Ending;
+use self::stream::{Ran, Stream};
 use crate::client::Connection;
 use crate::error::{Error, Exit, Result};
 use crate::output::Output;
@@ -80,9 +82,36 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let Some(database) = database else {
         return many::run(&client, (statements, &args.arg), &args.many, output).await;
     };
-    let ran = Stream::new(&client, &database).run_and_close(&statements, &args.arg).await?;
+    let mut stream = Stream::new(&client, &database);
+    let ran = match controls::rehearse(&statements)? {
+        Ending::InsideTransaction => run_read_only(stream, &statements).await?,
+        // The script stops at a control that is refused, as at any other statement that fails.
+        Ending::Whole | Ending::Refused(_) => stream.run_and_close(&statements, &args.arg).await?,
+    };
     ran.results.iter().try_for_each(|rows| rows.show(output))?;
     ran.error.map_or(Ok(()), Err)
+}
+
+/// Runs a script that ends inside a transaction, which is allowed only if all of it reads.
+///
+/// The check is not left to the database's owner. That would keep what came before the transaction,
+/// and one of an earlier release would roll the rest back without a word.
+async fn run_read_only(mut stream: Stream<'_>, statements: &[&str]) -> Result<Ran> {
+    if statements.last().is_some_and(|sql| controls::is_control(sql)) {
+        return Err(controls::left_open());
+    }
+    // A savepoint stands in for each of its own boundaries, so every statement still has a result.
+    let own =
+        statements.iter().map(|&sql| if controls::is_boundary(sql) { "SAVEPOINT _" } else { sql });
+    let all = Vec::from_iter([controls::BEGIN_READ_ONLY].into_iter().chain(own).chain(["COMMIT"]));
+    match stream.run_and_close(&all, &[]).await? {
+        Ran { error: Some(error), .. } if error.code == "SQLITE_READONLY" => {
+            Err(controls::left_open())
+        }
+        Ran { results, error } => {
+            Ok(Ran { results: results.into_iter().skip(1).take(statements.len()).collect(), error })
+        }
+    }
 }
 
 fn read_script() -> Result<String> {

@@ -68,6 +68,27 @@ async fn a_script_that_fails_on_one_database_leaves_it_as_it_was_and_can_be_fini
 }
 
 #[tokio::test]
+async fn a_script_that_does_not_end_its_transactions_may_only_read() {
+    let fleet = Fleet::start(1).await;
+    let names = create(&fleet, 2).await;
+    let open =
+        [format!("{ADD}; BEGIN; {ADD}"), format!("SAVEPOINT a; {ADD}"), format!("{ADD}; BEGIN")];
+    for script in &open {
+        fleet.roost(&["sql", "-p", "a-", script]).await.fails(1, "cut short");
+        fleet.roost(&["sql", "a-0", script]).await.fails(1, "cut short");
+    }
+    for (script, why) in [
+        (format!("{ADD}; COMMIT"), "no transaction is active"),
+        (format!("BEGIN {ADD}; {ADD}; COMMIT"), "syntax error"),
+        (format!("BEGIN READONLY; {ADD}; COMMIT"), "FAILED a-1"),
+    ] {
+        fleet.roost(&["sql", "-p", "a-", &script]).await.fails(1, why);
+    }
+    assert_eq!(counts(&fleet, &names).await, [0, 0]);
+    assert!(fleet.roost(&["sql", "a-0", "BEGIN; SELECT 6 * 7"]).await.ok().contains("42"));
+}
+
+#[tokio::test]
 async fn a_query_on_many_databases_labels_its_rows_and_leaves_no_mark() {
     let fleet = Fleet::start(1).await;
     create(&fleet, 2).await;
