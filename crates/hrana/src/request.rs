@@ -2,6 +2,10 @@
 //!
 //! Hrana tags its unions with a `type` field. Serde would copy each such object into a tree before
 //! reading it, so each is read as a flat `Wire*` struct instead, and then checked.
+//!
+//! Hrana has unknown fields ignored, and stock clients send some. But a statement must never run without
+//! a condition that its sender gave it. So a step takes no unknown field, and a condition is refused
+//! wherever it is [`Misplaced`].
 
 use bytes::Bytes;
 use serde::Deserialize;
@@ -10,11 +14,11 @@ use crate::{Endpoint, Value, json};
 
 /// The body of a request to any endpoint. A cursor's is a pipeline of one batch.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(from = "WirePipeline")]
 pub struct Pipeline {
     pub baton: Option<String>,
     pub requests: Vec<StreamRequest>,
     /// Not part of Hrana. The client cannot read `1e999`, so a statement that gives an infinity must fail.
-    #[serde(default)]
     pub finite_floats: bool,
 }
 
@@ -51,7 +55,7 @@ impl Pipeline {
         match endpoint {
             Endpoint::PipelineV2 | Endpoint::PipelineV3 => json::parse(body),
             Endpoint::Cursor => {
-                let WireCursor { baton, batch } = json::parse(body)?;
+                let WireCursor { baton, batch, .. } = json::parse(body)?;
                 // The clients that use cursors have strict JSON parsers.
                 Ok(Self { baton, requests: vec![StreamRequest::Batch(batch)], finite_floats: true })
             }
@@ -119,11 +123,13 @@ pub struct NamedArg {
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "WireBatch")]
 pub struct Batch {
     pub steps: Vec<Step>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Step {
     pub condition: Option<Condition>,
     #[serde(rename = "stmt")]
@@ -156,6 +162,16 @@ impl Condition {
         }
     }
 
+    /// Whether every step that it asks about comes before `step`.
+    fn looks_back_from(&self, step: usize) -> bool {
+        match self {
+            Self::Ok(other) | Self::Error(other) => *other < step,
+            Self::Not(inner) => inner.looks_back_from(step),
+            Self::And(all) | Self::Or(all) => all.iter().all(|inner| inner.looks_back_from(step)),
+            Self::IsAutocommit => true,
+        }
+    }
+
     /// Whether it keeps `step` from running once a failure has rolled the transaction back, provided
     /// that the conditions of the steps between do so too.
     pub fn fails_after_rollback(&self, step: usize) -> bool {
@@ -168,10 +184,60 @@ impl Condition {
     }
 }
 
+/// The type of a field that would not be heeded where it stands. No value parses as one.
+pub(crate) enum Misplaced {}
+
+impl<'de> Deserialize<'de> for Misplaced {
+    fn deserialize<D: serde::Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+        Err(serde::de::Error::custom(
+            "only a step of a batch takes a `condition`, and SQL takes no `txid` or `at`",
+        ))
+    }
+}
+
+#[derive(Deserialize)]
+struct WirePipeline {
+    baton: Option<String>,
+    requests: Vec<StreamRequest>,
+    #[serde(default)]
+    finite_floats: bool,
+    #[serde(default, rename = "condition", alias = "txid", alias = "at")]
+    _misplaced: Option<Misplaced>,
+}
+
+impl From<WirePipeline> for Pipeline {
+    fn from(WirePipeline { baton, requests, finite_floats, .. }: WirePipeline) -> Self {
+        Self { baton, requests, finite_floats }
+    }
+}
+
 #[derive(Deserialize)]
 struct WireCursor {
     baton: Option<String>,
     batch: Batch,
+    #[serde(default, rename = "condition", alias = "txid", alias = "at")]
+    _misplaced: Option<Misplaced>,
+}
+
+#[derive(Deserialize)]
+struct WireBatch {
+    steps: Vec<Step>,
+    #[serde(default, rename = "condition")]
+    _misplaced: Option<Misplaced>,
+}
+
+impl TryFrom<WireBatch> for Batch {
+    type Error = &'static str;
+
+    fn try_from(WireBatch { steps, .. }: WireBatch) -> Result<Self, Self::Error> {
+        let is_sound = |(index, step): (usize, &Step)| {
+            step.condition.as_ref().is_none_or(|condition| condition.looks_back_from(index))
+        };
+        if !steps.iter().enumerate().all(is_sound) {
+            return Err("a condition may name only an earlier step of its batch, counting from 0");
+        }
+        Ok(Self { steps })
+    }
 }
 
 #[derive(Deserialize)]
@@ -182,6 +248,8 @@ struct WireRequest {
     batch: Option<Batch>,
     sql: Option<String>,
     sql_id: Option<i32>,
+    #[serde(default, rename = "condition")]
+    _misplaced: Option<Misplaced>,
 }
 
 #[derive(Deserialize)]
@@ -232,6 +300,8 @@ struct WireStatement {
     args: Option<Vec<Value>>,
     named_args: Option<Vec<NamedArg>>,
     want_rows: Option<bool>,
+    #[serde(default, rename = "condition")]
+    _misplaced: Option<Misplaced>,
 }
 
 impl TryFrom<WireStatement> for Statement {
@@ -248,6 +318,7 @@ impl TryFrom<WireStatement> for Statement {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct WireCondition {
     #[serde(rename = "type")]
     kind: ConditionKind,
@@ -271,6 +342,12 @@ impl TryFrom<WireCondition> for Condition {
     type Error = &'static str;
 
     fn try_from(wire: WireCondition) -> Result<Self, &'static str> {
+        let has_several = wire.conds.as_ref().is_some_and(|several| !several.is_empty());
+        let operands = [wire.step.is_some(), wire.cond.is_some(), has_several];
+        let most = usize::from(!matches!(wire.kind, ConditionKind::IsAutocommit));
+        if operands.into_iter().filter(|&is_given| is_given).count() > most {
+            return Err("a condition has a `step`, `cond` or `conds` that its type does not take");
+        }
         let step = wire.step.ok_or("missing field `step`");
         let several = wire.conds.ok_or("missing field `conds`");
         Ok(match wire.kind {

@@ -61,7 +61,7 @@ impl Admission {
     /// `None` is for HTTP/2 to refuse the request's stream.
     pub async fn answer(&self, received: Box<Received>, mut body: RequestBody) -> Option<Reply> {
         let Received { job, mut is_over_share, asked_first, open } = *received;
-        if job.as_ref().is_ok_and(|job| !job.takes_a_body()) {
+        if let Ok(Job::Answered(_)) = job {
             // HTTP/2 would go on taking it in, for nobody.
             body = Either::Right(Full::default());
         }

@@ -15,11 +15,11 @@ pub static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-ke
 // Gains that no copy which a proxy holds back can outlive its key; there is no figure to measure.
 // Off because it needs a client whose clock is right. If yours is, send it with every key. See
 // journal/bugs/copy_outlives_key.md.
-static ROOST_NOT_AFTER: HeaderName = HeaderName::from_static("roost-not-after");
+pub static ROOST_NOT_AFTER: HeaderName = HeaderName::from_static("roost-not-after");
 // `strict` gains reads that trust no clock. Off because each then waits for a write to the bucket;
 // that wait was not measured by itself. Send it if the nodes' clocks may stop, or differ in rate by
 // a tenth. No journal entry covers the choice; journal/model.md checks both kinds of read.
-static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
+pub static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
 
 /// libSQL's Rust client sends it, and so do the Python and npm packages that wrap that client.
 static LIBSQL_CLIENT: HeaderName = HeaderName::from_static("x-libsql-client-version");

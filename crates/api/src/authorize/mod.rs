@@ -13,6 +13,7 @@ mod console;
 pub mod guard;
 mod headers;
 pub mod origins;
+mod parts;
 mod paths;
 pub mod request;
 pub mod socket;

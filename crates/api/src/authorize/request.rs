@@ -20,8 +20,8 @@ use super::authorizer::Authorizer;
 use super::headers::{IDEMPOTENCY_KEY, check_in_time, idempotency_key, is_rust_client, is_strict};
 use super::origins::{self, Origin};
 use super::paths::Route;
-use super::socket;
 use super::waiting::wait_in;
+use super::{parts, socket};
 use crate::admit::admission::Received;
 use crate::base::access::{Access, Denied};
 use crate::base::body::RequestBody;
@@ -143,7 +143,9 @@ impl Authorizer {
             let holder = self.admission.charge(open, &needs(&access, &name)?)?;
             Ok::<_, Problem>(Pass { access, holder })
         };
-        Ok(match Route::find(&head.method, head.uri.path())? {
+        let route = Route::find(&head.method, head.uri.path())?;
+        parts::check(&route, &head)?;
+        Ok(match route {
             Route::Hrana(name, endpoint) => {
                 let pass = pass(name, Access::read)?;
                 let sql = SqlHead {

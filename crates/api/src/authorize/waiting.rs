@@ -10,14 +10,14 @@ use crate::base::problem::Problem;
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(30);
 
-/// Other parameters are ignored, as one that defeats a cache must be.
+/// Unknown and repeated names [have been refused](super::parts) already.
 pub fn wait_in(query: &str) -> Result<Option<Wait>, Problem> {
     let (mut after, mut limit) = (None, None);
-    for (name, value) in query.split('&').map(|pair| pair.split_once('=').unwrap_or((pair, ""))) {
-        match name {
+    for (name, value) in url::form_urlencoded::parse(query.as_bytes()) {
+        match &*name {
             "after_txid" => after = Some(TxId(value.parse().or(Err(Problem::BadTxId))?)),
             "wait" => {
-                let time = humantime::parse_duration(value).ok().filter(|time| *time <= MAX_WAIT);
+                let time = humantime::parse_duration(&value).ok().filter(|time| *time <= MAX_WAIT);
                 limit = Some(time.ok_or(Problem::BadWait)?);
             }
             _ => {}

@@ -90,7 +90,7 @@ pub async fn read_json<T: DeserializeOwned>(
     Ok(parse_json(&json))
 }
 
-/// The same for one that is known to be [tiny](MAX_TINY_BYTES). It is never refused for want of memory.
+/// The same for one that must be [tiny](MAX_TINY_BYTES). It is never refused for want of memory.
 pub async fn read_tiny_json<T: DeserializeOwned>(
     body: &mut impl Chunks,
 ) -> Result<Result<T, String>, Problem> {
@@ -98,10 +98,20 @@ pub async fn read_tiny_json<T: DeserializeOwned>(
         let mut json = Vec::new();
         while let Some(frame) = body.frame().await.transpose().or(Err(Problem::BodyBroken))? {
             json.extend(frame.data_ref().into_iter().flatten());
+            if json.len() as u64 > MAX_TINY_BYTES {
+                return Ok(Err(format!("it is over {MAX_TINY_BYTES} bytes")));
+            }
         }
         Ok(parse_json(&json))
     };
     timeout(BODY_TIMEOUT, read).await.or(Err(Problem::BodyTooSlow))?
+}
+
+/// For a route that takes no body. An empty object will do, since some libraries must send something.
+pub async fn read_nothing(body: &mut impl Chunks) -> Result<(), Problem> {
+    let is_blank = body.size_hint().lower() <= MAX_TINY_BYTES
+        && read_tiny_json(body).await? == Ok(serde_json::Map::new());
+    if is_blank { Ok(()) } else { Err(Problem::UnheededBody) }
 }
 
 fn parse_json<T: DeserializeOwned>(json: &[u8]) -> Result<T, String> {

@@ -49,13 +49,19 @@ pub struct SqlHead {
 }
 
 impl Job {
+    /// If not, one that says anything is refused.
     pub fn takes_a_body(&self) -> bool {
         matches!(
             self,
             Self::Sql(..)
                 | Self::Restore(..)
                 | Self::Whole(_, Operation::Import | Operation::Fork, _)
-                | Self::Fleet(.., FleetHead { method: Method::PUT | Method::PATCH, .. })
+                | Self::Fleet(_, FleetRoute::Rules(RuleRoute::Revocation(_)), _)
+                | Self::Fleet(
+                    _,
+                    FleetRoute::Rules(RuleRoute::Quota(_)),
+                    FleetHead { method: Method::PUT | Method::PATCH, .. }
+                )
         )
     }
 }

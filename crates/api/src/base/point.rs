@@ -13,7 +13,7 @@ pub fn point(txid: Option<u64>, at: Option<&str>) -> Result<Option<Point>, Probl
     }
 }
 
-/// Other parameters are ignored, as they always were.
+/// Unknown names have been refused already.
 pub fn in_query(query: &str) -> Result<Option<Point>, Problem> {
     let mut found = None;
     for (name, value) in url::form_urlencoded::parse(query.as_bytes()) {

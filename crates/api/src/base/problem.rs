@@ -1,7 +1,7 @@
 //! Every way in which a request can go unanswered, with its status, code and advice.
 
 use http::header::{ALLOW, RETRY_AFTER, WWW_AUTHENTICATE};
-use http::{HeaderValue, StatusCode};
+use http::{HeaderName, HeaderValue, StatusCode};
 use roost_format::{BadName, BadTime};
 use roost_hrana::socket::Refusal;
 use roost_node::Failure;
@@ -30,6 +30,21 @@ pub enum Problem {
     BadKey,
     #[error("Roost-Read takes only the value strict")]
     BadReadMode,
+    #[error(
+        "this request takes {}, and so not `{name:.64}`",
+        if allowed.is_empty() { "no parameter".into() } else { format!("only the parameters {}", allowed.join(", ")) }
+    )]
+    UnheededParameter { name: Box<str>, allowed: &'static [&'static str] },
+    #[error("give the parameter {0} only once")]
+    RepeatedParameter(Box<str>),
+    #[error("this request does not take the header {:.64}", .0.as_str())]
+    UnheededHeader(HeaderName),
+    #[error("send the header {0} only once")]
+    RepeatedHeader(HeaderName),
+    #[error(
+        "this request takes no body; a deletion's condition goes in its path, as /db/NAME/txid/N"
+    )]
+    UnheededBody,
     #[error("Roost-Not-After takes a whole number of seconds since 1970")]
     BadNotAfter,
     #[error(
@@ -96,6 +111,9 @@ impl Problem {
             Self::Denied(why) => (StatusCode::FORBIDDEN, why.code()),
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
             Self::BadFork
+            | Self::UnheededParameter { .. }
+            | Self::RepeatedParameter(_)
+            | Self::UnheededBody
             | Self::BadTxId
             | Self::BadWait
             | Self::BadPoint
@@ -103,9 +121,12 @@ impl Problem {
             | Self::BadListing
             | Self::BadSurvey
             | Self::BadRule(_) => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),
-            Self::BadKey | Self::BadReadMode | Self::BadNotAfter | Self::BadHandshake(_) => {
-                (StatusCode::BAD_REQUEST, "BAD_HEADER")
-            }
+            Self::BadKey
+            | Self::UnheededHeader(_)
+            | Self::RepeatedHeader(_)
+            | Self::BadReadMode
+            | Self::BadNotAfter
+            | Self::BadHandshake(_) => (StatusCode::BAD_REQUEST, "BAD_HEADER"),
             Self::TooLate { .. } => (StatusCode::PRECONDITION_FAILED, "TOO_LATE"),
             Self::TooLarge | Self::TooLargeForNode => {
                 (StatusCode::PAYLOAD_TOO_LARGE, Failure::BODY_TOO_LARGE)

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use hyper::body::Body as _;
 use roost_node::Failure;
 
 use super::routes::Routes;
-use crate::base::body::RequestBody;
+use crate::base::body::{self, RequestBody};
 use crate::base::connections::Connection;
 use crate::base::job::Job;
 use crate::base::problem::Problem;
@@ -18,6 +19,9 @@ impl Routes {
         body: &mut RequestBody,
         connection: &Arc<Connection>,
     ) -> Result<Reply, Problem> {
+        if !(job.takes_a_body() || body.is_end_stream()) {
+            Box::pin(body::read_nothing(body)).await?;
+        }
         let answer = match job {
             Job::Answered(reply) => Ok(reply),
             Job::Sql(pass, head) => self.hrana(pass, head, body, connection).await,

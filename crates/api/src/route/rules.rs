@@ -78,13 +78,13 @@ impl Routes {
                 quota_change(self.read_json(access, connection, body).await?)?,
             ),
             RuleRoute::Quota(name) => Edit::RemoveQuota(name),
-            RuleRoute::Revocation(id) if is_put => {
+            RuleRoute::Revocation(id) => {
                 let RevocationBody { expires } = self.read_json(access, connection, body).await?;
                 // Or a thief could forestall its revocation with one that the next change would drop.
                 let at_least = access.expiry_of(id).map_or(0, |UnixTime(own)| own);
-                Edit::Revoke(id, expires.map(|given| given.max(at_least)))
+                let expires = expires.map(|given| given.max(at_least));
+                if is_put { Edit::Revoke(id, expires) } else { Edit::Reinstate(id) }
             }
-            RuleRoute::Revocation(id) => Edit::Reinstate(id),
         };
         // The node judges the token again, by the rules that it is about to change.
         self.node.edit_rules(&edit, access.caller(), access.tenant(), key.as_deref()).await?;

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 
 use super::{CursorId, RequestId, StreamId};
-use crate::request::one_sql;
+use crate::request::{Misplaced, one_sql};
 use crate::{Batch, Statement, StreamRequest};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -82,6 +82,8 @@ struct WireRequest {
     batch: Option<Batch>,
     sql: Option<String>,
     sql_id: Option<i32>,
+    #[serde(default, rename = "condition")]
+    _misplaced: Option<Misplaced>,
 }
 
 #[derive(Deserialize)]

@@ -2,6 +2,7 @@
 
 use reqwest::Method;
 use roost_bucket::{Callers, Fault};
+use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -82,6 +83,74 @@ async fn a_bad_path_method_header_or_size_has_a_code_of_its_own() {
         ];
         for (call, status, code) in calls {
             assert_eq!(call.send().await.refusal(), (status, code.into()));
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_parameter_header_or_body_that_would_not_be_heeded_is_refused() {
+    changes_nothing(async |fleet, node| {
+        let address = fleet.address(node);
+        let delete = |path| Call::new(Method::DELETE, address, path);
+        let insert = || fleet.db(node, "a").post(pipeline(&[INSERT]));
+        let bad_requests = [
+            delete("/db/a?txid=0"),
+            delete("/db/a").body(r#"{"txid": 0}"#),
+            delete("/db/a").body(vec![b' '; 100_000]),
+            delete("/quarantine/all?sender=x"),
+            Call::post(address, "/db/a/fork?txid=0", r#"{"to": "b"}"#),
+            Call::post(address, "/db/a/restore?to=b", r#"{"txid": 1}"#),
+            Call::post(address, "/db/a/v3/pipeline?txid=0", pipeline(&[INSERT])),
+            Call::post(address, "/tenants/a/recount?prefix=b", ""),
+            Call::new(Method::PUT, address, "/tenants/a/suspension").body(r#"{"for": "1h"}"#),
+            Call::get(address, "/db/a/file?tx=0"),
+            Call::get(address, "/db/a/history?txid=0"),
+            Call::get(address, "/db/a?aftertxid=9"),
+            Call::get(address, "/db/a?after_txid=9&after_txid=0"),
+            Call::get(address, "/db?prefix=b&prefix=a"),
+        ];
+        let bad_headers = [
+            delete("/db/a").header("If-Match", "\"0\""),
+            delete("/db/a").header("If-None-Match", "*"),
+            delete("/db/a").header("Roost-Txid", "0"),
+            insert().header("Roost-NotAfter", "1"),
+            insert().header("Roost-Not-After", "99999999999").header("Roost-Not-After", "1"),
+            Call::get(address, "/tenants").header("Roost-Read", "strict"),
+        ];
+        let calls = (bad_requests.map(|call| (call, "BAD_REQUEST")).into_iter())
+            .chain(bad_headers.map(|call| (call, "BAD_HEADER")));
+        for (number, (call, code)) in calls.enumerate() {
+            assert_eq!(call.send().await.refusal(), (400, code.into()), "call {number}");
+        }
+        for harmless in ["/db/a?_=123", "/health?from=balancer"] {
+            assert_eq!(Call::get(address, harmless).body("{}").send().await.status, 200);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_statement_never_runs_without_the_condition_that_it_was_given() {
+    let stmt = json!({"sql": "INSERT INTO notes VALUES ('x')"});
+    let not_ok = |step: u32| json!({"type": "not", "cond": {"type": "ok", "step": step}});
+    let never = json!({"type": "or", "conds": []});
+    let batch = |step| json!({"type": "batch", "batch": {"steps": [step]}});
+    let requests = [
+        batch(json!({"stmt": stmt, "condition": not_ok(5)})),
+        batch(json!({"stmt": stmt, "condition": not_ok(0)})),
+        batch(json!({"stmt": stmt, "condition": {"type": "is_autocommit", "cond": never}})),
+        batch(json!({"stmt": stmt, "conditon": never})),
+        batch(json!({"stmt": {"sql": stmt["sql"], "condition": never}})),
+        json!({"type": "batch", "batch": {"steps": [{"stmt": stmt}], "condition": never}}),
+        json!({"type": "execute", "stmt": stmt, "condition": never}),
+    ];
+    let mut bodies = requests.map(|request| json!({"requests": [request]})).to_vec();
+    bodies.push(json!({"requests": [batch(json!({"stmt": stmt}))], "txid": 0}));
+    changes_nothing(async |fleet, node| {
+        for body in &bodies {
+            let reply = fleet.db(node, "a").post(body.to_string()).send().await;
+            assert_eq!(reply.refusal(), (400, "BAD_REQUEST".into()), "{body}");
         }
     })
     .await;
