@@ -17,7 +17,7 @@ We chose that over a fresh name for each run, where a forgotten flag applies a s
 **A query leaves no mark.** SQLite decides which scripts are queries: each runs in a read-only transaction until some database answers `SQLITE_READONLY`.
 The first version took any other error there for the script's own. So a second run of `CREATE TABLE` reported a failure for each database that it had finished. Every test's script had begun with an `INSERT`. An error now makes it look for the mark.
 
-**A deleted database must not come back.** The mark fails in an empty schema, and only then does the command ask whether the database exists. An empty one that is deleted between those two requests can still be created again.
+**A deleted database must not come back.** The mark fails in an empty schema, and only then does the command ask whether the database exists. It asks [with its transaction open](bugs/job_recreates_or_skips.md).
 
 **Priority** is only a bound on the databases under way. A job's wake is like any other: it fetches the layers and stays a minute. A request that asks for neither would be cheaper, and is not built.
 
