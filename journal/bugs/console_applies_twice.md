@@ -1,16 +1,13 @@
-# console_applies_twice: the console's SQL ran twice when a connection broke
+# console_applies_twice: a double click ran a write twice
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an independent tester.
 
-**How it showed.** Behind a TCP load balancer that lost one reply, an `INSERT` from the console added two rows, and the page said "1 row changed". A proxy's 502 after a commit was shown with no word of doubt.
+**How it showed.** Two clicks on Run, or a held Ctrl+Enter, inserted several rows. On Fork, advice to delete the fork replaced its success.
 
-**Cause.** Chromium sends a POST again by itself if a connection that it has used before closes without an answer. The console's requests had no idempotency key.
+**Cause.** The button was disabled only while its request ran, which can be less than the gap between two clicks.
 
-**Fix.** Each has one. Any answer but a plain refusal says that the SQL may have run. The page cannot know whether the browser has sent an earlier copy, so after `KEYS_LOST` it says to look, and stamps the keys that follow.
+**Fix.** A key's repeats are ignored. So is a submission within 700 ms of the last, unless the form has been edited since.
 
-**Test.** In `tests/console`: "SQL applies once, though the browser sends it again when a connection breaks" and "an answer that may follow a commit says so, and a stamp that is asked for is used". Both fail without the fix.
+**Test.** `a double click or a held key makes one change`, in `tests/console`.
 
-**Cost.** A write from the console stores an idempotency record. The console sends no `Roost-Not-After`, so that a browser with a wrong clock can still use it.
-
-**Attacked.** Eighteen kinds of SQL were sent in the console's form, once with no key, and twice with one key through two nodes: scripts, open transactions, `VACUUM`, pragmas and replies of 9 MB. The answers and the rows were the same.
-The page's code was only read. If a token is refused or its tenant suspended between the browser's two copies, the page shows that refusal with no word of doubt.
+**Cost.** To run the same SQL again, one must pause for that long.

@@ -25,7 +25,7 @@ test("opening a database creates nothing, and SQL then does", async (t) => {
 
   await run(page, "CREATE TABLE t (x); INSERT INTO t VALUES (9007199254740993)", "The statements ran");
   await run(page, "SELECT x, NULL, x'0102' FROM t", "1 row");
-  assert.deepEqual(await page.locator("#rows td").allTextContents(), ["9007199254740993", "NULL", "blob of 2 B"]);
+  assert.deepEqual(await page.locator("#rows td").allTextContents(), ["9007199254740993", "NULL", "x'0102'"]);
   await run(page, "SELECT * FROM nowhere", "no such table");
   await run(page, "BEGIN; DELETE FROM t", "rolled back");
 

@@ -32,3 +32,12 @@ export async function run(page, sql, outcome) {
   await page.keyboard.press("Control+Enter");
   await sees(page, "#outcome", outcome);
 }
+
+export const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
+export const cells = (page, row = "") => page.locator(`#rows tbody tr${row} td`).allTextContents();
+
+export async function browse(page, table, caption) {
+  await press(page, table);
+  await sees(page, "#pages", caption);
+  return cells(page);
+}

@@ -25,6 +25,11 @@ export function askForToken(refusal = "") {
   return signingIn;
 }
 
+/** An SQL float stays as the node wrote it. As a JavaScript number, 1.0 would be shown as the integer 1. */
+function keepFloats(name, value, context) {
+  return name === "value" && this.type === "float" ? (context?.source ?? value) : value;
+}
+
 /** Gives the reply's JSON. After a 401 the request is sent again, with a new token and the same key. */
 export async function request(path, { patienceMs = 30_000, key, ...options } = {}) {
   const notAfter = Math.round((Date.now() + leadMs + LAST_ARRIVAL_MS) / 1000);
@@ -37,7 +42,11 @@ export async function request(path, { patienceMs = 30_000, key, ...options } = {
       throw new Error(`${location.host} does not answer. Every node serves this console.`);
     });
     leadMs = Date.parse(reply.headers.get("Date")) - Date.now() || leadMs;
-    const body = await reply.json().catch(() => ({ message: `HTTP status ${reply.status}` }));
+    const parsed = reply.text().then((json) => JSON.parse(json, keepFloats));
+    const body = await parsed.catch(() => {
+      if (reply.ok) throw new Error("The reply broke off.");
+      return { message: `HTTP status ${reply.status}` };
+    });
     if (reply.ok) return body;
     if (reply.status !== 401) throw Object.assign(new Error(body.message), { status: reply.status, code: body.code });
     if (token === sessionStorage.token) await askForToken(token ? body.message : "");

@@ -24,3 +24,20 @@ export function change(subject, path, body, patienceMs) {
     throw new Error(explain(error, subject));
   });
 }
+
+/** Longer than the gap in a double click, and than a held key takes to begin repeating. */
+const BOUNCE_MS = 700;
+
+/**
+ * Gives a function that tells whether a submission of `form` only echoes the last, as a double click or a held key does.
+ * Disabling the button is not enough, since a change can be over before the second click.
+ */
+export function watchForBounces(form) {
+  let last = -Infinity;
+  form.addEventListener("input", () => (last = -Infinity));
+  return ({ timeStamp }) => {
+    const isBounce = timeStamp - last < BOUNCE_MS;
+    last = timeStamp;
+    return isBounce;
+  };
+}

@@ -1,18 +1,20 @@
 // The page of databases: their list, or one of them with its tables, its history and a box for SQL.
 
 import { request } from "./api.js";
+import { watchForBounces } from "./changes.js";
 import { $, button, facts, html } from "./dom.js";
 import { bytes, count, plural, span } from "./format.js";
 import { resetHistory, showHistory } from "./history.js";
 import { hideList, listDatabases } from "./list.js";
 import { awaitRows } from "./rows.js";
-import { runSql } from "./sql.js";
+import { openSql, runSql } from "./sql.js";
 import { tableButtons } from "./tables.js";
 
 const TYPING_MS = 250;
 
 let opened = "";
 let typing;
+const isBounce = watchForBounces($("query"));
 
 /** Only looks: a link to this page must not create, wake or change a database. */
 export async function openDatabase(name) {
@@ -22,17 +24,17 @@ export async function openDatabase(name) {
   $("opened").hidden = !opened;
   clearTimeout(typing);
   for (const id of ["details", "tables"]) $(id).replaceChildren();
+  openSql(opened);
   if (!opened) {
     $("name").focus();
     return listDatabases("");
   }
-  const showAfresh = (options) => {
-    awaitRows();
-    return showDetails(name, options);
-  };
   hideList();
-  resetHistory(name, () => showAfresh({ mayWake: true }));
-  await showAfresh();
+  resetHistory(name, () => {
+    awaitRows();
+    showDetails(name, { mayWake: true });
+  });
+  await showDetails(name);
 }
 
 async function showDetails(name, { mayWake = false } = {}) {
@@ -77,7 +79,10 @@ function record({ key, owner, txid, awake_s, inline_pages, inline_idempotency_re
 
 $("name").oninput = () => {
   clearTimeout(typing);
-  if ($("name").validity.patternMismatch) hideList();
+  // The forms act on the database that is open, so they are shown under no other name.
+  const isOpened = opened !== "" && $("name").value === opened;
+  $("opened").hidden = !isOpened;
+  if (isOpened || $("name").validity.patternMismatch) hideList();
   else typing = setTimeout(listDatabases, TYPING_MS, $("name").value);
 };
 
@@ -94,14 +99,12 @@ $("names").onclick = ({ target }) => {
 
 $("query").onsubmit = async (event) => {
   event.preventDefault();
-  if ($("run").disabled) return;
+  if (isBounce(event) || $("run").disabled) return;
   const name = opened;
-  // Browsing a table meanwhile would hide the SQL's outcome.
-  $("run").disabled = $("tables").disabled = true;
-  await runSql(name).finally(() => ($("run").disabled = $("tables").disabled = false));
+  await runSql(name);
   showDetails(name, { mayWake: true });
 };
 
 $("sql").onkeydown = (event) => {
-  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) $("query").requestSubmit();
+  if (event.key === "Enter" && !event.repeat && (event.ctrlKey || event.metaKey)) $("query").requestSubmit();
 };

@@ -23,4 +23,6 @@ export function span(ms) {
 export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 /** Takes milliseconds or an RFC 3339 time, and gives it in the browser's zone. */
 export const moment = orDash((time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" }));
+/** The same with its milliseconds, which tell apart the transactions of one second. */
+export const exactMoment = (time) => `${moment(time)}.${String(new Date(time).getMilliseconds()).padStart(3, "0")}`;
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;

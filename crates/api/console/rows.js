@@ -13,17 +13,29 @@ let latest = null;
 export function awaitRows() {
   const ticket = Symbol();
   latest = ticket;
-  for (const id of ["rows", "outcome", "pages"]) $(id).replaceChildren();
+  for (const id of ["rows", "pages"]) $(id).replaceChildren();
   return () => ticket === latest;
 }
 
-/** A blob that was not fetched has only a `size`. */
-function cell({ type, value, base64, size }) {
-  if (type === "null") return html("td", { class: "faint" }, "NULL");
-  if (type === "blob") return html("td", { class: "faint" }, `blob of ${bytes(size ?? atob(base64).length)}`);
-  if (type !== "text") return html("td", { class: "number" }, String(value));
-  const shown = value.length > CHARACTERS_SHOWN ? `${value.slice(0, CHARACTERS_SHOWN)}…` : value;
-  return html("td", { class: value.length > WRAPPED_FROM ? "long" : null }, shown);
+/** A browser draws most control characters as nothing. They are written as `roost sql` writes them. */
+const escapeControls = (text) => text.replace(/[^\P{Cc}\n\t]/gu, (it) => (it === "\r" ? "\\r" : `\\u{${it.codePointAt(0).toString(16)}}`));
+
+function blob({ base64, size }) {
+  const fetched = atob(base64);
+  const start = fetched.slice(0, CHARACTERS_SHOWN / 2);
+  const hex = Array.from(start, (byte) => byte.charCodeAt(0).toString(16).padStart(2, "0")).join("");
+  size ??= fetched.length;
+  return size > start.length ? `x'${hex}…' (${bytes(size)})` : `x'${hex}'`;
+}
+
+const text = ({ value, isCut }) => escapeControls(value.slice(0, CHARACTERS_SHOWN)) + (isCut || value.length > CHARACTERS_SHOWN ? "…" : "");
+
+/** If only the start of a value was fetched, a blob has its whole `size`, and a text `isCut`. */
+function cell(value) {
+  if (value.type === "null") return html("td", { class: "faint" }, "NULL");
+  if (value.type === "integer" || value.type === "float") return html("td", { class: "number" }, String(value.value));
+  const shown = value.type === "blob" ? blob(value) : text(value);
+  return html("td", { class: shown.length > WRAPPED_FROM ? "long" : null }, shown);
 }
 
 export function showRows({ cols, rows }) {

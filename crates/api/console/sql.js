@@ -1,19 +1,51 @@
 // Runs what is typed in the box for SQL.
 
 import { change } from "./changes.js";
-import { $, say } from "./dom.js";
-import { plural, wait } from "./format.js";
+import { $ } from "./dom.js";
+import { count, plural, wait } from "./format.js";
+import { Outcomes } from "./outcomes.js";
 import { awaitRows, ROWS_SHOWN, showRows } from "./rows.js";
+import { splitScript } from "./split.js";
 
-async function send(name, work) {
-  const { results } = await change("SQL", `/db/${name}/v3/pipeline`, { requests: [work, { type: "close" }] });
-  const [{ response, error }] = results;
-  return { result: response?.result, error };
+const QUOTED_CHARACTERS = 40;
+
+// Browsing a table meanwhile would take the place of the SQL's rows.
+const outcomes = new Outcomes("outcome", (isBusy) => ($("run").disabled = $("tables").disabled = isBusy));
+let opened = null;
+/** The latest SQL that gave rows: its database's name, and its result. */
+let latestRows = null;
+
+/** Shows what became of this database's latest SQL, in place of any other's. */
+export function openSql(name) {
+  opened = name;
+  awaitRows();
+  outcomes.open(name);
+  if (latestRows?.name === name) showRows(latestRows.result);
 }
 
-async function execute(name, sql) {
-  const single = await send(name, { type: "execute", stmt: { sql } });
-  return single.error?.code === "SQL_MANY_STATEMENTS" ? send(name, { type: "sequence", sql }) : single;
+/** Each statement is a step, so the reply says which of them failed. */
+async function execute(name, script) {
+  const statements = splitScript(script);
+  if (!statements.length) throw new Error("There is no statement in that.");
+  const isAlone = statements.length === 1;
+  const steps = statements.map((sql, n) => ({ stmt: { sql, want_rows: isAlone }, condition: n ? { type: "ok", step: n - 1 } : null }));
+  const requests = [{ type: "batch", batch: { steps } }, { type: "get_autocommit" }, { type: "close" }];
+  const [ran, ended] = (await change("SQL", `/db/${name}/v3/pipeline`, { requests })).results;
+  const { step_results, step_errors } = ran.response.result;
+  const failed = step_errors.findIndex(Boolean);
+  if (failed >= 0) throw new Error(isAlone ? step_errors[0].message : explainFailure(statements, failed, step_errors[failed]));
+  // An owner of an earlier release fails no statement for this.
+  if (!ended.response.is_autocommit) throw new Error("A transaction was left open, and was rolled back. What came before it stays.");
+  return isAlone ? step_results[0] : null;
+}
+
+function explainFailure(statements, failed, { message }) {
+  const text = statements[failed].replace(/\s+/g, " ");
+  const quote = text.length > QUOTED_CHARACTERS ? `${text.slice(0, QUOTED_CHARACTERS)}…` : text;
+  const what = `Statement ${count(failed + 1)} of ${count(statements.length)} (${quote}) failed: ${message.replace(/\.$/, "")}.`;
+  if (!failed) return what;
+  const hasBegun = statements.slice(0, failed).some((sql) => /^(begin|savepoint)\b/i.test(sql));
+  return `${what} The changes of the ${plural(failed, "statement")} before it stay${hasBegun ? ", except in a transaction that did not commit" : ""}.`;
 }
 
 function summary(result) {
@@ -24,12 +56,16 @@ function summary(result) {
 }
 
 export async function runSql(name) {
-  const isWanted = awaitRows();
-  say("outcome", "faint", "Running…");
+  latestRows = null;
+  awaitRows();
+  outcomes.begin(name, "Running…");
   const began = performance.now();
-  const { result, error } = await execute(name, $("sql").value).catch((error) => ({ error }));
-  if (!isWanted()) return;
-  if (error) return say("outcome", "bad", error.message);
-  if (result?.cols.length) showRows(result);
-  say("outcome", "faint", `${summary(result)} · ${wait(performance.now() - began)}`);
+  try {
+    const result = await execute(name, $("sql").value);
+    if (result?.cols.length) latestRows = { name, result };
+    if (result?.cols.length && name === opened) showRows(result);
+    outcomes.end(name, "faint", `${summary(result)} · ${wait(performance.now() - began)}`);
+  } catch (error) {
+    outcomes.end(name, "bad", error.message);
+  }
 }

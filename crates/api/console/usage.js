@@ -19,11 +19,11 @@ const TENANTS = [
   ...FIGURES,
 ];
 
-/** The fleet's own databases start with a dot, and cannot be opened. */
-const link = ({ name }) => (name.startsWith(".") ? name : databaseLink(name));
-const DATABASES = [["Database", "", link], ["Tenant", "", (row) => row.tenant], ...FIGURES];
+const DATABASES = [["Database", "", (row) => databaseLink(row.name)], ["Tenant", "", (row) => row.tenant], ...FIGURES];
 
-function show(table, columns, rows) {
+function show(table, columns, accounts) {
+  // The fleet's own accounts start with a dot. They are nobody's databases, and cannot be opened.
+  const rows = accounts.filter(({ name }) => !name.startsWith("."));
   const headings = columns.map(([heading, title]) => html("th", { title }, heading));
   const line = (row) => html("tr", { title: row.name }, columns.map(([, , cell]) => html("td", {}, cell(row))));
   const none = html("tr", {}, html("td", { class: "faint", colspan: columns.length }, "None has been active."));

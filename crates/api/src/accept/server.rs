@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_format::DatabaseName;
 use roost_host::Listener;
 use roost_node::{Account, Node};
 use roost_protocol::pauses::LOOK_EVERY;
@@ -87,7 +88,7 @@ async fn accept(
     closing: CancellationToken,
     tasks: TaskTracker,
 ) {
-    let account = Account::own(&"read-buffers".parse().expect("a valid name"));
+    let account = Account::own(&DatabaseName::internal("read-buffers"));
     let memory = authorizer.node.memory().holder(&account);
     let connections = Connections::new(listener.max_connections(), memory);
     let turns = Turns::new(tokio::runtime::Handle::current().metrics().num_workers());
