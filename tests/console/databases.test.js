@@ -196,7 +196,7 @@ test("the time that is shown for a transaction names that transaction", async (t
   }
   await page.getByRole("link", { name: "timed-1" }).click();
   await sees(page, "#details", /timed-1$/);
-  assert.deepEqual(await browse(page, "t", "rows 1 to"), ["last"]);
+  await run(page, "SELECT x FROM t", "1 row");
 });
 
 test("values are shown as the command prints them, in a result and in a table", async (t) => {

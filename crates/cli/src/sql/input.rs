@@ -24,6 +24,8 @@ pub struct Input {
     patience: Duration,
     /// Present once the script is being passed on as it arrives.
     decoder: Option<Decoder>,
+    /// Of a script that is being passed on, once its start has shown that.
+    line_end: Option<&'static str>,
     unfinished_line: String,
     has_ended: bool,
 }
@@ -47,6 +49,7 @@ impl Input {
             chunks,
             patience,
             decoder: None,
+            line_end: None,
             unfinished_line: String::new(),
             has_ended: false,
         })
@@ -73,8 +76,13 @@ impl Input {
         }
         let mut lines = std::mem::take(&mut self.unfinished_line);
         lines += &self.decoder.get_or_insert_with(Decoder::new).decode(&bytes, self.has_ended)?;
+        // A last return may be half of a CRLF.
+        let settled = lines.strip_suffix('\r').filter(|_| !self.has_ended).unwrap_or(&lines);
+        self.line_end = self.line_end.or_else(|| text::line_end(settled));
+        let mut lines = text::with_unix_line_ends(self.line_end, lines);
         if !self.has_ended {
-            self.unfinished_line = lines.split_off(lines.rfind('\n').map_or(0, |at| at + 1));
+            let last_end = self.line_end.and(lines.rfind('\n'));
+            self.unfinished_line = lines.split_off(last_end.map_or(0, |at| at + 1));
         }
         Ok(Some(lines))
     }

@@ -26,7 +26,7 @@ pub struct Job<'a> {
     is_dry_run: bool,
     /// False if the script asks for a read-only transaction.
     may_write: bool,
-    /// SQLite has said, on some database, that the script writes.
+    /// SQLite has said so on some database, or the script [may change a schema](may_change_schema).
     writes: Cell<bool>,
 }
 
@@ -69,7 +69,8 @@ impl<'a> Job<'a> {
             return Err(Error::new(Exit::Usage, problem));
         }
         let name = name.unwrap_or_else(|| name_for(&statements, args));
-        Ok(Self { name, statements, args, is_dry_run, may_write, writes: Cell::new(false) })
+        let writes = Cell::new(may_write && statements.iter().any(may_change_schema));
+        Ok(Self { name, statements, args, is_dry_run, may_write, writes })
     }
 
     pub async fn run(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
@@ -77,7 +78,10 @@ impl<'a> Job<'a> {
             return self.vacuum(client, database).await;
         }
         if !self.writes.get() {
-            match self.within(Stream::new(client, database), &[BEGIN_READ_ONLY], "COMMIT").await? {
+            match self
+                .within(Stream::new(client, database), &[BEGIN_READ_ONLY], &["COMMIT"])
+                .await?
+            {
                 Ran { error: Some(error), .. }
                     if error.code == "SQLITE_READONLY" && self.may_write =>
                 {
@@ -91,7 +95,7 @@ impl<'a> Job<'a> {
                     self.writes.set(true);
                     return Ok(Done::Before);
                 }
-                ran => return self.own_results(ran).map(Done::Read),
+                ran => return self.own_results(ran, 1).map(Done::Read),
             }
         }
         match self.write(Stream::new(client, database)).await? {
@@ -150,39 +154,63 @@ impl<'a> Job<'a> {
             "CREATE TABLE IF NOT EXISTS {MARKS} (name TEXT PRIMARY KEY, at TEXT NOT NULL) WITHOUT ROWID"
         );
         // A name has no character that needs quoting.
-        let mark = format!(
-            "INSERT INTO {MARKS} VALUES ('{}', (SELECT datetime() FROM sqlite_schema \
-             WHERE name <> '{MARKS}' OR {may_be_empty}))",
-            self.name
-        );
-        let begin = (!stream.is_in_transaction()).then_some(BEGIN_WRITING);
-        let opening = Vec::from_iter(begin.into_iter().chain([&*create, &*mark]));
+        let mark = |may_be_empty: bool| {
+            format!(
+                "INSERT INTO {MARKS} VALUES ('{}', (SELECT datetime() FROM sqlite_schema \
+                 WHERE name <> '{MARKS}' OR {may_be_empty}))",
+                self.name
+            )
+        };
+        // The mark is tried first, and made last. It can then take a page that the script has freed,
+        // which a tenant at its quota depends on.
+        let (trial, mark) = (mark(may_be_empty), mark(true));
+        let all = [
+            BEGIN_WRITING,
+            "SAVEPOINT _trial",
+            &create,
+            &trial,
+            "ROLLBACK TO _trial",
+            "RELEASE _trial",
+        ];
+        let opening = &all[usize::from(stream.is_in_transaction())..];
         let end = if self.is_dry_run { "ROLLBACK" } else { "COMMIT" };
-        let ran = self.within(stream, &opening, end).await?;
+        let ran = self.within(stream, opening, &[&create, &mark, end]).await?;
         let mark_failed_on = |column| {
             let is_it = |error: &Error| error.message.ends_with(&format!("{MARKS}.{column}"));
-            ran.results.len() + 1 == opening.len() && ran.error.as_ref().is_some_and(is_it)
+            opening.get(ran.results.len()) == Some(&&*trial)
+                && ran.error.as_ref().is_some_and(is_it)
         };
         match () {
             () if mark_failed_on("name") => Ok(Done::Before),
             () if mark_failed_on("at") => Ok(Done::Gone),
-            () => self.own_results(ran).map(Done::Wrote),
+            () => self.own_results(ran, opening.len()).map(Done::Wrote),
         }
     }
 
-    /// Runs the script between `opening` and `end`, in one request. After an error the close rolls back.
-    async fn within(&self, mut stream: Stream<'_>, opening: &[&str], end: &str) -> Result<Ran> {
+    /// Runs the script between `opening` and `closing`, in one request. After an error the close rolls back.
+    async fn within(
+        &self,
+        mut stream: Stream<'_>,
+        opening: &[&str],
+        closing: &[&str],
+    ) -> Result<Ran> {
         let steps = (opening.iter().map(|sql| (*sql, &[][..])))
             .chain(self.statements.iter().map(|sql| (*sql, self.args)))
-            .chain([(end, &[][..])]);
+            .chain(closing.iter().map(|sql| (*sql, &[][..])));
         stream.run_steps_and_close(steps).await
     }
 
-    fn own_results(&self, Ran { mut results, error }: Ran) -> Result<Vec<Rows>> {
+    /// The script's results, which follow those of so many `opening` statements.
+    fn own_results(&self, Ran { results, error }: Ran, opening: usize) -> Result<Vec<Rows>> {
         error.map_or(Ok(()), Err)?;
-        results.pop();
-        Ok(results.split_off(results.len().saturating_sub(self.statements.len())))
+        Ok(results.into_iter().skip(opening).take(self.statements.len()).collect())
     }
+}
+
+/// SQLite takes such a statement for a read where it finds nothing to do, as a `DROP TABLE IF EXISTS` may.
+/// That database needs the mark all the same, or a second run could drop a table that was made since.
+fn may_change_schema(sql: &&str) -> bool {
+    ["create", "drop"].contains(&&*split::first_word(sql))
 }
 
 fn is_vacuum(sql: &&str) -> bool {

@@ -11,8 +11,8 @@ use tokio::time::Instant;
 use super::batch::Batch;
 use super::input::Input;
 use super::rows::{Rows, Value};
-use super::split;
 use super::stream::Stream;
+use super::{controls, split};
 use crate::client::Connection;
 use crate::error::{Error, Exit, Result};
 use crate::output::{Output, count, one_line};
@@ -60,13 +60,34 @@ struct Shell<'a> {
     /// A script's statements that have not been sent yet.
     batch: Batch,
     has_quit: bool,
+    since_begin: Work,
+}
+
+/// The most that a script has done since its latest `BEGIN`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Work {
+    #[default]
+    Nothing,
+    Queries,
+    More,
+}
+
+impl Work {
+    fn after(self, (sql, result): (&&str, &Rows)) -> Self {
+        match () {
+            () if controls::is_boundary(sql) => Self::Nothing,
+            () if controls::is_control(sql) => self,
+            () if result.is_query() && result.changes == 0 => self.max(Self::Queries),
+            () => Self::More,
+        }
+    }
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let client = args.connection.open()?;
     let (stream, is_typed) = (Stream::new(&client, &args.db), stdin().is_terminal());
-    let (pending, line, batch, has_quit) = Default::default();
-    let mut shell = Shell { stream, output, is_typed, pending, line, batch, has_quit };
+    let (pending, line, batch, has_quit, since_begin) = Default::default();
+    let mut shell = Shell { stream, output, is_typed, pending, line, batch, has_quit, since_begin };
     let ended = if is_typed {
         // So that a wrong address or token shows before anything has been typed.
         match client.get::<serde_json::Value>(&format!("db/{}", args.db)).await {
@@ -87,7 +108,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
             _ => error,
         })
     };
-    let was_open = shell.stream.is_in_transaction();
+    let was_open = shell.stream.is_in_transaction() && shell.since_begin != Work::Queries;
     shell.stream.close().await;
     let left_open = "a transaction was left open, and has been rolled back; end it with COMMIT";
     ended.and(if was_open { Err(Error::failed(left_open)) } else { Ok(()) })
@@ -233,6 +254,7 @@ impl Shell<'_> {
         let (Some(&first), Some(&last)) = (lines.first(), lines.last()) else { return Ok(()) };
         let began = Instant::now();
         let ran = self.stream.run(&statements, &[]).await.map_err(at_lines(first, last))?;
+        self.since_begin = statements.iter().zip(&ran.results).fold(self.since_begin, Work::after);
         self.batch.finish(began.elapsed(), ran.results.iter().map(|it| it.changes).sum());
         ran.results.iter().try_for_each(|result| result.show(self.output))?;
         let failed = *lines.get(ran.results.len()).unwrap_or(&last);

@@ -36,18 +36,29 @@ impl Decoder {
 
 /// A whole script.
 pub fn decode(bytes: &[u8]) -> Result<String> {
-    Decoder::new().decode(bytes, true).map(with_unix_line_ends)
+    let script = Decoder::new().decode(bytes, true)?;
+    Ok(with_unix_line_ends(line_end(&script), script))
 }
 
 /// A script whose every line ends in CRLF, or in CR, has those inside its strings too, where they would
 /// change the values. In any other script, a carriage return in a string is part of the value.
-fn with_unix_line_ends(script: String) -> String {
+pub fn with_unix_line_ends(line_end: Option<&str>, script: String) -> String {
+    match line_end {
+        Some("\n") | None => script,
+        Some(other) => script.replace(other, "\n"),
+    }
+}
+
+/// How a script's lines end. `None` if it has no line end but returns inside strings.
+pub fn line_end(script: &str) -> Option<&'static str> {
+    if script.match_indices('\n').any(|(at, _)| !script[..at].ends_with('\r')) {
+        return Some("\n");
+    }
     let is_line_end =
         |token: &str| token == "\r" || token.starts_with("--") && token.contains('\r');
-    let has_only_others = script.match_indices('\n').all(|(at, _)| script[..at].ends_with('\r'))
-        && split::tokens(&script).any(is_line_end);
-    let line_end = if script.contains('\n') { "\r\n" } else { "\r" };
-    if has_only_others { script.replace(line_end, "\n") } else { script }
+    split::tokens(script)
+        .any(is_line_end)
+        .then(|| if script.contains('\n') { "\r\n" } else { "\r" })
 }
 
 #[cfg(test)]

@@ -1245,7 +1245,8 @@ async fn no_table_that_a_search_module_made_can_be_written_whatever_its_options_
 async fn a_skipped_statement_leaves_no_search_table_with_a_wrong_page_size() {
     let db = TestDatabase::new();
     db.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts4(x)"]).await;
-    let skipped = json!({"condition": {"type": "ok", "step": 5}, "stmt": {"sql": "DELETE FROM f"}});
+    let skipped =
+        json!({"condition": {"type": "or", "conds": []}, "stmt": {"sql": "DELETE FROM f"}});
     db.client().send(&[json!({"type": "batch", "batch": {"steps": [skipped]}})]).await;
     let fill = format!("{ENDLESS} INSERT INTO f SELECT 'w' || i FROM n LIMIT 3000");
     let blocks = "SELECT max(length(block)) > 4000 FROM f_segments";
