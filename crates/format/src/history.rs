@@ -7,6 +7,9 @@
 //! too large, [`History::flush`] moves runs and closed spans to sections of an object. A small run of a
 //! database that is about to sleep goes to an [archive](History::archive) instead, beside those of others.
 //!
+//! If damage has taken commits, and an import has then replaced the database, a [gap](Span::is_gap) lies
+//! between the last state that is left and the import.
+//!
 //! Invariants:
 //! - Unless the history is empty, it has an open span, which ends at the record's own transaction.
 //! - The spans that name an object are consecutive. If the record's layers name it too, they
@@ -159,6 +162,12 @@ impl Span {
         }
     }
 
+    /// Whether it stands for transactions that damage has taken, up to the next span. It has no state, and
+    /// says so by ending before it begins. Every release that reads history refuses such a span.
+    pub fn is_gap(&self) -> bool {
+        self.last.next() == self.first.txid
+    }
+
     fn push(&mut self, commit: PackedCommit) {
         self.commit_bytes = self.commit_bytes.saturating_add(commit.plain_bytes() as u64);
         self.last = self.last.next();
@@ -246,6 +255,20 @@ impl History {
             place: Place::Inline(Box::new(span)),
         };
         self.closed.extend(self.open.replace(next).map(close));
+    }
+
+    /// Ends the open span with `next`, the state after a replacement. If transactions between the two
+    /// are lost, so are their times, and a [gap](Span::is_gap) covers all the time since the last that is left.
+    pub fn replace_with(&mut self, next: Span) {
+        if let Some(open) = self.open.as_ref().filter(|it| it.last.next() < next.first.txid) {
+            let at = open.first.at.max(self.written_at + Timestamp::TICK);
+            let (first, last) = (Moment { txid: open.last.next(), at }, open.last);
+            let (layers, tail) = Default::default();
+            self.begin(Span { first, last, page_count: 0, layers, tail, ..next.clone() });
+            // Its last state may have been the latest until now, so its retention begins now.
+            self.closed.last_mut().expect("one was open").first_ended = next.first.at;
+        }
+        self.begin(next);
     }
 
     /// The open span, which begins at `record` if there is none. `latest` stands in for the time of the

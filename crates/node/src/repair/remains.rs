@@ -204,7 +204,9 @@ impl Remains {
         let own_serial = (old.owner == Some(writer.term)).then_some(old.serial);
         let existed = lost != Lost::Layers || old.exists_with(old.page_count);
         let new = NewContents::new(replacement, contents, existed);
-        let mut record = new.record_after(writer, DatabaseRecord { txid, ..old }).await;
+        let mut record = new.record_after(writer, DatabaseRecord { txid, ..old.clone() }).await;
+        // `recall` has replayed into the old record every commit that can be read.
+        new.carry_history(backend, Default::default(), &old, &mut record).await;
         if has_lost_pins {
             backend.keep_for_unknown_forks(&mut record, epoch);
         }

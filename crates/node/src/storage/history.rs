@@ -117,6 +117,7 @@ impl<'a> HistoryReader<'a> {
             let oldest = history.oldest().unwrap_or(newest);
             let damaged = match self.find(&history, point).await {
                 Ok(None) => return Err(Failure::history_expired(self.name, point, oldest)),
+                Ok(Some(span)) if span.is_gap() => return Err(self.lost(point, &span)),
                 Ok(Some(span)) => {
                     if !point.includes(span.first) {
                         point = Point::TxId(span.first.txid);
@@ -217,6 +218,15 @@ impl<'a> HistoryReader<'a> {
                 self.store.read_range(self.why, &key, run.place(), |it| run.decode(it)).await
             }
         }
+    }
+
+    fn lost(self, point: Point, gap: &Span) -> Failure {
+        let message = format!(
+            "The state of {} at {point} is not kept: damage took whatever was committed between \
+             transaction {} and the import that followed. Nothing changed.",
+            self.name, gap.last
+        );
+        Failure::BadRequest { code: Failure::HISTORY_EXPIRED.into(), message }
     }
 
     /// A piece that has been decrypted is as it was written, so the record that leads to it is blamed.

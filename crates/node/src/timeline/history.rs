@@ -17,7 +17,7 @@ pub(super) const MAX_INLINE_HISTORY_BYTES: usize = 256 << 10;
 
 /// The commits since the last checkpoint, of a database that has a life.
 #[derive(Clone, Default)]
-pub(super) struct Unsaved {
+pub(crate) struct Unsaved {
     newest: Option<Moment>,
     /// None, if the node keeps no history. They share their bytes with the log's.
     kept: Vec<(Stamp, LogRecord)>,
@@ -160,7 +160,7 @@ impl Unsaved {
             if history.open.is_none() {
                 history.open_at(base, at - Timestamp::TICK);
             }
-            history.begin(Span::new(new, at));
+            history.replace_with(Span::new(new, at));
         }
         History { written_at: at, ..history }
     }

@@ -53,7 +53,7 @@ impl Backend {
         (life.key, life.has_plain_past, life.unused_offs) =
             (key, has_plain_past, Some(Bytes::new()));
         life.keep_maps([]);
-        // Only an owner, which has every commit, can carry the history over.
+        // `NewContents::carry_history` puts back what is to be kept.
         life.history = Default::default();
     }
 }

@@ -8,8 +8,10 @@ use roost_breaks::broken;
 use roost_engine::Cut;
 use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord};
 
+use super::backend::Backend;
 use super::deferred::defer_visits;
 use super::gc::GcIntent;
+use super::history::Unsaved;
 use super::key_tables::{BLOCKS_PER_TURN, make_whole};
 use super::marker;
 use super::spill::Spill;
@@ -73,12 +75,7 @@ impl Timeline {
                 .report_damage(&damaged, "some keys are kept without their replies");
         }
         let mut record = new.record_after(writer, last).await;
-        let keeps_past = new.existed && !new.is_deletion && old.life.is_some();
-        record.set_history(unsaved.replaced_by(&writer.backend, old, &record, keeps_past));
-        if let Some(due) = writer.backend.plan_visit(&mut record) {
-            // A replacement is in no log, so this term's sweep would not know that a note was owed.
-            defer_visits(&writer.backend, vec![record.name.clone()], due).await;
-        }
+        new.carry_history(&writer.backend, unsaved, old, &mut record).await;
         writer.backend.return_loans(&mut record).await;
         // A spill may flush the span that has just been closed, and so hide which layers that names.
         let unspilled = record.clone();
@@ -144,6 +141,22 @@ impl<'a> NewContents<'a> {
             pages: contents.pages.clone(),
             borrowed: Vec::new(),
             ..last
+        }
+    }
+
+    /// Gives the [new record](Self::record_after) its time, and the history of the `old` one and its `unsaved` commits.
+    pub async fn carry_history(
+        &self,
+        backend: &Backend,
+        unsaved: Unsaved,
+        old: &DatabaseRecord,
+        record: &mut DatabaseRecord,
+    ) {
+        let keeps_past = self.existed && !self.is_deletion && old.life.is_some();
+        record.set_history(unsaved.replaced_by(backend, old, record, keeps_past));
+        if let Some(due) = backend.plan_visit(record) {
+            // A replacement is in no log, so this term's sweep would not know that a note was owed.
+            defer_visits(backend, vec![record.name.clone()], due).await;
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
-use roost_format::{DeferredSearch, Format, Point, SearchId, Stored, Subject, TxId, keys};
+use roost_format::{
+    DeferredSearch, Format, Point, SearchId, Stored, Subject, Timestamp, TxId, keys,
+};
 use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Failure, Inspector, Node, Retention};
 use roost_protocol::archiving::ArchiveLimits;
@@ -11,6 +13,7 @@ use roost_sim::check::Moment;
 use roost_sim::world::{BucketFault, Machine};
 use rusqlite::{Connection, MAIN_DB};
 
+use crate::damage::{REMOVE, expect_damage, replace_the_node};
 use crate::stage::{ROUND_TRIP, ROW, Stage, name, play, play_seeds, seconds, sleepy};
 
 const OPERATOR: Machine = Machine(9);
@@ -58,8 +61,18 @@ impl Stage {
 
     /// The error is a refusal's code, or the message about damage.
     async fn version_at(&self, txid: TxId) -> Result<u64, String> {
+        self.version_as_of(Point::TxId(txid)).await
+    }
+
+    /// The time of the newest transaction.
+    async fn written_at(&self) -> Timestamp {
+        let ask = async |node: Node| node.history(&account()).await;
+        self.call(self.running()[0], ask).await.unwrap().newest.at
+    }
+
+    async fn version_as_of(&self, point: Point) -> Result<u64, String> {
         let export = async move |node: Node| {
-            let export = node.export_at(&account(), Some(Point::TxId(txid))).await?;
+            let export = node.export_at(&account(), Some(point)).await?;
             export.chunks.try_collect::<Vec<_>>().await
         };
         match self.call(self.running()[0], export).await {
@@ -365,6 +378,44 @@ fn verify_finds_each_lost_object_of_the_history_and_the_present_does_without_the
         assert_eq!(stage.version_at(txid).await, Ok(4));
         assert!(stage.sim.eventually(seconds(2400), || stage.has_only_the_present()).await);
     });
+}
+
+#[test]
+fn an_import_over_damage_keeps_the_sound_states_and_has_a_time() {
+    for kind in [layout::LAYERS, layout::PACKS, layout::TERMS] {
+        play(1, Config { sleep_after: seconds(60), ..keeping(600) }, move |stage| async move {
+            let expired = Err(Failure::HISTORY_EXPIRED.into());
+            let sound =
+                [stage.write_version(0, 400_000).await, stage.write_version(1, 400_000).await];
+            let (backup, spared) =
+                (stage.export(0).await.unwrap(), stage.bucket.keys(layout::LAYERS));
+            let (lost, lost_at) = (stage.write_version(2, 400_000).await, stage.written_at().await);
+            if kind == layout::LAYERS {
+                stage.export(0).await.unwrap();
+            }
+            stage.sim.sleep(seconds(10)).await;
+            let harm = || {
+                let keys = stage.bucket.keys(kind).into_iter().filter(|key| !spared.contains(key));
+                keys.for_each(|key| stage.bucket.tamper(&key, REMOVE));
+            };
+            replace_the_node(&stage, harm).await;
+            expect_damage(&stage, kind).await;
+            stage.import(account(), "repair", &backup).await.unwrap();
+
+            let imported_at = stage.written_at().await;
+            stage.sim.sleep(seconds(400)).await;
+            stage.write_version(3, 100).await;
+            assert_eq!(stage.version_as_of(Point::At(imported_at + seconds(1))).await, Ok(1));
+            assert_eq!(stage.version_at(sound[0]).await, Ok(0));
+            if kind != layout::LAYERS {
+                assert_eq!(stage.version_at(sound[1]).await, Ok(1));
+                assert_eq!(stage.version_at(lost).await, expired);
+                assert_eq!(stage.version_as_of(Point::At(lost_at)).await, expired);
+                assert_eq!(stage.verify().await, [""; 0]);
+            }
+            assert!(stage.sim.eventually(seconds(2000), || stage.has_only_the_present()).await);
+        });
+    }
 }
 
 fn archiving(retain_s: u64) -> Config {

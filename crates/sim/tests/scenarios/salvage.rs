@@ -21,7 +21,9 @@ use serde_json::json;
 use crate::damage::{
     FLIP_FIRST, FLIP_LABEL_AND_INDEX, Harm, REMOVE, expect_damage, replace_the_node,
 };
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, with_and_without_history,
+};
 
 const CHECK: &str = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
 
@@ -92,11 +94,15 @@ async fn fill(stage: &Stage) -> Bytes {
 
 #[test]
 fn a_database_is_deleted_or_restored_whichever_of_its_objects_is_damaged() {
+    with_and_without_history(sliced()).iter().for_each(delete_or_restore_after_any_damage);
+}
+
+fn delete_or_restore_after_any_damage(config: &Config) {
     for kind in [layout::LAYERS, layout::PACKS, layout::TERMS, layout::RECORDS] {
         for (harm, is_restored) in
             [(FLIP_FIRST, true), (REMOVE, true), (FLIP_FIRST, false), (REMOVE, false)]
         {
-            play(1, sliced(), move |stage| async move {
+            play(1, config.clone(), move |stage| async move {
                 let backup = fill(&stage).await;
                 let (before, old_layers) =
                     (stage.describe().await.unwrap(), stage.bucket.keys(layout::LAYERS));
@@ -117,6 +123,7 @@ fn a_database_is_deleted_or_restored_whichever_of_its_objects_is_damaged() {
                     assert!(stage.export(0).await.unwrap() == backup, "{kind}");
                     let after = stage.describe().await.unwrap();
                     assert!(after.epoch > before.epoch && after.txid > before.txid, "{after:?}");
+                    stage.outlast_history().await;
                 } else {
                     stage.delete(0).await.unwrap();
                     assert!(stage.describe().await.is_none());
