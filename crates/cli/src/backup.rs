@@ -77,7 +77,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         some => Err(Error::new(
             Exit::Damaged,
             format!(
-                "{} could not be read; the backup keeps any earlier copy",
+                "{} could not be copied; the backup keeps any earlier copy",
                 count(some, "database")
             ),
         )),

@@ -92,6 +92,11 @@ pub enum Damage {
     Unread,
     #[error("it changes faster than it can be read")]
     Changing,
+    #[error(
+        "the backup has commits that the original lacks, so the original must have been put back \
+         from a copy. Begin a new backup, in an empty prefix"
+    )]
+    BehindItsBackup,
 }
 
 impl Damage {

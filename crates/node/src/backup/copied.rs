@@ -1,7 +1,8 @@
 //! Remembering which sleepers a backup has, so that a listing is all that the next run spends on them.
 //!
-//! A record that names no owner is its database's whole state, and no version of a record comes twice.
-//! So a fingerprint never becomes false, and any of them may be lost at the price of a few reads.
+//! A record that names no owner is its database's whole state. A fingerprint says that one version of the
+//! backup's record is a copy of one version of the original's. That never becomes false, even if either
+//! prefix is put back from a copy, and any fingerprint may be lost at the price of a few reads.
 
 use std::time::Duration;
 
@@ -23,8 +24,12 @@ const SAVED_EVERY: Duration = Duration::from_secs(30);
 pub(super) struct Fingerprint(u128);
 
 impl Fingerprint {
-    pub fn of(name: &DatabaseName, Version(version): &Version) -> Self {
-        Self(xxh3_128(format!("{name}/{version}").as_bytes()))
+    /// Left by a run that has seen every object in the backup to be whole. Earlier releases copied a
+    /// layer without the history that lies behind it in the same object.
+    pub const OBJECTS_ARE_WHOLE: Self = Self(u128::from_be_bytes(*b"objects in whole"));
+
+    pub fn of(name: &DatabaseName, Version(original): &Version, Version(copy): &Version) -> Self {
+        Self(xxh3_128(format!("{name}/{original}/{copy}").as_bytes()))
     }
 
     /// Its last bit says whether the record stands for a database.

@@ -7,6 +7,10 @@
 //! afterwards sees a later record of the original, and a layer that the original has dropped never
 //! comes back.
 //!
+//! **An original that has gone back.** If the original is put back from a copy, the target may have
+//! commits that exist nowhere else. It never goes back to an earlier transaction, and never gives the key
+//! of a layer that it names to other bytes. Such a database is reported, and left as it is.
+//!
 //! A fork gets its own copy of each layer that it has on loan, so no database here depends on another.
 
 use bytes::Bytes;
@@ -14,8 +18,11 @@ use futures::future::join_all;
 use roost_format::{Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, keys};
 use roost_protocol::ownership;
 
+use super::copied::Fingerprint;
 use super::layers::Layers;
+use super::sameness::{have_clashing_layers, is_same_object, is_same_state};
 use super::{Backup, Stopped, WHY};
+use crate::inspector::StoredState;
 use crate::request::Damaged;
 use crate::storage::record::{Creation, is_marked, read_creation};
 use crate::storage::store::Written;
@@ -30,6 +37,8 @@ const TRIES: usize = 20;
 pub(super) struct Copier<'a> {
     backup: &'a Backup,
     layers: Layers<'a>,
+    /// Whether an object that the target has may lack the history behind its layer.
+    checks_history: bool,
 }
 
 #[derive(Default)]
@@ -37,8 +46,8 @@ pub(super) struct Outcome {
     /// Whether the name stands for a database in the target, and whether it did before.
     pub exists: bool,
     pub existed: bool,
-    /// The original's record was its whole state.
-    pub is_asleep: bool,
+    /// Only if the original's record was its whole state.
+    pub fingerprint: Option<Fingerprint>,
     pub written_bytes: u64,
     /// It is empty, and so in doubt until its record says that the marker is there.
     pub rests_on_marker: bool,
@@ -56,13 +65,14 @@ struct Held {
 struct Progress {
     /// In the target. It is written after the record, which must not speak of it sooner.
     has_marker: bool,
+    /// The layers that are known to be in order in the target.
     sound: Vec<LayerRef>,
     outcome: Outcome,
 }
 
 impl<'a> Copier<'a> {
-    pub fn new(backup: &'a Backup) -> Self {
-        Self { backup, layers: Layers::new(&backup.original, &backup.target) }
+    pub fn new(backup: &'a Backup, checks_history: bool) -> Self {
+        Self { backup, layers: Layers::new(&backup.original, &backup.target), checks_history }
     }
 
     /// Even a database that cannot be read gets its marker, so that it never answers as an empty one.
@@ -92,43 +102,43 @@ impl<'a> Copier<'a> {
     /// False if the database has changed meanwhile, on either side.
     async fn attempt(&self, name: &DatabaseName, progress: &mut Progress) -> Result<bool, Stopped> {
         let (key, store) = (keys::database(name), &self.backup.target.store);
-        let Held { mut objects, record: old, when } = self.held(name).await?;
-        let (mut record, is_asleep) = self.released(name).await?;
+        let mut held = self.held(name).await?;
+        let state = self.state_after(name, held.record.as_ref()).await?;
+        let is_asleep = state.record.owner.is_none() && !state.record.rests_on_marker();
+        let fingerprint = |copy: &_| is_asleep.then(|| Fingerprint::of(name, &state.version, copy));
+        let mut record = self.released(state.record).await;
         record.has_marker = progress.has_marker;
-        progress.outcome.rests_on_marker = record.rests_on_marker();
         let exists = |it: &DatabaseRecord| it.exists_with(it.page_count);
-        let (exists, existed) = (exists(&record), old.as_ref().is_some_and(exists));
-        progress.outcome = Outcome { exists, existed, is_asleep, ..progress.outcome };
-        if let Some(old) = &old {
-            // Another run may have read more of the log. Otherwise the original has gone back in time.
-            if old.txid > record.txid {
-                return Ok(is_asleep
-                    .then(|| Damaged::at(&key)(Damage::Older))
-                    .map_or(Ok(true), Err)?);
-            }
-            let is_whole = self.survey(old, &objects, &mut progress.sound).await;
-            let is_tidy = objects.iter().all(|key| old.names_key(key));
-            let is_same = (old.txid, existed) == (record.txid, exists) && !old.rests_on_marker();
-            if is_whole && is_tidy && is_same {
+        progress.outcome = Outcome {
+            exists: exists(&record),
+            existed: held.record.as_ref().is_some_and(exists),
+            rests_on_marker: record.rests_on_marker(),
+            ..progress.outcome
+        };
+        if !self.copy_layers(&record, &held, progress).await? {
+            return Ok(false);
+        }
+        record.stand_alone();
+        if let (Some(old), Condition::Matches(version)) = (&held.record, &held.when) {
+            let is_tidy = held.objects.iter().all(|key| old.names_key(key));
+            if is_tidy && !old.rests_on_marker() && is_same_state(old, &record) {
+                progress.outcome.fingerprint = fingerprint(version);
                 return Ok(true);
             }
             record.revision = old.revision + 1;
         }
-        if !self.copy_layers(&record, progress).await? {
-            return Ok(false);
-        }
-        record.stand_alone();
         progress.outcome.written_bytes += self.layers.spill(&mut record).await?;
         let bytes = record.encode();
         progress.outcome.written_bytes += bytes.len() as u64;
-        if let Written::Lost(_) = store.write(WHY, &key, bytes, when).await {
+        let Written::Won(version) = store.write(WHY, &key, bytes, held.when).await else {
             return Ok(false);
-        }
+        };
+        progress.outcome.fingerprint = fingerprint(&version);
         let read_back = store.read::<DatabaseRecord>(WHY, &key).await;
         let missing = || Damaged::at(&key)(Damage::Missing);
         read_back.and_then(|found| found.ok_or_else(missing)).map_err(Stopped::TargetGarbles)?;
-        objects.retain(|key| !record.names_key(key));
-        store.delete(WHY, &objects).await;
+        held.objects.retain(|key| !record.names_key(key));
+        store.delete(WHY, &held.objects).await;
         Ok(true)
     }
 
@@ -146,65 +156,79 @@ impl<'a> Copier<'a> {
         Ok(Held { objects, record, when: Condition::of(found) })
     }
 
-    /// The original's state as a sleeper's record, and whether it is asleep there too.
-    async fn released(&self, name: &DatabaseName) -> Result<(DatabaseRecord, bool), Damaged> {
+    /// The original's state, which must be able to take the place of the target's `old` one.
+    async fn state_after(
+        &self,
+        name: &DatabaseName,
+        old: Option<&DatabaseRecord>,
+    ) -> Result<StoredState, Damaged> {
         let original = &self.backup.original;
-        let missing = || Damaged::at(&keys::database(name))(Damage::Missing);
-        let mut record = original.state(name).await?.ok_or_else(missing)?.record;
-        let is_asleep = record.owner.take().is_none() && !record.rests_on_marker();
+        let follows = |StoredState { record, .. }: &StoredState| {
+            old.is_none_or(|old| old.txid <= record.txid && !have_clashing_layers(old, record))
+        };
+        let old_was_read = original.tasks.now();
+        if let Some(state) = original.state(name).await?.filter(follows) {
+            return Ok(state);
+        }
+        // Another run may have read more of the log than this one has so far.
+        let damage = if old.is_some() { Damage::BehindItsBackup } else { Damage::Missing };
+        let state = Box::pin(original.state_as_of(name, old_was_read)).await?;
+        state.filter(follows).ok_or_else(|| Damaged::at(&keys::database(name))(damage))
+    }
+
+    /// The original's state as a sleeper's record.
+    async fn released(&self, mut record: DatabaseRecord) -> DatabaseRecord {
         if record.rests_on_marker() {
-            let creation = read_creation(&original.store, WHY, name).await;
+            let creation = read_creation(&self.backup.original.store, WHY, &record.name).await;
             record.is_void_if_empty = creation != Creation::Confirmed;
         }
         ownership::begin_epoch(&mut record);
         record.epoch = Epoch(record.epoch.0 + EPOCH_LEAD);
         // These are held against terms' records, and the target has none.
-        (record.serial, record.wakes) = (0, 0);
+        (record.owner, record.serial, record.wakes) = (None, 0, 0);
         // Only the present is copied, and the target has no note that would bring a visitor.
         let History { written_at, quiet_until, .. } = *record.history();
         record.set_history(History { written_at, quiet_until, ..History::default() });
-        Ok((record, is_asleep))
+        record
     }
 
-    /// Adds the layers of `old` that are in order to `sound`, and returns whether all are.
-    async fn survey(
-        &self,
-        old: &DatabaseRecord,
-        objects: &[String],
-        sound: &mut Vec<LayerRef>,
-    ) -> bool {
-        for layer in &old.layers {
-            let is_listed =
-                layer.parts().all(|part| objects.contains(&keys::part(&old.name, part)));
-            if is_listed
-                && (!self.backup.checks_all || self.layers.check(&old.name, layer).await.is_ok())
-            {
-                sound.push(*layer);
-            }
-        }
-        old.layers.iter().all(|layer| sound.contains(layer))
+    /// Whether an earlier run has left this layer of the original's in order.
+    async fn has_layer(&self, held: &Held, layer: &LayerRef) -> bool {
+        let Some(DatabaseRecord { name, layers, .. }) = &held.record else { return false };
+        layers.iter().any(|old| is_same_object(old, layer))
+            && layer.as_own().parts().all(|part| held.objects.contains(&keys::part(name, part)))
+            && (!self.backup.checks_all || self.layers.check(name, layer).await.is_ok())
+            && (!self.checks_history || self.layers.has_same_history(name, layer).await)
     }
 
     /// False if the original has dropped one of them meanwhile.
     async fn copy_layers(
         &self,
         record: &DatabaseRecord,
+        held: &Held,
         progress: &mut Progress,
     ) -> Result<bool, Stopped> {
         let name = &record.name;
         let mut wanted = record.layers.clone();
-        wanted.retain(|layer| !progress.sound.contains(&layer.as_own()));
-        let copies = join_all(wanted.iter().map(|layer| self.layers.copy(name, layer))).await;
+        wanted.retain(|layer| !progress.sound.contains(layer));
+        let bring = |layer| async move {
+            if self.has_layer(held, &layer).await {
+                Ok(0)
+            } else {
+                self.layers.copy(name, &layer).await
+            }
+        };
+        let copies = join_all(wanted.iter().copied().map(bring)).await;
         for (layer, copy) in wanted.into_iter().zip(copies) {
             match copy {
                 Ok(bytes) => {
                     progress.outcome.written_bytes += bytes;
-                    progress.sound.push(layer.as_own());
+                    progress.sound.push(layer);
                 }
                 Err(_) if self.backup.original.has_dropped(name, layer.id).await => {}
                 Err(stopped) => return Err(stopped),
             }
         }
-        Ok(record.layers.iter().all(|layer| progress.sound.contains(&layer.as_own())))
+        Ok(record.layers.iter().all(|layer| progress.sound.contains(layer)))
     }
 }

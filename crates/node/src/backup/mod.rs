@@ -6,6 +6,7 @@
 //! - **The original is only read.**
 //! - **Each database in the target is whole, and as it was at one transaction.** Its record is swapped
 //!   only after all that it names has been written and read back, and never for an earlier state.
+//! - **An object in the target is replaced only if it fails a check that the original passes.**
 //! - **No node starts there until a first run has finished.** From then on one can start at any time,
 //!   since the original may be lost in the middle of a later run.
 //! - **Nothing that a node has written there is replaced.**
@@ -13,25 +14,29 @@
 mod copied;
 mod database;
 mod layers;
+mod sameness;
 mod target;
 
 use std::pin::pin;
 
 use futures::future::{Either, join, select};
 use futures::{Stream, StreamExt, stream};
-use roost_format::{DatabaseName, keys};
+use roost_format::{Damage, DatabaseName, keys};
 use rustc_hash::FxHashMap;
 
 use self::copied::{Copied, Fingerprint};
 use self::database::{Copier, Outcome};
 use self::target::Target;
-use crate::inspector::Inspector;
+use crate::inspector::{Inspector, Names};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::PAGE_KEYS;
+use crate::world::Version;
 
 const WHY: Purpose<'_> = Purpose::Cleanup;
 const DATABASES_AT_ONCE: usize = 256;
+/// A busy log's packs last only seconds, so a read must not wait longer than this for the command's own rate limit.
+const QUEUED_FOR_S: f64 = 0.25;
 
 pub struct Backup {
     pub original: Inspector,
@@ -90,59 +95,82 @@ impl Backup {
     }
 
     async fn copy_all(&self, mut tell: impl FnMut(Event)) -> Result<Totals, Stopped> {
-        let (earlier, copier) = (Copied::read(&self.target).await, Copier::new(self));
-        let copy = |(name, print): (DatabaseName, Option<Fingerprint>)| {
-            let known = print.filter(|_| !self.checks_all).and_then(|it| earlier.find(it));
-            let copier = &copier;
-            async move {
-                let outcome = match known {
-                    Some(exists) => Ok(Outcome { exists, is_asleep: true, ..Outcome::default() }),
-                    None => Box::pin(copier.copy(&name)).await,
-                };
-                (name, print, outcome)
-            }
+        let earlier = Copied::read(&self.target).await;
+        let known = |print| earlier.find(print).filter(|_| !self.checks_all);
+        let copier = &Copier::new(self, known(Fingerprint::OBJECTS_ARE_WHOLE).is_none());
+        let copy = |(name, fingerprint): (DatabaseName, Option<Fingerprint>)| async move {
+            let outcome = match fingerprint.and_then(known) {
+                Some(exists) => Ok(Outcome { exists, fingerprint, ..Outcome::default() }),
+                None => Box::pin(copier.copy(&name)).await,
+            };
+            (name, outcome)
         };
-        let mut copies = self.names().map(copy).buffer_unordered(DATABASES_AT_ONCE).boxed();
         let (mut totals, mut next) = (Totals::default(), earlier.begin_next(&self.target));
-        while let Some((name, print, outcome)) = copies.next().await {
-            match outcome {
-                Ok(outcome) => {
-                    totals.count(&name, &outcome);
-                    if let Some(print) = print.filter(|_| outcome.is_asleep) {
-                        next.add(print, outcome.exists);
+        let paced = (self.original.store.reads.share() * QUEUED_FOR_S) as usize;
+        let (mut names, mut at_once) = (self.names().boxed(), paced.clamp(1, DATABASES_AT_ONCE));
+        // Databases that changed faster than they were read are tried again, with fewer sharing the link.
+        while at_once > 0 {
+            let (mut copies, mut outrun) =
+                (names.map(copy).buffer_unordered(at_once).boxed(), Vec::new());
+            at_once /= 2;
+            while let Some((name, outcome)) = copies.next().await {
+                match outcome {
+                    Ok(outcome) => {
+                        totals.count(&name, &outcome);
+                        outcome.fingerprint.inspect(|&print| next.add(print, outcome.exists));
                     }
+                    Err(Stopped::Unreadable(it))
+                        if it.damage == Damage::Changing && at_once > 0 =>
+                    {
+                        outrun.push((name, None));
+                    }
+                    Err(Stopped::Unreadable(damaged)) => {
+                        totals.unreadable += 1;
+                        tell(Event::Unreadable(name, damaged));
+                    }
+                    Err(stopped) => return Err(stopped),
                 }
-                Err(Stopped::Unreadable(damaged)) => {
-                    totals.unreadable += 1;
-                    tell(Event::Unreadable(name, damaged));
-                }
-                Err(stopped) => return Err(stopped),
+                tell(Event::Progress(totals));
             }
-            tell(Event::Progress(totals));
+            names = stream::iter(outrun).boxed();
+        }
+        if totals.unreadable == 0 {
+            next.add(Fingerprint::OBJECTS_ARE_WHOLE, true);
         }
         next.finish().await;
         Ok(totals)
     }
 
-    /// A name has no fingerprint if its record is missing, or the store lists no versions.
+    /// Those of both sides. A name has no fingerprint if a record is missing, or a store lists no versions.
     fn names(&self) -> impl Stream<Item = (DatabaseName, Option<Fingerprint>)> + Send {
         let page = move |after: Option<Option<DatabaseName>>| async move {
-            let (after, store) = (after?, &self.original.store);
-            let key = after.as_ref().map(keys::database);
-            let records = store.list_objects(WHY, keys::DATABASES, key.as_deref(), PAGE_KEYS);
-            let (page, records) = join(self.original.names(after.as_ref()), records).await;
-            let versions: FxHashMap<_, _> =
-                records.into_iter().filter_map(|it| Some((it.key, it.version?))).collect();
+            let after = after?;
+            let [original, target] =
+                [&self.original, &self.target].map(|it| list(it, after.as_ref()));
+            let ((wanted, originals), (held, copies)) = join(original, target).await;
+            let page = wanted.union(held, self.original.layout().await);
             let next = (!page.is_last).then(|| page.names.last().cloned());
             let with_print = move |name| {
-                let version = versions.get(&keys::database(&name));
-                let print = version.map(|version| Fingerprint::of(&name, version));
+                let key = keys::database(&name);
+                let versions = originals.get(&key).zip(copies.get(&key));
+                let print = versions.map(|(original, copy)| Fingerprint::of(&name, original, copy));
                 (name, print)
             };
             Some((stream::iter(Vec::from_iter(page.names.into_iter().map(with_print))), next))
         };
         stream::unfold(Some(None), page).flatten()
     }
+}
+
+/// The next names of one side, and the versions of their records by key.
+async fn list(
+    side: &Inspector,
+    after: Option<&DatabaseName>,
+) -> (Names, FxHashMap<String, Version>) {
+    let key = after.map(keys::database);
+    let records = side.store.list_objects(WHY, keys::DATABASES, key.as_deref(), PAGE_KEYS);
+    let (names, records) = join(side.names(after), records).await;
+    (names, records.into_iter().filter_map(|it| Some((it.key, it.version?))).collect())
 }
 
 impl Totals {

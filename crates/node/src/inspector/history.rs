@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use roost_format::{DatabaseRecord, FleetRecord, Format, LayerRef, Point, keys};
+use roost_format::{DatabaseName, DatabaseRecord, FleetRecord, Format, LayerRef, Point, keys};
 
 use super::{Inspector, StoredState, WHY};
 use crate::request::{Damaged, Extent, Failure};
@@ -43,6 +43,11 @@ impl Inspector {
         reread.is_ok_and(|(now, _)| now.history().oldest().is_none_or(|it| it.txid > earlier.txid))
     }
 
+    pub(crate) async fn has_sound_history(&self, name: &DatabaseName) -> bool {
+        let Ok((record, _)) = read_record(&self.store, WHY, name).await else { return false };
+        Box::pin(self.check_history(&record)).await.is_ok()
+    }
+
     /// Reads every base and replays every commit. Of several faults, it finds one.
     pub(super) async fn check_history(&self, record: &DatabaseRecord) -> Result<(), Damaged> {
         let mut record = record.clone();
@@ -67,7 +72,8 @@ impl Inspector {
                 }
             }
             let last = Point::TxId(span.last);
-            if let Err(damaged) = self.reader(record).state(&self.tasks, span, last).await
+            if !span.is_gap()
+                && let Err(damaged) = self.reader(record).state(&self.tasks, span, last).await
                 && self.reader(record).expired_archive(&damaged).await.is_none()
             {
                 return Err(damaged);

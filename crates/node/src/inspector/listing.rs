@@ -100,6 +100,20 @@ pub struct Names {
     pub is_last: bool,
 }
 
+impl Names {
+    /// Joins two pages that begin at the same place. The result ends where the shorter one does.
+    pub(crate) fn union(self, other: Self, layout: Layout) -> Self {
+        let order = |name: &DatabaseName| layout.stored(&keys::database(name)).into_owned();
+        let end_of = |page: &Self| page.names.last().filter(|_| !page.is_last).map(order);
+        let end = [&self, &other].into_iter().filter_map(end_of).min();
+        let mut names = [self.names, other.names].concat();
+        names.sort_by_cached_key(order);
+        names.dedup();
+        names.retain(|name| end.as_ref().is_none_or(|end| order(name) <= *end));
+        Self { names, is_last: end.is_none() }
+    }
+}
+
 impl Inspector {
     /// It has no time limit, since one name may need a whole log read, and a second try would be no faster.
     pub async fn list(&self, query: &ListingQuery) -> Listing {
@@ -123,15 +137,7 @@ impl Inspector {
             page(&self.store, keys::CREATION_MARKERS, after.map(keys::creation_marker)),
         )
         .await;
-        let layout = self.store.layout().await;
-        let order = |name: &DatabaseName| layout.stored(&keys::database(name)).into_owned();
-        let end_of = |page: &Names| page.names.last().filter(|_| !page.is_last).map(order);
-        let end = [&records, &marks].into_iter().filter_map(end_of).min();
-        let mut names = [records.names, marks.names].concat();
-        names.sort_by_cached_key(order);
-        names.dedup();
-        names.retain(|name| end.as_ref().is_none_or(|end| order(name) <= *end));
-        Names { names, is_last: end.is_none() }
+        records.union(marks, self.store.layout().await)
     }
 
     /// Empty at the end.

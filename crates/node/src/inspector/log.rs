@@ -14,7 +14,7 @@ use super::{Inspector, WHY};
 use crate::request::Damaged;
 use crate::wal::recovery::{Unreadable, read_term};
 use crate::wal::{Survey, behind_fence, is_free, seal_for};
-use crate::world::Condition;
+use crate::world::{Condition, Instant};
 
 const SLOTS_AT_ONCE: usize = 64;
 
@@ -23,6 +23,8 @@ pub(super) struct Log {
     pub record: TermRecord,
     /// `None` once a sealer has put it in a pack.
     pub tail: Option<Arc<Tail>>,
+    /// It has every commit that was durable at this time.
+    as_of: Instant,
 }
 
 impl Log {
@@ -31,19 +33,19 @@ impl Log {
     /// The ring may have come round over the start of the tail while that was read. But a cell is
     /// reused only below the watermark, and the packs hold all that is below it. So what was found
     /// there does not count, and a log that outruns its reader need not be read again.
-    fn renewed(tail: Option<Arc<Tail>>, mut record: TermRecord) -> Self {
-        let tail = tail.filter(|_| record.state < TermState::Fenced);
+    fn renewed(&self, mut record: TermRecord) -> Self {
+        let tail = self.tail.clone().filter(|_| record.state < TermState::Fenced);
         if let Some(tail) = &tail {
             record.losses = tail.losses();
             record.losses.retain(|loss| loss.slot >= record.watermark);
         }
-        Self { record, tail }
+        Self { record, tail, as_of: self.as_of }
     }
 
     /// A database's commits in it are still followed only up to the first that is missing.
     pub fn despite_losses(&self) -> Self {
         let record = TermRecord { losses: Vec::new(), ..self.record.clone() };
-        Self { record, tail: self.tail.clone() }
+        Self { record, tail: self.tail.clone(), as_of: self.as_of }
     }
 
     /// The segments that are damaged or gone.
@@ -99,7 +101,7 @@ impl Inspector {
             return Ok(false);
         }
         // A busy term's packs last a few seconds, which may be less than its tail takes to read.
-        self.logs.insert(term, Arc::new(Log::renewed(log.tail.clone(), now)));
+        self.logs.insert(term, Arc::new(log.renewed(now)));
         Ok(true)
     }
 
@@ -109,13 +111,26 @@ impl Inspector {
             .await
     }
 
+    /// The term's log, with at least the commits that were durable at `time`.
+    pub(super) async fn log_as_of(&self, term: TermId, time: Instant) -> Result<Arc<Log>, Damaged> {
+        let is_too_old = |log: &Arc<Log>| log.as_of < time;
+        loop {
+            let log = self.log(term).await?;
+            if !is_too_old(&log) {
+                return Ok(log);
+            }
+            self.logs.remove_if(&term, is_too_old);
+        }
+    }
+
     async fn read_log(&self, term: TermId) -> Result<Log, Damaged> {
+        let as_of = self.tasks.now();
         let record = read_term(&self.store, WHY, term).await?;
         if record.state >= TermState::Fenced {
-            return Ok(Log { record, tail: None });
+            return Ok(Log { record, tail: None, as_of });
         }
-        let tail = Arc::new(self.read_tail(&record).await);
-        Ok(Log::renewed(Some(tail), read_term(&self.store, WHY, term).await?))
+        let tail = Some(Arc::new(self.read_tail(&record).await));
+        Ok(Log { record, tail, as_of }.renewed(read_term(&self.store, WHY, term).await?))
     }
 
     /// It goes at most once round the ring, which is as far as the log reached when `record` was read.

@@ -38,7 +38,7 @@ use crate::storage::record::{read_record, replay};
 use crate::storage::store::Store;
 use crate::wal::PASSED_OVER_FOR;
 use crate::wal::recovery::RecoveryLogs;
-use crate::world::{Bucket, Condition, Host, Instant};
+use crate::world::{Bucket, Condition, Host, Instant, Version};
 
 /// Nothing here is as pressing as a client's request.
 const WHY: Purpose<'_> = Purpose::Cleanup;
@@ -67,6 +67,8 @@ pub struct StoredState {
     passed_over_until: Instant,
     /// If it was chosen by a point: the transaction that was the latest then.
     chosen_at: Option<TxId>,
+    /// Of the stored record that it was worked out from.
+    pub(crate) version: Version,
 }
 
 impl StoredState {
@@ -111,7 +113,16 @@ impl Inspector {
 
     /// `None` if the name has never been used.
     pub async fn state(&self, name: &DatabaseName) -> Result<Option<StoredState>, Damaged> {
-        match self.replayed(name, |log| log).await? {
+        self.state_as_of(name, Instant::default()).await
+    }
+
+    /// The same, with at least the commits that were durable at `time`. A log may have to be read again.
+    pub(crate) async fn state_as_of(
+        &self,
+        name: &DatabaseName,
+        time: Instant,
+    ) -> Result<Option<StoredState>, Damaged> {
+        match self.replayed(name, time, |log| log).await? {
             Some(state) if state.is_superseded => {
                 Err(Damaged::at(&keys::database(name))(Damage::Older))
             }
@@ -125,28 +136,29 @@ impl Inspector {
         &self,
         name: &DatabaseName,
     ) -> Result<Option<StoredState>, Damaged> {
-        self.replayed(name, |log| Arc::new(log.despite_losses())).await
+        self.replayed(name, Instant::default(), |log| Arc::new(log.despite_losses())).await
     }
 
     async fn replayed(
         &self,
         name: &DatabaseName,
+        as_of: Instant,
         as_read: fn(Arc<Log>) -> Arc<Log>,
     ) -> Result<Option<StoredState>, Damaged> {
         // A log drops what a checkpoint has taken, so the record must be the newer of the two.
         let mut older_log: Option<Arc<Log>> = None;
         for _ in 0..STATE_TRIES {
             let (mut record, when) = read_record(&self.store, WHY, name).await?;
+            let Condition::Matches(version) = when else { return Ok(None) };
             let Some(owner) = record.owner else {
-                let is_used = when != Condition::Absent;
-                let state = StoredState {
+                return Ok(Some(StoredState {
                     record,
                     commits_in_log: 0,
                     is_superseded: false,
                     passed_over_until: Instant::default(),
                     chosen_at: None,
-                };
-                return Ok(is_used.then_some(state));
+                    version,
+                }));
             };
             if let Some(log) = older_log.filter(|log| log.record.member.term == owner)
                 && let Some(commits) = self.commits(&log, &record).await?
@@ -163,9 +175,10 @@ impl Inspector {
                     record,
                     commits_in_log: commits.len(),
                     is_superseded,
+                    version,
                 }));
             }
-            older_log = Some(as_read(self.log(owner).await?));
+            older_log = Some(as_read(self.log_as_of(owner, as_of).await?));
         }
         Err(Damaged::at(&keys::database(name))(Damage::Changing))
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::{join, join_all, join3};
-use roost_format::{Format, TxId};
+use roost_format::{Format, Point, TxId};
 use roost_layout as layout;
 use roost_node::backup::{Stopped, Totals};
 use roost_node::{Account, Caller, Config, Inspector, Node, Retention};
@@ -17,8 +17,8 @@ use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 const OPERATOR: Machine = Machine(9);
 const LARGE: Effect = Effect::Row { bytes: 400_000 };
 
-async fn back_up(stage: &Stage, target: &Fleet, checks_all: bool) -> Result<Totals, Stopped> {
-    stage.back_up(OPERATOR, target, checks_all, seconds(600)).await.expect("it ends")
+async fn back_up(original: &Fleet, target: &Fleet, checks_all: bool) -> Result<Totals, Stopped> {
+    original.back_up(OPERATOR, target, checks_all, seconds(600)).await.expect("it ends")
 }
 
 async fn fill(stage: &Stage, databases: usize) -> Arc<Fleet> {
@@ -254,5 +254,147 @@ fn a_backup_has_none_of_the_history_and_begins_its_own() {
         let ask = async |it: Node| it.history(&Account::own(&name(0))).await;
         let extent = backup.call(Machine(20), ask).await.unwrap();
         assert_eq!((extent.oldest.txid, extent.newest.txid), (copied, copied.next()));
+    });
+}
+
+fn flip(fleet: &Fleet, key: &str, offset: usize) {
+    fleet.bucket.tamper(key, |mut bytes| {
+        bytes[offset] ^= 1;
+        Some(bytes)
+    });
+}
+
+fn objects(fleet: &Fleet, selector: &str) -> Vec<(String, Vec<u8>)> {
+    Vec::from_iter(
+        fleet.bucket.keys(selector).into_iter().map(|it| (it.clone(), fleet.bucket.bytes(&it))),
+    )
+}
+
+#[test]
+fn a_restore_does_not_bring_the_originals_damage_into_the_backup() {
+    play(
+        1,
+        Config { format: Format::V4, retain: Retention(seconds(240)), ..sleepy() },
+        async |stage| {
+            let backup = fill(&stage, 1).await;
+            back_up(&stage, &backup, false).await.unwrap();
+            let (txid, sound) = (sound_txid(&backup, 0).await, objects(&backup, layout::LAYERS));
+            // So that the next commit begins a span, and the restore keeps the layer.
+            stage.sim.sleep(seconds(80)).await;
+            stage.run(0, &["CREATE TABLE mistake (x)"]).await;
+            let restore = async move |it: Node| {
+                it.restore(&Account::own(&name(0)), Point::TxId(txid), Caller::ANY_WRITER, None)
+                    .await
+            };
+            let restored = stage.call(stage.running()[0], restore).await.unwrap();
+            flip(&stage, &sound[0].0, 50_000);
+            back_up(&stage, &backup, false).await.unwrap();
+            assert_eq!(sound_txid(&backup, 0).await, restored);
+        },
+    );
+}
+
+#[test]
+fn a_layer_that_is_damaged_on_both_sides_loses_no_sound_part() {
+    play(1, Config { part_bytes: 256 << 10, ..sleepy() }, async |stage| {
+        let backup = fill(&stage, 1).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        let sound = objects(&backup, layout::LAYERS);
+        flip(&stage, &sound[0].0, 50_000);
+        flip(&backup, &sound[1].0, 1000);
+        assert_eq!(back_up(&stage, &backup, true).await.unwrap().unreadable, 1);
+        stage.bucket.restore(&sound[0].0, backup.bucket.bytes(&sound[0].0));
+        assert_eq!(back_up(&stage, &backup, true).await.unwrap().unreadable, 0);
+        assert!(objects(&backup, layout::LAYERS) == sound);
+    });
+}
+
+#[test]
+fn objects_are_copied_whole_and_their_history_yields_only_to_a_sound_one() {
+    play(1, Config { format: Format::V4, ..sleepy() }, async |stage| {
+        let backup = fill(&stage, 1).await;
+        let sound = objects(&stage, layout::LAYERS);
+        let expect_whole = async |checks_all| {
+            assert_eq!(back_up(&stage, &backup, checks_all).await.unwrap().unreadable, 0);
+            assert!(objects(&backup, layout::LAYERS) == sound);
+        };
+        expect_whole(false).await;
+
+        // As an earlier release would have left it.
+        let layer_bytes = stage.audit.record(&name(0)).unwrap().layers[0].most_bytes() as usize;
+        let key = &sound[0].0;
+        backup.bucket.tamper(key, |bytes| Some(bytes[..layer_bytes].to_vec()));
+        for fingerprints in backup.bucket.keys(roost_format::keys::BACKUP) {
+            backup.bucket.tamper(&fingerprints, |_| None);
+        }
+        expect_whole(false).await;
+
+        for damaged in [&*backup, &*stage] {
+            flip(damaged, key, layer_bytes + 100);
+            expect_whole(true).await;
+        }
+    });
+}
+
+/// Starts a node, which runs a statement on the first database.
+async fn start_and_run(stage: &Stage, fleet: &Fleet, machine: Machine, sql: &str) {
+    fleet.start(machine);
+    stage.until(|| fleet.node(machine).is_some_and(|node| node.is_ready())).await;
+    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+    fleet.request(machine, pipeline(0, body.to_string())).await.unwrap();
+}
+
+#[test]
+fn an_original_that_was_put_back_is_copied_again_or_refused_and_never_called_unchanged() {
+    const SMALL: &str = "CREATE TABLE t AS SELECT 1";
+    const BIG: &str = "CREATE TABLE t AS SELECT randomblob(300000)";
+    const EMPTY: &str = "DELETE FROM blobs";
+    // The same `txid` with other rows, a lower one, and the same with another layer under one key.
+    let cases = [(SMALL, EMPTY, true), (SMALL, "BEGIN IMMEDIATE", false), (BIG, BIG, false)];
+    for format in [Format::V3, Format::V4] {
+        for (abandoned, acknowledged, is_copied) in cases {
+            play(1, Config { format, ..config() }, move |stage| async move {
+                let backup = stage.on_an_empty_bucket();
+                stage.write(0, ROW).await;
+                stage.drain(stage.running()[0]).await;
+                let [first, second] = [(); 2].map(|()| stage.on_a_copy());
+                start_and_run(&stage, &first, Machine(10), abandoned).await;
+                first.drain(Machine(10)).await;
+                back_up(&first, &backup, false).await.unwrap();
+                let before = objects(&backup, layout::LAYERS);
+                let txid = sound_txid(&backup, 0).await;
+
+                start_and_run(&stage, &second, Machine(11), acknowledged).await;
+                if acknowledged == BIG {
+                    second.drain(Machine(11)).await;
+                }
+                let Totals { copied, unchanged, unreadable, .. } =
+                    back_up(&second, &backup, false).await.unwrap();
+                assert_eq!(
+                    (copied, unchanged, unreadable),
+                    (is_copied.into(), 0, (!is_copied).into())
+                );
+                assert_eq!(sound_txid(&backup, 0).await, txid);
+                assert!(objects(&backup, layout::LAYERS) == before);
+                if is_copied {
+                    serve(&stage, &backup).await;
+                    assert_eq!(contents(&backup, 0).await, contents(&second, 0).await);
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn a_database_that_only_the_backup_has_is_reported_and_one_that_it_has_lost_is_copied_again() {
+    play(1, sleepy(), async |stage| {
+        let backup = fill(&stage, 1).await;
+        let earlier = stage.on_a_copy();
+        stage.write(1, ROW).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        backup.bucket.tamper(&roost_format::keys::database(&name(0)), |_| None);
+        let totals = back_up(&earlier, &backup, false).await.unwrap();
+        assert_eq!((totals.copied, totals.unreadable), (1, 1));
+        assert_eq!(sound_txid(&backup, 1).await, sound_txid(&stage, 1).await);
     });
 }
