@@ -20,7 +20,9 @@ impl Inspector {
         }
         let (record, cutoff) = (&latest.record, self.reader(&latest.record).cutoff().await);
         let extent = Extent::of(record, self.tasks.wall_clock().into());
-        Ok(extent.without(record.history(), |&archive| Some(archive) <= cutoff))
+        let have_expired = |archive: &_| Some(*archive) <= cutoff;
+        let extent = extent.without(record.history(), have_expired);
+        Ok(self.reader(record).narrow(extent, record.history(), have_expired).await)
     }
 
     /// The state at `point`, given the `latest`.

@@ -72,6 +72,36 @@ impl<'a> HistoryReader<'a> {
         }
     }
 
+    /// `extent`, less the oldest spans that have no state left. Only a span's manifest shows that, and a
+    /// record does not have every manifest. A span that is damaged is kept, to be reported when it is used.
+    pub async fn narrow(
+        self,
+        extent: Extent,
+        history: &History,
+        have_expired: impl Fn(&ArchiveId) -> bool,
+    ) -> Extent {
+        let is_kept = |span: &Span| !span.is_gap() && !span.archives().any(|it| have_expired(&it));
+        let mut unread = Vec::from_iter(history.closed.iter().rev().cloned());
+        unread.retain(|closed| closed.first.txid >= extent.oldest.txid);
+        let oldest = loop {
+            let Some(closed) = unread.pop() else {
+                let first = |open| if is_kept(open) { open.first } else { extent.newest };
+                break history.open.as_ref().map_or(extent.oldest, first);
+            };
+            match self.manifest(&closed).await {
+                Ok(Manifest::Group(entries)) => unread.extend(entries.into_iter().rev()),
+                Ok(Manifest::Span(span)) if !is_kept(&span) => {}
+                _ => break closed.first,
+            }
+        };
+        // The history may have been read a moment after the extent was.
+        match oldest.txid {
+            txid if txid <= extent.oldest.txid => extent,
+            txid if txid >= extent.newest.txid => Extent { oldest: extent.newest, ..extent },
+            _ => Extent { oldest, ..extent },
+        }
+    }
+
     /// Every span, in no order.
     pub fn spans(self, history: &History) -> impl Stream<Item = Result<Span, Damaged>> + use<'a> {
         let next = move |mut unread: Vec<Closed>| async move {
@@ -99,7 +129,8 @@ impl<'a> HistoryReader<'a> {
         now: Timestamp,
         memory_for: impl Fn(usize) -> Result<M, Failure>,
     ) -> Result<DatabaseRecord, Failure> {
-        let newest = Extent::new(latest.txid, history, now - CLOCK_TOLERANCE).newest;
+        // A commit from before format 4 has no stamp. All that is known is that it has been made by now.
+        let newest = Extent::new(latest.txid, history, now).newest;
         let is_to_come = match point {
             Point::TxId(txid) => txid > newest.txid,
             Point::At(at) => at > now.max(newest.at) + CLOCK_TOLERANCE,

@@ -5,8 +5,8 @@
 
 use roost_breaks::broken;
 use roost_format::{
-    DatabaseRecord, History, LayerId, LogRecord, Moment, NewArchive, NewLayer, NewObject,
-    PackedCommit, Span, Stamp, Timestamp,
+    ArchiveId, DatabaseRecord, History, LayerId, LogRecord, Moment, NewArchive, NewLayer,
+    NewObject, PackedCommit, Span, Stamp, Timestamp,
 };
 
 use super::backend::Backend;
@@ -175,9 +175,14 @@ fn decrypted(commits: &[(Stamp, LogRecord)], base: &DatabaseRecord) -> Vec<(Stam
 impl Backend {
     /// The states that can be restored. `stand_in` is for the time of a transaction that has no stamp.
     pub fn extent_of(&self, record: &DatabaseRecord, stand_in: Option<Timestamp>) -> Extent {
+        let extent = Extent::of(record, stand_in.unwrap_or_else(|| self.clock.now()));
+        extent.without(record.history(), self.expired_archives())
+    }
+
+    /// Tells whether an archive has expired by now.
+    pub fn expired_archives(&self) -> impl Fn(&ArchiveId) -> bool {
         let now = self.clock.now();
-        let have_expired = |archive: &_| self.config.retain.has_expired(archive, now);
-        Extent::of(record, stand_in.unwrap_or(now)).without(record.history(), have_expired)
+        move |archive| self.config.retain.has_expired(archive, now)
     }
 
     /// Whether the record has too much history in it to be swapped in as it is.

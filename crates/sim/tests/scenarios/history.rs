@@ -533,3 +533,31 @@ fn a_node_with_a_shorter_retention_leaves_the_archives_of_others() {
         assert!(stage.sim.eventually(seconds(900), || stage.archives().is_empty()).await);
     });
 }
+
+#[test]
+fn the_oldest_state_that_is_named_can_be_read_though_its_span_has_left_the_record() {
+    play(1, archiving(600), async |stage| {
+        stage.write_versions(2, 1000, 200).await;
+        // This one's layer takes the archived spans out of the record.
+        stage.write_versions(1, 400_000, 0).await;
+        for _ in 0..60 {
+            stage.sim.sleep(seconds(15)).await;
+            let oldest = async |it: Inspector| {
+                let latest = it.state(&name(0)).await.unwrap().unwrap();
+                it.history(&latest).await.unwrap().oldest.txid
+            };
+            let named = async || {
+                [stage.inspect(OPERATOR, 1000.0, oldest).await, stage.oldest_and_newest().await.0]
+            };
+            for (way, txid) in named().await.into_iter().enumerate() {
+                let is_kept = async move |it: Inspector| {
+                    let latest = it.state(&name(0)).await.unwrap().unwrap();
+                    it.state_at(latest, Point::TxId(txid)).await.is_ok()
+                };
+                assert!(
+                    stage.inspect(OPERATOR, 1000.0, is_kept).await || named().await[way] > txid
+                );
+            }
+        }
+    });
+}

@@ -12,14 +12,26 @@ use crate::frontend::Frontend;
 use crate::request::{Extent, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::storage::history::HistoryReader;
+use crate::storage::record::read_record;
 
 impl Frontend {
     /// A database that is asleep stays so.
     pub async fn history(self: &Arc<Self>, account: &Account) -> Result<Extent, Failure> {
+        let deadline = self.tasks.now() + self.config.patience;
         self.check_has_history(account).await?;
         let found = self.describe(account).await?;
         let found = found.ok_or_else(|| Failure::no_database(&account.database))?;
-        found.extent.ok_or_else(Failure::no_history)
+        let extent = found.extent.ok_or_else(Failure::no_history)?;
+        let narrow = async {
+            let (store, why, name) = (&*self.store, Purpose::Client(account), &account.database);
+            let (record, _) = read_record(store, why, name).await?;
+            let have_expired = self.service.backend.expired_archives();
+            Ok(HistoryReader { store, why, name }
+                .narrow(extent, record.history(), have_expired)
+                .await)
+        };
+        let narrowed = self.tasks.within(deadline - self.tasks.now(), Box::pin(narrow)).await;
+        narrowed.ok_or_else(|| Failure::retry("The history could not be read in time"))?
     }
 
     /// Another node may have noticed an upgrade sooner, and applied a copy of this very request.
