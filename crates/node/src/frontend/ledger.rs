@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_engine::Caller;
@@ -40,6 +40,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS charges (name PRIMARY KEY, bytes, version) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS totals AS SELECT 0 AS databases, 0 AS bytes;
     CREATE TABLE IF NOT EXISTS unsettled (name PRIMARY KEY, version) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS unmeasured (name PRIMARY KEY, version) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS audit AS SELECT '' AS start;
     CREATE TRIGGER IF NOT EXISTS added AFTER INSERT ON charges BEGIN
         UPDATE totals SET databases = databases + sign(new.bytes), bytes = bytes + new.bytes;
@@ -94,6 +95,17 @@ const DUE: &str = "
 const ADVANCE: &str = "
     UPDATE audit SET start = coalesce(
         (SELECT name FROM charges WHERE bytes > 0 AND name >= start ORDER BY name LIMIT 1 OFFSET ?1), '')";
+
+/// Begins an operator's recount. The names that are left when it has been through the bucket have no record there.
+const MARK: &str = "REPLACE INTO unmeasured SELECT name, version FROM charges WHERE bytes > 0";
+const UNMARK: &str = "DELETE FROM unmeasured WHERE name = ?1";
+const MARKED: &str = "SELECT name FROM unmeasured LIMIT ?1";
+
+/// A ledger that was copied later than its databases has rows for states that this fleet never had, which
+/// no measurement could outdate. So a name that is left loses its version, unless it has been raised since.
+const FORGET_VERSION: &str = "
+    UPDATE charges SET version = '' WHERE name = ?1
+    AND version = (SELECT version FROM unmeasured WHERE name = ?1)";
 
 /// It answers to no token, so that no client's quarantine can stop it.
 const BOOKKEEPER: Caller = Caller { sender: Sender::Token(TokenId([0; 8])), ..Caller::ANY_WRITER };
@@ -274,8 +286,11 @@ impl Frontend {
         by: Caller,
         payer: Option<&Tenant>,
     ) -> Result<(), Failure> {
+        let mut marks = Vec::from_iter(is_first.then(|| statement(MARK, [])));
+        marks.extend(for_each_of(&names, UNMARK));
         let charges = stream::iter(names).map(|name| self.charge_of(quota, name));
-        let charges: Result<Vec<_>, _> = charges.buffered(MEASURED_AT_ONCE).try_concat().await;
+        let charges = charges.buffered(MEASURED_AT_ONCE).try_concat().await;
+        let charges = charges.map(|charges| [marks, charges].concat());
         // The ledger is tried all the same: a damaged database cannot be restored without it.
         let statements = charges.clone().unwrap_or_else(|_| vec![statement(READ, [text("")])]);
         self.policy.authorize(by, payer)?;
@@ -291,6 +306,20 @@ impl Frontend {
                 run(self, quota, charges?).await.map(drop)
             }
             other => other.and(charges).map(drop),
+        }
+    }
+
+    /// Ends an operator's recount, with the names that the ledger charges for and that no page had.
+    pub async fn recount_unlisted(self: &Arc<Self>, quota: &StorageQuota) -> Result<(), Failure> {
+        loop {
+            let marked = vec![statement(MARKED, [integer(MEASURED_AT_ONCE as u64)])];
+            let left = names(&run(self, quota, marked).await?[0]);
+            if left.is_empty() {
+                return Ok(());
+            }
+            let charges = try_join_all(left.iter().map(|it| self.charge_of(quota, it.clone())));
+            let [forget, unmark] = [FORGET_VERSION, UNMARK].map(|sql| for_each_of(&left, sql));
+            run(self, quota, [forget, charges.await?.concat(), unmark].concat()).await?;
         }
     }
 
@@ -367,6 +396,10 @@ fn row(Entry { name, bytes, epoch, txid }: &Entry) -> [Value; 3] {
 
 fn statement(sql: &str, args: impl IntoIterator<Item = Value>) -> Value {
     json!({ "type": "execute", "stmt": { "sql": sql, "args": Value::from_iter(args) } })
+}
+
+fn for_each_of(names: &[DatabaseName], sql: &str) -> Vec<Value> {
+    names.iter().map(|name| statement(sql, [text(name.as_str())])).collect()
 }
 
 fn text(value: &str) -> Value {

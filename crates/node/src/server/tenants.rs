@@ -93,6 +93,9 @@ impl Node {
         let Listing { mut databases, next, .. } = self.list_in_turn(&query).await?;
         databases.extend(own);
         self.0.frontend.recount_page(&quota, databases, is_first, by, payer).await?;
+        if next.is_none() {
+            self.0.frontend.recount_unlisted(&quota).await?;
+        }
         Ok(next)
     }
 }
