@@ -226,6 +226,10 @@ impl<'a> HistoryReader<'a> {
                     tasks.yield_now().await;
                 }
             }
+            // The next run may be damaged, and this state does not need it.
+            if point == Point::TxId(txid) && !broken!(AReplayOvershoots) {
+                break;
+            }
         }
         if txid > last || matches!(point, Point::TxId(wanted) if txid < wanted) {
             return Err(self.malformed(Damage::Malformed));
