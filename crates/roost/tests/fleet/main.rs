@@ -17,6 +17,7 @@ mod history;
 mod hostile_sql;
 mod idempotency;
 mod keyless;
+mod manual;
 mod many_databases;
 mod observing;
 mod origins;

@@ -56,7 +56,10 @@ pub struct Fleet {
     directory: TempDir,
     /// Present if the fleet has keys.
     keys: Option<Keys>,
-    flags: &'static [&'static str],
+    /// Nodes take these as they start.
+    pub flags: &'static [&'static str],
+    /// Nodes and commands add it to the fleet's prefix as they start.
+    pub suffix: &'static str,
 }
 
 struct Keys {
@@ -96,7 +99,7 @@ impl Fleet {
         let directory = tempfile::tempdir().unwrap();
         let (any_port, data) = ("127.0.0.1:0".parse().unwrap(), directory.path().join("bucket"));
         let bucket = Server::start(any_port, &data, BucketConfig::inject_nothing()).await.unwrap();
-        let mut fleet = Self { nodes: Vec::new(), bucket, directory, keys, flags };
+        let mut fleet = Self { nodes: Vec::new(), bucket, directory, keys, flags, suffix: "" };
         fleet.add_nodes(size).await;
         fleet
     }
@@ -148,7 +151,7 @@ impl Fleet {
         // tests/stores/run.py does. See journal/host.md.
         let Ok(url) = env::var("ROOST_TEST_BUCKET") else {
             let settings = [
-                ("ROOST_BUCKET", "s3://roost/test"),
+                ("ROOST_BUCKET", &*format!("s3://roost/test{}", self.suffix)),
                 ("ROOST_ENDPOINT", &self.bucket.endpoint()),
                 ("AWS_ACCESS_KEY_ID", node_name),
                 ("AWS_SECRET_ACCESS_KEY", "unused"),
@@ -156,7 +159,7 @@ impl Fleet {
             return settings.map(|(name, value)| (name.into(), value.into())).into();
         };
         let unique = self.directory.path().file_name().unwrap().display();
-        let bucket = ("ROOST_BUCKET".into(), format!("{url}/test-{unique}"));
+        let bucket = ("ROOST_BUCKET".into(), format!("{url}/test-{unique}{}", self.suffix));
         let endpoint = env::var("ROOST_TEST_ENDPOINT").map(|url| ("ROOST_ENDPOINT".into(), url));
         let is_credential =
             |name: &str| ["AWS_", "AZURE_", "GOOGLE_"].iter().any(|cloud| name.starts_with(cloud));
