@@ -68,8 +68,12 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let work = async { backup.run(tell).await.map_err(|why| explain(why, from, &to.bucket)) };
     let ended = original.unless_failing(target.unless_failing(Box::pin(work))).await;
     progress.finish_and_clear();
-    let totals =
-        ended.map_err(|it| Error { message: backup.original.respell(&it.message), ..it })?;
+    let totals = ended.map_err(|error| match backup.original.respell(&error.message) {
+        message if error.exit == Exit::Unavailable && target.may_have_written() => {
+            Error::failed(format!("{message} The backup stopped part way: run it again."))
+        }
+        message => Error { message, ..error },
+    })?;
     let result = json!({"to": to.bucket.to_string(), "totals": totals});
     output.show(&result, || summary(totals, &to.bucket))?;
     match totals.unreadable {

@@ -350,37 +350,44 @@ fn an_original_that_was_put_back_is_copied_again_or_refused_and_never_called_unc
     const BIG: &str = "CREATE TABLE t AS SELECT randomblob(300000)";
     const EMPTY: &str = "DELETE FROM blobs";
     // The same `txid` with other rows, a lower one, and the same with another layer under one key.
-    let cases = [(SMALL, EMPTY, true), (SMALL, "BEGIN IMMEDIATE", false), (BIG, BIG, false)];
+    let cases = [(SMALL, EMPTY, true), (SMALL, "SELECT 1", false), (BIG, BIG, false)];
     for format in [Format::V3, Format::V4] {
         for (abandoned, acknowledged, is_copied) in cases {
-            play(1, Config { format, ..config() }, move |stage| async move {
-                let backup = stage.on_an_empty_bucket();
-                stage.write(0, ROW).await;
-                stage.drain(stage.running()[0]).await;
-                let [first, second] = [(); 2].map(|()| stage.on_a_copy());
-                start_and_run(&stage, &first, Machine(10), abandoned).await;
-                first.drain(Machine(10)).await;
-                back_up(&first, &backup, false).await.unwrap();
-                let before = objects(&backup, layout::LAYERS);
-                let txid = sound_txid(&backup, 0).await;
+            play(
+                1,
+                Config { format, sleep_after: seconds(20), ..config() },
+                move |stage| async move {
+                    let backup = stage.on_an_empty_bucket();
+                    stage.write(0, ROW).await;
+                    stage.drain(stage.running()[0]).await;
+                    let until_released = async |fleet: &Fleet| {
+                        stage.until(|| fleet.audit.record(&name(0)).unwrap().owner.is_none()).await;
+                    };
+                    let [first, second] = [(); 2].map(|()| stage.on_a_copy());
+                    start_and_run(&stage, &first, Machine(10), abandoned).await;
+                    until_released(&first).await;
+                    back_up(&first, &backup, false).await.unwrap();
+                    let before = objects(&backup, layout::LAYERS);
+                    let txid = sound_txid(&backup, 0).await;
 
-                start_and_run(&stage, &second, Machine(11), acknowledged).await;
-                if acknowledged == BIG {
-                    second.drain(Machine(11)).await;
-                }
-                let Totals { copied, unchanged, unreadable, .. } =
-                    back_up(&second, &backup, false).await.unwrap();
-                assert_eq!(
-                    (copied, unchanged, unreadable),
-                    (is_copied.into(), 0, (!is_copied).into())
-                );
-                assert_eq!(sound_txid(&backup, 0).await, txid);
-                assert!(objects(&backup, layout::LAYERS) == before);
-                if is_copied {
-                    serve(&stage, &backup).await;
-                    assert_eq!(contents(&backup, 0).await, contents(&second, 0).await);
-                }
-            });
+                    start_and_run(&stage, &second, Machine(11), acknowledged).await;
+                    if acknowledged == BIG {
+                        until_released(&second).await;
+                    }
+                    let Totals { copied, unchanged, unreadable, .. } =
+                        back_up(&second, &backup, false).await.unwrap();
+                    assert_eq!(
+                        (copied, unchanged, unreadable),
+                        (is_copied.into(), 0, (!is_copied).into())
+                    );
+                    assert_eq!(sound_txid(&backup, 0).await, txid);
+                    assert!(objects(&backup, layout::LAYERS) == before);
+                    if is_copied {
+                        serve(&stage, &backup).await;
+                        assert_eq!(contents(&backup, 0).await, contents(&second, 0).await);
+                    }
+                },
+            );
         }
     }
 }

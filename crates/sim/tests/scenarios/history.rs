@@ -495,7 +495,8 @@ fn a_commit_after_the_archive_is_kept_and_a_lost_archive_is_damage() {
         let used = stage.archives().pop().unwrap();
         stage.bucket.tamper(&used, |_| None);
         assert_eq!(stage.verify().await, [used]);
-        assert!(stage.version_at(txids[0]).await.unwrap_err().contains("it is missing"));
+        assert_eq!(stage.version_at(txids[0]).await, Ok(0));
+        assert!(stage.version_at(txids[1]).await.unwrap_err().contains("it is missing"));
         assert_eq!(stage.version_at(txids[2]).await, Ok(2));
     });
 }
