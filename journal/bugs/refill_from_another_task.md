@@ -49,3 +49,4 @@ The cap on the SDK's version excludes no version that exists, and no document pr
 [a session object removes no item that it has not seen](../unseen-items.md). The cache's clear now raises `Conflict`, and `test_session_removal.py` has the other forms.
 The import accepts only a tested release of the SDK, in place of the check of its functions and that check's test.
 A store that makes a new object for each call, or that dies between its clear and its addition, has still cleared the session as any application may.
+The session gets the very call that an application's own clear makes, and must obey it. `test_a_service_that_dies_between_a_refills_two_calls_leaves_the_history` is expected to fail.

@@ -305,3 +305,12 @@ async def test_a_clear_waits_for_the_refill_of_another_store_and_both_succeed(
     await compacting(foreign).run_compaction({"force": True})
     await clearing[0]
     assert (await foreign.get_items(), await session.get_items()) == (SUMMARY, [])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/refill_from_another_task.md")
+async def test_a_service_that_dies_between_a_refills_two_calls_leaves_the_history(
+    client: roost.Client, name: str
+) -> None:
+    await RoostSession(name, client).add_items(HISTORY)
+    await RoostSession(name, client).clear_session()
+    assert await RoostSession(name, client).get_items() in (HISTORY, SUMMARY)

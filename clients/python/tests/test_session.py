@@ -72,4 +72,5 @@ async def test_settings_may_be_a_dict(client: roost.Client, name: str) -> None:
     await session.add_items(said("a", "b"))
     assert session.session_settings == SessionSettings(limit=1)
     assert await session.get_items() == said("b")
-    assert await session.get_items(0) == await session.get_items(-1) == []
+    assert await session.get_items(0) == []
+    assert await session.get_items(-1) == said("a", "b")

@@ -1,4 +1,4 @@
-"""Decides whether a compaction's summary stands for every item that it would replace.
+"""Decides whether a summary stands for the items that it would replace, and no more.
 
 The SDK checks that for a compaction that the runner begins. For `run_compaction` it does not, and
 it tells the session neither what it has summarised nor that a read is for a compaction. It may
@@ -56,15 +56,28 @@ class Compaction:
     """The model is asked to summarise a response, and is not sent the items."""
     response_saw_all: bool = True
     window_holds_all: bool = True
+    has_read_all: bool = False
+    """One of its reads found the whole history, with none hidden by a limit."""
+    response_saw_more: bool = False
+    """Someone has removed items, and a summary of the response would bring them back."""
+
+    def note_whole_history(self, length: int, has_lost_any: bool) -> None:
+        self.has_read_all = True
+        # If they went before the response's turn, it saw no more items than there are.
+        self.response_saw_more |= has_lost_any and len(self.response.digests) > length
+
+    def response_stands_for_all(self) -> bool:
+        is_its_summary = self.newest_ids <= self.response.summaries
+        return self.response_saw_all and (is_its_summary or not self.response_saw_more)
 
     def summarised_id(self) -> int | None:
         """The newest id of the history that the summary stands for."""
         if len(self.newest_ids) != 1 or not self.window_holds_all:
             raise changed()
-        if self.is_of_the_response and not self.response_saw_all:
+        if self.is_of_the_response and not self.response_stands_for_all():
             message = (
-                "the response to be summarised may not have seen the whole session, which is left "
-                'as it is; pass compaction_mode="input"'
+                "the response to be summarised may have seen more or less than the session, which "
+                'is left as it is; pass compaction_mode="input"'
             )
             raise Conflict(CHANGED, message)
         return next(iter(self.newest_ids))
@@ -88,6 +101,7 @@ def watch_compactions(session_type: type[Any]) -> None:
         compaction = None
         if isinstance(session, session_type):
             compaction = Compaction(session, session._latest_response)
+            compaction.is_of_the_response = _is_of_a_response(sdk, args or {})
         token = _compaction.set(compaction)
         try:
             if compaction and getattr(wrapper, "_session_compaction_is_automatic", False):
@@ -104,6 +118,15 @@ def watch_compactions(session_type: type[Any]) -> None:
     OpenAIResponsesCompactionSession._run_compaction_locked = watched  # type: ignore[method-assign, assignment]
 
 
+def _is_of_a_response(sdk: Any, args: Any) -> bool:
+    mode = sdk._resolve_compaction_mode_for_response(
+        response_id=args.get("response_id") or sdk._response_id,
+        store=args.get("store"),
+        requested_mode=args.get("compaction_mode"),
+    )
+    return bool(mode == "previous_response_id")
+
+
 async def _examine(compaction: Compaction, sdk: Any, args: Any, read_items: Any) -> None:
     """Compares what a requested compaction is about to summarise with what the session holds."""
     if read_items is not None:
@@ -114,10 +137,7 @@ async def _examine(compaction: Compaction, sdk: Any, args: Any, read_items: Any)
         if window is not None and not getattr(window, "use_default_limit", False):
             compaction.window_holds_all = len(getattr(window, "expected", window)) >= len(items)
     response, response_id = compaction.response, args.get("response_id") or sdk._response_id
-    mode = sdk._resolve_compaction_mode_for_response(
-        response_id=response_id, store=args.get("store"), requested_mode=args.get("compaction_mode")
-    )
-    compaction.is_of_the_response = mode == "previous_response_id"
     compaction.response_saw_all = response_id == response.id and (
-        compaction.newest_ids <= response.summaries or response.has_seen(items)
+        compaction.newest_ids <= response.summaries
+        or (compaction.has_read_all and response.has_seen(items))
     )

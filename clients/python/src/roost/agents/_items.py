@@ -56,6 +56,10 @@ class Items:
         self._note_seen([row[0] for row in rows])
         return rows[::-1], hidden
 
+    def has_lost_any(self, rows: list[Row]) -> bool:
+        """Whether a whole history lacks an item that this has seen, and has not summarised."""
+        return not (self._seen or set()) <= {row[0] for row in rows}
+
     def oldest(self) -> Plan[list[Row]]:
         return self._rows(_OLDEST, [])
 
@@ -81,7 +85,10 @@ class Items:
     def replace(self, newest: int | None, kept: range, items: Sequence[Any]) -> Plan[int | None]:
         """Swaps all but the ids in `kept` for `items`, if `newest` is still the newest id."""
         delete = "DELETE FROM items WHERE id < ? OR id >= ?", [kept.start, kept.stop]
-        return self.add(items, first=[(_EXPECT_NEWEST, [newest]), delete])
+        replaced = {it for it in self._seen or () if it not in kept}
+        summary = yield from self.add(items, first=[(_EXPECT_NEWEST, [newest]), delete])
+        self._seen = (self._seen or set()) - replaced
+        return summary
 
     def pop(self) -> Plan[Any]:
         if self._was_clear_refused:

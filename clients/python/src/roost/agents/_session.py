@@ -84,13 +84,17 @@ class RoostSession(SessionABC):
 
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         refills.note_read(self.database_name)
-        limit = resolve_session_limit(limit, self.session_settings)
-        limit = None if limit is None else max(limit, 0)
+        limit = self._resolved(limit)
+        if window := self._take_history_window():
+            window.limit = limit
         if replacement := self._replacement_that_is("open"):
             items = await self._items_of(replacement)
             return copy.deepcopy(items[::-1][:limit][::-1])
         rows, _ = await self._newest_rows(limit)
         return [json.loads(item) for _, item in rows]
+
+    # Through a wrapper the runner cannot see the limit, and would keep an output without its call.
+    _windowed_get_items = get_items
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         if replacement := self._replacement_that_is("open"):
@@ -158,6 +162,10 @@ class RoostSession(SessionABC):
         if self._has_storage_of_its_own():
             return None
         rows, is_complete = await self._newest_rows(limit)
+        compaction = compaction_of(self)
+        if compaction and compaction.is_of_the_response and compaction.response_saw_more:
+            # The SDK then summarises the stored items and not the response, or else skips.
+            is_complete = False
 
         async def replace_suffix(start: int, output: list[TResponseInputItem]) -> bool:
             if not (suffix := rows[start:]):
@@ -181,8 +189,17 @@ class RoostSession(SessionABC):
         self, newest: int | None, kept: range, items: list[TResponseInputItem], is_whole: bool
     ) -> None:
         summary = await self._change(self._table.replace(newest, kept, items))
-        if is_whole and (compaction := compaction_of(self)) and compaction.response_saw_all:
+        if (
+            is_whole
+            and (compaction := compaction_of(self))
+            and compaction.response_stands_for_all()
+        ):
             compaction.response.summaries.add(summary)
+
+    def _resolved(self, limit: int | None) -> int | None:
+        """As in the SDK's own sessions, a negative limit is none."""
+        limit = resolve_session_limit(limit, self.session_settings)
+        return None if limit is None or limit < 0 else limit
 
     def _has_storage_of_its_own(self) -> bool:
         """A subclass that overrides these may encrypt or index items, and must not be bypassed."""
@@ -211,11 +228,13 @@ class RoostSession(SessionABC):
 
     async def _newest_rows(self, limit: int | None) -> tuple[list[Row], bool]:
         """Oldest first, and whether they are all there is."""
-        default = resolve_session_limit(None, self.session_settings)
+        default = self._resolved(None)
         is_full_view = limit is None or (default is not None and limit >= default)
         rows, hidden = await self._databases.arun(self._table.newest(limit, is_full_view))
         if compaction := compaction_of(self):
             compaction.newest_ids.add(rows[-1][0] if rows else hidden)
+            if hidden is None:
+                compaction.note_whole_history(len(rows), self._table.has_lost_any(rows))
         return rows, hidden is None
 
     def _change(self, plan: Plan[T]) -> Awaitable[T]:
