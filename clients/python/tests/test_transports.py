@@ -1,16 +1,22 @@
 """The async client has a transport of its own, which must say as exactly how a request ended."""
 
 import asyncio
+import contextlib
 import gc
+import os
 import socket
+import sqlite3
+import threading
 from pathlib import Path
 
+import httpx
 import proxy as faults
 import pytest
 from proxy import Proxy
 
 import roost
 from roost._http.evented import EventedHttp
+from roost._locks import CACHES
 from roost._plan import Send
 from roost._verdicts import judge
 from roost.testing import LocalFleet
@@ -74,3 +80,23 @@ def test_a_client_that_is_never_closed_serves_one_event_loop_after_another(
     del client
     gc.collect()
     assert "Unclosed" not in caplog.text
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_child_does_not_inherit_a_lock_that_another_thread_holds() -> None:
+    CACHES.acquire()
+    threading.Timer(0.1, CACHES.release).start()
+    if (child := os.fork()) == 0:
+        os._exit(CACHES.locked())
+    assert os.waitpid(child, 0)[1] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/import_without_its_wal.md")
+def test_a_file_whose_commits_are_in_its_wal_is_refused_or_imported_whole(
+    fleet: LocalFleet, db: roost.Database, tmp_path: Path
+) -> None:
+    with contextlib.closing(sqlite3.connect(file := tmp_path / "open.sqlite")) as local:
+        local.executescript("CREATE TABLE t (n); PRAGMA journal_mode=WAL; INSERT INTO t VALUES (1)")
+        url = f"{fleet.urls[0]}/db/{db.name}/file"
+        reply = httpx.put(url, content=file.read_bytes(), timeout=60)
+    assert reply.status_code == 400 or db.execute("SELECT n FROM t").rows == [(1,)]

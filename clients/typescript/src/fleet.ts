@@ -91,11 +91,20 @@ export class Fleet {
     let node = this.#routes?.nodeFor(call.database ?? "") ?? this.#preferred;
     let patienceMs = call.patienceMs ?? FIRST_PATIENCE_MS;
     let pauseMs = FIRST_PAUSE_MS;
+    let token: string | undefined;
     for (let attempt = 1; ;) {
-      const headers = { ...(await this.#headers(call)), ...copies.headers() };
+      token = await this.#tokenAfter(token);
+      const headers = { ...this.#headers(call, token), ...copies.headers() };
       const waitMs = Math.min(patienceMs, call.isBulk ? copies.keyLeftMs() : leftMs());
       const [url, sentMs] = [this.#urls[node] + call.path, Date.now()];
-      const outcome = await send({ method: call.method, url, headers, body: call.body, waitMs });
+      const outcome = await send({
+        method: call.method,
+        url,
+        headers,
+        body: call.body,
+        waitMs,
+        mayUpload: () => copies.keyLeftMs() > 0,
+      });
       const answer = "status" in outcome && outcome.status === 200 ? accept(outcome) : undefined;
       if ("status" in outcome && answer !== undefined) {
         this.#handleAnswer(call, node, outcome);
@@ -132,16 +141,26 @@ export class Fleet {
     if (database && route) this.#routes?.handleReply(database, node, route);
   }
 
-  async #headers({ strict }: Call): Promise<Record<string, string>> {
+  #headers({ strict }: Call, token: string | undefined): Record<string, string> {
     const headers: Record<string, string> = strict ? { "Roost-Read": "strict" } : {};
     if (this.#routes) headers[ROUTE_HEADER] = "wanted";
-    if (this.#token === undefined) return headers;
-    const token = (typeof this.#token === "function" ? await this.#token() : this.#token).trim();
-    // Otherwise `fetch` would fail as if the network had, and quote the token in its message.
-    if (!/^[ -~]+$/.test(token)) {
-      throw new RangeError("the token is empty or malformed; `roost token create` makes one");
+    return token ? { ...headers, Authorization: `Bearer ${token}` } : headers;
+  }
+
+  /** A retry that gets no new token goes with the last, since a copy may have applied. */
+  async #tokenAfter(previous: string | undefined): Promise<string | undefined> {
+    if (this.#token === undefined) return undefined;
+    try {
+      const token = (typeof this.#token === "function" ? await this.#token() : this.#token).trim();
+      // Otherwise `fetch` would fail as if the network had, and quote the token in its message.
+      if (!/^[ -~]+$/.test(token)) {
+        throw new RangeError("the token is empty or malformed; `roost token create` makes one");
+      }
+      return token;
+    } catch (error) {
+      if (previous === undefined) throw error;
+      return previous;
     }
-    return { ...headers, Authorization: `Bearer ${token}` };
   }
 }
 

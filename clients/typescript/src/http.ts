@@ -7,6 +7,8 @@ export interface Send {
   body: string | Blob | undefined;
   /** How long the node may be silent. */
   waitMs: number;
+  /** Whether a file may still go on being sent. */
+  mayUpload: () => boolean;
 }
 
 export interface Reply {
@@ -22,28 +24,59 @@ export interface NoReply {
   message: string;
 }
 
+const PART_BYTES = 256 << 10;
 const UNREACHED = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
 const UNTRUSTED = /CERT|UNABLE_TO_VERIFY/;
 
-export async function send({ url, waitMs, ...request }: Send): Promise<Reply | NoReply> {
+export async function send({ url, waitMs, mayUpload, ...request }: Send): Promise<Reply | NoReply> {
   const silence = new AbortController();
   let timer = setTimeout(() => silence.abort(), waitMs);
+  let isOver = false;
+  const noteProgress = (): void => {
+    clearTimeout(timer);
+    if (!isOver) timer = setTimeout(() => silence.abort(), waitMs);
+  };
   try {
-    const response = await fetch(url, { ...request, redirect: "manual", signal: silence.signal });
+    const upload = watched(request, () => (mayUpload() ? noteProgress() : silence.abort()));
+    const response = await fetch(url, { ...upload, redirect: "manual", signal: silence.signal });
     const body: Uint8Array<ArrayBuffer>[] = [];
     const reader = response.body?.getReader();
     for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
       body.push(chunk.value);
-      clearTimeout(timer);
-      timer = setTimeout(() => silence.abort(), waitMs);
+      noteProgress();
     }
     return { url, status: response.status, headers: response.headers, body };
   } catch (error) {
     if (silence.signal.aborted) return { breakdown: "silent", message: "the node did not answer" };
     return breakdownOf(error as Error);
   } finally {
+    isOver = true;
     clearTimeout(timer);
   }
+}
+
+/** Reports each part of a file as it is taken. A browser cannot stream a request to every server. */
+function watched(
+  request: Pick<Send, "method" | "headers" | "body">,
+  onPart: () => void,
+): RequestInit {
+  const { body: file, headers } = request;
+  if (!(file instanceof Blob && globalThis.process?.versions?.node)) return request;
+  let sent = 0;
+  const body = new ReadableStream<Uint8Array>({
+    async pull(stream): Promise<void> {
+      onPart();
+      stream.enqueue(new Uint8Array(await file.slice(sent, sent + PART_BYTES).arrayBuffer()));
+      sent += PART_BYTES;
+      if (sent >= file.size) stream.close();
+    },
+  });
+  const streamed = {
+    body,
+    duplex: "half",
+    headers: { ...headers, "Content-Length": `${file.size}` },
+  };
+  return { ...request, ...streamed };
 }
 
 /** The body, if it is a JSON object. A proxy's own page is not. */

@@ -90,9 +90,12 @@ class Fleet:
         attempts, in_doubt, was_relayed, was_late = 0, False, False, False
         began = time.time()
         dating = _dating(began)
+        token = None
         while True:
             wait_s = patience_s if call.is_bulk else max(0.001, min(patience_s, deadline.left_s()))
             headers = {"Idempotency-Key": key, **dating}
+            if token := self._token_after(token):
+                headers["Authorization"] = f"Bearer {token}"
             sent = time.time()
             outcome = yield self._send(call, node, headers, wait_s, deadline if in_doubt else None)
             failure = judge(outcome)
@@ -145,6 +148,18 @@ class Fleet:
             if sleep_s >= deadline.left_s():
                 raise _error(failure, message, NotExecuted, in_doubt, was_relayed)
 
+    def _token_after(self, previous: str | None) -> str | None:
+        """A retry that gets no new token goes with the last, since a copy may have applied."""
+        if self._token is None:
+            return None
+        try:
+            return _token_text(self._token() if callable(self._token) else self._token)
+        except Exception:
+            if previous is None:
+                raise
+            log.info("the token function failed, so a retry has the last token", exc_info=True)
+            return previous
+
     def _spend_prompt_retry(self) -> bool:
         has_one = self._prompt_retries >= 1
         self._prompt_retries -= has_one
@@ -162,9 +177,6 @@ class Fleet:
         wait_s: float,
         repeat_by: Deadline | None,
     ) -> Send:
-        if self._token is not None:
-            token = self._token() if callable(self._token) else self._token
-            headers["Authorization"] = f"Bearer {_token_text(token)}"
         if call.strict:
             headers["Roost-Read"] = "strict"
         if self._direct:
@@ -216,8 +228,14 @@ def _token_text(token: str) -> str:
 
 
 def _chunks(file: BinaryIO, repeat_by: Deadline | None) -> Iterator[bytes]:
-    file.seek(0)
-    while chunk := file.read(CHUNK_BYTES):
-        if repeat_by is not None and repeat_by.left_s() <= 0:
-            raise TimeoutError("the file could not be sent again before the deadline")
-        yield chunk
+    try:
+        file.seek(0)
+        while chunk := file.read(CHUNK_BYTES):
+            if repeat_by is not None and repeat_by.left_s() <= 0:
+                raise TimeoutError("the deadline has passed")
+            yield chunk
+    except OSError as error:
+        if repeat_by is None:
+            raise
+        # Both transports take this for a failed attempt, so the earlier copy stays in doubt.
+        raise TimeoutError(f"the file could not be sent again: {error}") from error

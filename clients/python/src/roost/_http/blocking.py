@@ -3,6 +3,7 @@
 import contextlib
 import os
 import ssl
+import sys
 from collections import defaultdict
 
 import httpx
@@ -29,10 +30,11 @@ class BlockingHttp:
             client = idle.pop()
         except IndexError:
             client = httpx.Client(verify=self._trust, limits=httpx.Limits(keepalive_expiry=IDLE_S))
+        handled = sys.exception()
         try:
             return _exchange(client, send)
         except (httpx.RequestError, TimeoutError) as error:
-            return NoReply(_breakdown(error), error)
+            return NoReply(_breakdown(error, handled), error)
         finally:
             idle.append(client)
 
@@ -65,12 +67,13 @@ def _ends(response: httpx.Response) -> str | None:
         return None
 
 
-def _breakdown(error: Exception) -> Breakdown:
-    cause: BaseException | None = error
-    while cause is not None:
-        if isinstance(cause, ssl.SSLCertVerificationError):
-            return Breakdown.UNTRUSTED
-        cause = cause.__cause__ or cause.__context__
+def _breakdown(error: Exception, handled: BaseException | None) -> Breakdown:
     if isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
+        cause: BaseException | None = error
+        # The chain goes on into whatever exception the caller was handling.
+        while cause is not None and cause is not handled:
+            if isinstance(cause, ssl.SSLCertVerificationError):
+                return Breakdown.UNTRUSTED
+            cause = cause.__cause__ or cause.__context__
         return Breakdown.UNREACHED
     return Breakdown.SILENT if isinstance(error, httpx.ReadTimeout) else Breakdown.BROKEN

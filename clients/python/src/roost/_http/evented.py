@@ -6,6 +6,7 @@ import os
 import urllib.parse
 import urllib.request
 from collections.abc import AsyncGenerator, AsyncIterator
+from typing import Any
 
 import aiohttp
 from aiohttp.connector import Connection
@@ -51,9 +52,7 @@ class EventedHttp:
         self, place: tuple[int, asyncio.AbstractEventLoop]
     ) -> AsyncGenerator[aiohttp.ClientSession, None]:
         """An event loop closes its generators as it ends, and with them a forgotten session."""
-        connector = aiohttp.TCPConnector(
-            ssl=self._trust, limit=_connection_limit(), keepalive_timeout=IDLE_S
-        )
+        connector = _Connector(ssl=self._trust, limit=_connection_limit(), keepalive_timeout=IDLE_S)
         async with aiohttp.ClientSession(
             connector=connector,
             response_class=_Response,
@@ -103,20 +102,34 @@ class EventedHttp:
             return Reply(url, status, response.headers, b"", ends)
 
 
-class _Response(aiohttp.ClientResponse):
-    """Remembers its socket, which a short reply gives back before its caller sees it."""
+class _Connector(aiohttp.TCPConnector):
+    """Counts idle connections towards its limit, where aiohttp counts only those in use."""
 
-    _carrier: asyncio.Transport | None = None
+    async def _create_connection(self, *args: Any, **options: Any) -> Any:
+        pools = self._conns.values()
+        if any(pools) and len(self._acquired) + sum(map(len, pools)) > self.limit:
+            idle, _ = max(pools, key=len).popleft()
+            if idle.transport is not None:
+                idle.transport.abort()
+            # The event loop frees the descriptor on its next turn.
+            await asyncio.sleep(0)
+        return await super()._create_connection(*args, **options)
+
+
+class _Response(aiohttp.ClientResponse):
+    """Remembers its socket's addresses, since that may be closed before its caller sees it."""
+
+    _addresses: tuple[Any, Any] = None, None
 
     async def start(self, connection: Connection) -> aiohttp.ClientResponse:
-        self._carrier = connection.transport
+        # A TLS transport that has closed can no longer be asked.
+        if (transport := connection.transport) and not transport.is_closing():
+            about = transport.get_extra_info
+            self._addresses = about("sockname"), about("peername")
         return await super().start(connection)
 
     def ends(self) -> str | None:
-        if self._carrier is None:
-            return None
-        about = self._carrier.get_extra_info
-        return spell_ends(about("sockname"), about("peername"))
+        return spell_ends(*self._addresses)
 
 
 class _NotToBeRepeated(Exception):

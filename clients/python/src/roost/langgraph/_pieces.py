@@ -6,11 +6,12 @@ stored as a piece: the bytes to add to another body, its base.
 """
 
 import hashlib
-import threading
 import zlib
 from collections import OrderedDict
 from collections.abc import Mapping
 from typing import NamedTuple, TypeAlias
+
+from .._locks import CACHES
 
 # A head starts as long as MessagePack's longest header. A header grows by two bytes at 16 items and
 # at 65,536, and the head grows with it. Any other format is stored too, but may share nothing.
@@ -80,20 +81,19 @@ class Hints:
     """
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
         self._tips: OrderedDict[str, Tips] = OrderedDict()
 
     def get(self, database: str) -> Tips | None:
-        with self._lock:
+        with CACHES:
             return self._tips.get(database)
 
     def learn(self, database: str, tips: Tips) -> None:
-        with self._lock:
+        with CACHES:
             older = [pair for pair in self._tips.pop(database, {}).items() if pair[0] not in tips]
             self._tips[database] = dict([*older, *tips.items()][-_REMEMBERED_CHANNELS:])
             if len(self._tips) > _REMEMBERED_THREADS:
                 self._tips.popitem(last=False)
 
     def forget(self, database: str) -> None:
-        with self._lock:
+        with CACHES:
             self._tips.pop(database, None)
