@@ -46,5 +46,5 @@ The subclasses rest on more private names than the wrappers did, so the extra an
 
 ## Left open
 
-- In LangGraph.js an `entrypoint`'s own code gets a task's result before its save. The only public hook in between is a callback, which is shown `1` and `{ output: 1 }` alike, and so cannot save the result itself.
+- LangGraph.js had only a callback, and so gave an `entrypoint` a task's result before its save. It now [waits in its loop too](langgraph-js-loop.md).
 - A worker that resumes *after* another's claim takes the thread over, and both may run the tool. Nothing tells a slow worker from a dead one. A lease would delay every recovery, and still not stop a paused worker.

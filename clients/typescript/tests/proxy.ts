@@ -20,7 +20,7 @@ export function refusal(status: number, code: string, forwards = false): Fault {
   return { status, forwards, problem: { code, message: "spoilt" } };
 }
 
-export async function startProxy() {
+export async function startProxy(whenOver = onTestFinished) {
   const proxy = {
     url: "",
     /** One for each of the next requests. */
@@ -50,7 +50,7 @@ export async function startProxy() {
     else response.writeHead(fault.status).end(JSON.stringify(fault.problem) ?? "<html>");
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
-  onTestFinished(() => server.close().closeAllConnections());
+  whenOver(() => server.close().closeAllConnections());
   proxy.url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
   return proxy;
 }

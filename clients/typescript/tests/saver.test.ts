@@ -2,10 +2,8 @@
 
 import { randomBytes } from "node:crypto";
 import {
-  Annotation,
   type BaseCheckpointSaver,
   Command,
-  DeltaChannel,
   MemorySaver,
   Send,
   START,
@@ -17,14 +15,9 @@ import { RoostSaver } from "../src/langgraph/index.js";
 import { cut, join, type Piece, type Tip } from "../src/langgraph/pieces.js";
 import { all, asker, newThread, planner, State } from "./graphs.js";
 import { startProxy } from "./proxy.js";
+import { Delta } from "./shapes.js";
 
 const saver = new RoostSaver(new Client(inject("urls")));
-const Delta = Annotation.Root({
-  log: () =>
-    new DeltaChannel<string[], string[]>((log, more) => [...log, ...more.flat()], {
-      snapshotFrequency: 5,
-    }),
-});
 
 /** Turns, an interrupt in a subgraph, sends, updates and branches. Gives all that a user would see. */
 async function play(
@@ -70,7 +63,7 @@ async function play(
 test.for([undefined, "sync", "async", "exit"] as const)(
   "a thread is what LangGraph's own saver makes of it: %s",
   async (durability) => {
-    for (const state of [State, Delta as unknown as typeof State]) {
+    for (const state of [State, Delta]) {
       expect(await play(saver, state, durability)).toEqual(
         await play(new MemorySaver(), state, durability),
       );

@@ -13,7 +13,8 @@
  *    for that. The saver refuses the write if another worker has written since the read.
  * 4. Once a save has failed, no node or tool starts, no state is streamed, and the root throws that
  *    error.
- * 5. A graph ends only after its saves.
+ * 5. A subgraph starts no node for an attempt that has been given up.
+ * 6. A graph ends only after its saves.
  *
  * It sees each save as LangGraph begins it, so it also covers the time that a subclass or a wrapper
  * of the saver holds one back.
@@ -27,6 +28,9 @@ import type { PendingWrite } from "@langchain/langgraph-checkpoint";
 import { Answers } from "./answers.js";
 import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./private-types.js";
 import { type Caller, type Run, unguarded } from "./runs.js";
+
+// In a config: the signals of the attempts that a subgraph is inside.
+const ATTEMPTS = Symbol("roost.attempts");
 
 export async function runGuarded(
   graph: Caller,
@@ -57,6 +61,8 @@ class Guard {
   readonly #loop: Loop;
   readonly #waits: boolean;
   readonly #toolGate: ToolGate;
+  /** LangGraph gives a subgraph its node's signal only if the node passes its config on. */
+  readonly #attempts: (AbortSignal | undefined)[];
   /** Resolves once the saves so far have ended, and the chunks so far have been streamed. */
   #settled: Promise<unknown> = Promise.resolve();
   #hasSaved = false;
@@ -72,6 +78,7 @@ class Guard {
     this.#loop = loop;
     this.#waits = loop.durability !== "exit" && loop.config.durability !== "async";
     this.#toolGate = new ToolGate(graph.run);
+    this.#attempts = graph.isRoot ? [] : (Object(loop.config.configurable)[ATTEMPTS] ?? []);
     graph.deltaChannels = Object.keys(loop.deltaChannels);
     this.#watchSaves();
     this.#holdChunks();
@@ -83,6 +90,7 @@ class Guard {
     for (const task of Object.values(this.#loop.tasks)) this.#prepare(task);
     if (isFirstStep) this.#claim();
     await (this.#waits ? this.#settled : this.#claimed);
+    for (const attempt of this.#attempts) attempt?.throwIfAborted();
   }
 
   async untilSettled(): Promise<void> {
@@ -187,7 +195,11 @@ class Guard {
     return {
       ...config,
       callbacks: Array.isArray(callbacks) ? [...callbacks, ...gate] : callbacks.copy(gate),
-      configurable: { ...configurable, __pregel_call: call },
+      configurable: {
+        ...configurable,
+        __pregel_call: call,
+        [ATTEMPTS]: [...this.#attempts, config.signal],
+      },
     };
   }
 

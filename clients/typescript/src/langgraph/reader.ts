@@ -64,8 +64,10 @@ export class Reader {
     const earlier = caller.hasBegun ? [] : [...caller.run.saves].filter(([, it]) => it === ns);
     await Promise.all(earlier.map(([save]) => save));
     const { known } = writer;
-    const snapshot = await this.#read(choose({ ns, id }, 1));
+    let snapshot = await this.#read(choose({ ns, id }, 1));
     writer.noteRead(snapshot.stamp, known);
+    if (ns && !id && caller.kind === "graph")
+      snapshot = await this.#beforeOrphans(snapshot, config);
     const [[stored], place] = [snapshot.checkpoints, keyOf(this.key, ns)];
     if (id && !stored && snapshot.stamp.text && caller.kind !== "hand" && !caller.hasBegun) {
       // It would start from nothing, and hide the thread behind a branch.
@@ -75,6 +77,25 @@ export class Reader {
     return (
       stored && this.tuple(snapshot, stored, caller.kind === "graph" ? writer.tips : undefined)
     );
+  }
+
+  /**
+   * Passes over what a subgraph saved for a root checkpoint that was itself never saved.
+   *
+   * Under `durability: "exit"` or `"async"` a subgraph saves first, and its run may then die or be
+   * refused. The root still shows the earlier question, and an answer must go to that one.
+   */
+  async #beforeOrphans(latest: Snapshot, config: RunnableConfig): Promise<Snapshot> {
+    const current: string | undefined = config.configurable?.checkpoint_map?.[""];
+    if (!current || (await rootOf(latest)) <= current) return latest;
+    const saved = (await this.#read(choose({ ns: "" }, 1))).checkpoints[0]?.id ?? "";
+    let snapshot = latest;
+    while ((await rootOf(snapshot)) > (saved > current ? saved : current)) {
+      const [stored] = snapshot.checkpoints;
+      if (!stored?.parent) return latest;
+      snapshot = await this.#read(choose({ ns: stored.ns, id: stored.parent }, 1));
+    }
+    return snapshot;
   }
 
   /** Reads all the ancestors in one request, and so at one moment. */
@@ -151,6 +172,11 @@ export class Reader {
         ? maxChannelVersion(...versions)
         : this.#place.saver.getNextVersion(undefined);
   }
+}
+
+async function rootOf(snapshot: Snapshot): Promise<string> {
+  const [stored] = snapshot.checkpoints;
+  return (stored && (await snapshot.metadata(stored)).parents?.[""]) ?? "";
 }
 
 export function choose({ ns, id, before }: Selection, limit: number): Query {

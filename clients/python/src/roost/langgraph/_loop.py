@@ -24,7 +24,7 @@ A run that never calls a RoostSaver behaves as under LangGraph's own loops.
 import asyncio
 import concurrent.futures
 import threading
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from typing import Any, Self, cast
 
@@ -34,12 +34,10 @@ from langgraph._internal._constants import (
     CONFIG_KEY_RESUME_MAP,
     CONFIG_KEY_RESUMING,
     NULL_TASK_ID,
-    RESUME,
 )
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel import main
 from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
-from langgraph.pregel._runner import PregelRunner
 from langgraph.pregel.protocol import StreamProtocol
 from langgraph.types import Command, PregelExecutableTask
 
@@ -210,6 +208,8 @@ class _SyncLoop(_Loop, SyncPregelLoop):
     def __enter__(self) -> Self:
         self._join_run()
         concurrent.futures.wait(self._saves_of_earlier_attempts())
+        # The nodes in other threads whose writes the runner has not yet handed over.
+        self._uncommitted: dict[str, tuple[Future[Any], threading.Event]] = {}
         self._savers = ContextThreadPoolExecutor()
         self._start_save = self._savers.submit
         try:
@@ -228,8 +228,25 @@ class _SyncLoop(_Loop, SyncPregelLoop):
         self._savers.shutdown()
         self._end(error)
 
+    def _submit(self, work: Any, *args: Any, **options: Any) -> Any:
+        future = super()._submit(work, *args, **options)
+        if args and isinstance(args[0], PregelExecutableTask) and not options.get("__next_tick__"):
+            self._uncommitted[args[0].id] = future, threading.Event()
+        return future
+
+    def _note_committed(self, task: PregelExecutableTask) -> None:
+        if found := self._uncommitted.pop(task.id, None):
+            found[1].set()
+
+    def _wait_for_commits(self) -> None:
+        """The runner can see that a node has ended before that node's thread has begun its save."""
+        for future, is_committed in self._uncommitted.copy().values():
+            if future.done():
+                is_committed.wait()
+
     def match_cached_writes(self) -> Any:
         """LangGraph calls this just before it starts a step, a `@task` or an error handler."""
+        self._wait_for_commits()
         self._wait_for(self._saves_before_a_node())
         return super().match_cached_writes()
 
@@ -312,57 +329,10 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
         self._run.stop_if_failed()
 
 
-class _Runner(PregelRunner):
-    """A stream's reader gets its turn only when the runner yields, as it does when a task ends.
-
-    If other tasks are still at work, or one has failed, the next turn may be far off or never
-    come. So the runner then waits for the chunks that are held. Otherwise the step goes on to its
-    checkpoint, and one wait serves both.
-    """
-
-    def tick(self, tasks: Iterable[PregelExecutableTask], **options: Any) -> Iterator[None]:
-        tasks = [*tasks]
-        try:
-            for _ in super().tick(tasks, **options):
-                if any(map(_is_at_work, tasks)):
-                    concurrent.futures.wait(self._awaited())
-                yield
-        except GraphBubbleUp:
-            raise
-        except Exception:
-            concurrent.futures.wait(self._awaited())
-            yield
-            raise
-
-    async def atick(
-        self, tasks: Iterable[PregelExecutableTask], **options: Any
-    ) -> AsyncIterator[None]:
-        tasks = [*tasks]
-        try:
-            async for _ in super().atick(tasks, **options):
-                if any(map(_is_at_work, tasks)):
-                    await _settled(self._awaited())
-                yield
-        except GraphBubbleUp:
-            raise
-        except Exception:
-            await _settled(self._awaited())
-            yield
-            raise
-
-    def _awaited(self) -> set[Future[None]]:
-        loop = getattr(self.put_writes(), "__self__", None)
-        return loop._chunks.awaited() if isinstance(loop, _Loop) else set()
-
-
-def _is_at_work(task: PregelExecutableTask) -> bool:
-    return all(channel == RESUME for channel, _ in task.writes.copy())
-
-
 async def _settled(saves: Iterable[Future[None]]) -> None:
     if waits := [asyncio.wrap_future(save) for save in saves]:
         await asyncio.wait(waits)
 
 
 def install_loops() -> None:
-    vars(main).update(SyncPregelLoop=_SyncLoop, AsyncPregelLoop=_AsyncLoop, PregelRunner=_Runner)
+    vars(main).update(SyncPregelLoop=_SyncLoop, AsyncPregelLoop=_AsyncLoop)

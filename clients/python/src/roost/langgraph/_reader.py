@@ -55,9 +55,34 @@ class Reader:
         if not stored.is_listed:
             # Its subgraphs may have lost the state that they had then.
             raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
+        if ns and not wanted and run_of(config):
+            stored = yield from self._before_orphans(stored, config)
         read_id = stored.read_id()
         read_id.latest = first_read.setdefault(place, stored.latest)
         return self.decode(stored, read_id)
+
+    def _before_orphans(self, latest: Stored, config: RunnableConfig) -> Plan[Stored]:
+        """Passes over what a subgraph saved for a root checkpoint that was itself never saved.
+
+        Under `durability="exit"` or `"async"` a subgraph saves first, and its run may then die or
+        be refused. The root still shows the earlier question, and an answer must go to that one.
+        """
+        root = config["configurable"].get("checkpoint_map", {}).get("")
+        if not root or self._root_of(latest) <= root:
+            return latest
+        for ns, saved, *_ in (yield from self._rows(sql.LATEST)):
+            root = root if ns else max(root, saved)
+        stored = latest
+        while self._root_of(stored) > root:
+            found = yield from self._read(sql.GET_ONE, [stored.ns, stored.parent or ""])
+            if not found:
+                return latest
+            [stored] = found.values()
+        return stored
+
+    def _root_of(self, stored: Stored) -> str:
+        parents = self._unpack(stored.metadata_type, stored.metadata).get("parents") or {}
+        return str(parents.get("", ""))
 
     def decode(self, stored: Stored, read_id: ReadId) -> CheckpointTuple:
         checkpoint = stored.without_values(self._serde)

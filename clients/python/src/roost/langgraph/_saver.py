@@ -23,6 +23,7 @@ from .._sync import Client
 from ._loop import install_loops
 from ._pieces import Hints
 from ._run import in_run
+from ._runner import install_runner
 from ._streams import watch_aborts, watch_logs
 from ._thread import Thread
 from ._update import watch_updates
@@ -206,6 +207,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
 
 
 install_loops()
+install_runner()
 watch_updates()
 watch_aborts()
 watch_logs(RoostSaver)

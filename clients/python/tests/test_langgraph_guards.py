@@ -1,0 +1,225 @@
+"""What the table of cases leaves out. `guards.test.ts` tries the same in TypeScript."""
+
+import contextlib
+import itertools
+import os
+import threading
+import time
+from typing import Any, TypedDict
+
+import pytest
+from conversation import thread
+from disturbed import Death, Disturbed
+from graphs import Logged, Turns, asking, turns
+from langchain_core.tools import StructuredTool
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.graph import START, StateGraph
+from langgraph.runtime import get_runtime
+from langgraph.types import Command, RetryPolicy, Send, interrupt
+from proxy import FORBIDDEN, Proxy
+from shapes import build
+from test_langgraph_durability import chain
+
+import roost
+from roost.langgraph import RoostSaver
+
+
+async def chunks_of(graph: Any, is_async: bool, *args: Any, **options: Any) -> Any:
+    if is_async:
+        async for chunk in graph.astream(*args, **options):
+            yield chunk
+    else:
+        for chunk in graph.stream(*args, **options):
+            yield chunk
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("kind", ["parallel", "subgraph", "tasks"])
+async def test_a_stream_shows_only_what_is_saved(
+    client: roost.Client, name: str, kind: str, is_async: bool
+) -> None:
+    saver, shown = Disturbed(client, lambda _: time.sleep(0.02)), set()
+    options = {"stream_mode": ["values", "updates"], "subgraphs": kind == "subgraph"}
+    graph = build(kind, saver)
+    async for chunk in chunks_of(graph, is_async, {"log": []}, thread(name), **options):
+        shown |= {word for word in ("did plan", "did pay", "May I?") if word in str(chunk)}
+        assert all(word in saver.durable for word in shown)
+    assert len(shown) == 2
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+async def test_a_nodes_chunk_does_not_wait_for_a_slower_node(
+    client: roost.Client, name: str, is_async: bool
+) -> None:
+    is_shown = threading.Event()
+    builder = StateGraph(Turns).add_edge(START, "quick").add_edge(START, "slow")
+    builder.add_node("quick", lambda _: time.sleep(0.01))
+    builder.add_node("slow", lambda _: {"log": [is_shown.wait(30)]})
+    graph = builder.compile(RoostSaver(client))
+    async for _ in chunks_of(graph, is_async, {"log": []}, thread(name)):
+        is_shown.set()
+    assert graph.get_state(thread(name)).values == {"log": [True]}
+
+
+def test_a_node_that_swallows_a_conflict_starts_no_tool(client: roost.Client, name: str) -> None:
+    saver, paid = RoostSaver(client), list[None]()
+    pay = StructuredTool.from_function(lambda: paid.append(None), name="pay", description="Pays.")
+
+    def node(state: Any) -> None:
+        saver.delete_thread(name)
+        with contextlib.suppress(Exception):
+            turns(None).invoke(state)
+        pay.invoke({})
+
+    with pytest.raises(roost.Conflict):
+        chain(node).compile(saver).invoke({"log": []}, thread(name))
+    assert paid == []
+
+
+@pytest.mark.parametrize("durability", ["async", "exit"])
+def test_an_answer_goes_to_the_question_shown_though_a_dead_runs_subgraph_saved_another(
+    client: roost.Client, name: str, durability: str
+) -> None:
+    has_asked = threading.Event()
+
+    class Dying(RoostSaver):
+        def put(self, config: Any, *args: Any, **kwargs: Any) -> Any:
+            if not config["configurable"]["checkpoint_ns"]:
+                assert has_asked.wait(30)
+                raise Death
+            return super().put(config, *args, **kwargs)
+
+    class Order(TypedDict):
+        amount: int
+
+    def call(state: Any) -> Any:
+        try:
+            return cashier.invoke(state)
+        finally:
+            has_asked.set()
+
+    def of(node: Any) -> Any:
+        return StateGraph(Order).add_node("node", node).add_edge(START, "node")
+
+    cashier = of(lambda state: interrupt(state["amount"]) and state).compile(True)
+    graph = of(call).compile(RoostSaver(client))
+    graph.invoke({"amount": 5}, thread(name))
+    has_asked.clear()
+    with pytest.raises(Death):
+        of(call).compile(Dying(client)).invoke(
+            {"amount": 9000}, thread(name), durability=durability
+        )
+    assert [it.value for it in graph.get_state(thread(name)).interrupts] == [5]
+    assert graph.invoke(Command(resume="yes"), thread(name)) == {"amount": 5}
+
+
+async def test_a_subgraph_that_times_out_in_a_stall_starts_no_node_in_that_attempt(
+    client: roost.Client, name: str
+) -> None:
+    attempts, paid, is_given_up = list[None](), list[int](), threading.Event()
+
+    async def call(state: Any) -> Any:
+        attempts.append(None)
+        attempt = len(attempts)
+        if attempt > 1:
+            is_given_up.set()
+        return await turns(None, lambda: paid.append(attempt)).ainvoke(state)
+
+    saver = Disturbed(client, lambda _: attempts and is_given_up.wait(30))
+    retry = RetryPolicy(initial_interval=0, jitter=False, max_attempts=30)
+    builder = StateGraph(Turns).add_node(call, timeout=1, retry_policy=retry)
+    await builder.add_edge(START, "call").compile(saver).ainvoke({"log": []}, thread(name))
+    assert min(paid) > 1
+
+
+def test_what_would_change_a_saved_state_is_rejected_and_is_no_conflict(
+    client: roost.Client, name: str
+) -> None:
+    graph = asking(client, Logged)
+    graph.invoke({"log": [0]}, thread(name))
+    asked = graph.get_state(thread(name)).config
+    graph.invoke(Command(resume=1), thread(name))
+    finished = graph.invoke(Command(resume=2), thread(name))
+    with pytest.raises(roost.Rejected, match="BRANCH_NEEDED"):
+        graph.invoke(Command(resume=3, update={"log": [9]}), asked)
+    assert graph.get_state(thread(name)).values == finished
+
+
+def test_nor_are_two_calls_at_once_of_a_subgraph_that_remembers(
+    client: roost.Client, name: str
+) -> None:
+    both = threading.Barrier(2, timeout=30)
+
+    class Meeting(RoostSaver):
+        def get_tuple(self, config: Any) -> Any:
+            found = super().get_tuple(config)
+            if config["configurable"].get("checkpoint_ns"):
+                both.wait()
+            return found
+
+    builder: Any = StateGraph(Turns).add_node("in", turns(True))
+    builder.add_conditional_edges(START, lambda state: [Send("in", state)] * 2)
+    with pytest.raises(roost.Rejected, match="PARALLEL_SUBGRAPH"):
+        builder.compile(Meeting(client)).invoke({"log": []}, thread(name))
+
+
+def test_one_value_may_have_50_mb(client: roost.Client, name: str) -> None:
+    class File(TypedDict):
+        data: bytes
+
+    data, saver = os.urandom(50_000_000), RoostSaver(client)
+    builder = StateGraph(File).add_edge(START, "make").add_edge(START, "ask")
+    builder.add_node("make", lambda _: {"data": data}).add_node("ask", lambda _: interrupt("?"))
+    graph: Any = builder.compile(saver)
+    graph.invoke({"data": b""}, thread(name))
+    # The first run has saved it as a task's write, and the second saves it as a channel's value.
+    saver.prune([name])
+    graph.invoke(Command(resume={"other": 1}), thread(name))
+    is_whole = graph.get_state(thread(name)).values == {"data": data}
+    saver.delete_thread(name)
+    assert is_whole
+
+
+def test_checkpoints_can_be_copied_in_newest_first(client: roost.Client, name: str) -> None:
+    source, saver = build("parallel", InMemorySaver()), RoostSaver(client)
+    state = source.invoke({"log": ["one"]}, thread(name))
+    for it in source.checkpointer.list(thread(name)):
+        versions = it.checkpoint["channel_versions"]
+        saved = saver.put(it.parent_config or thread(name), it.checkpoint, it.metadata, versions)
+        for task, writes in itertools.groupby(it.pending_writes, lambda write: write[0]):
+            saver.put_writes(saved, [write[1:] for write in writes], task)
+    copied = build("parallel", saver).get_state(thread(name)).values
+    assert sorted(copied["log"]) == sorted(state["log"])
+
+
+def test_a_prune_that_stops_midway_does_not_say_that_nothing_applied(
+    proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    proxy.after_each = lambda: proxy.faults.append(FORBIDDEN)
+    with pytest.raises(roost.OutcomeUnknown, match="only the first 1"):
+        RoostSaver(proxied).prune([name, f"{name}-2"], strategy="delete")
+
+
+def tasks_that_pay_in_a_takeover(client: roost.Client, name: str) -> list[str]:
+    def pay() -> None:
+        info: Any = get_runtime().execution_info
+        tasks.append(info.task_id)
+        if len(tasks) == 1:
+            with contextlib.suppress(roost.Conflict):
+                graph.invoke(None, thread(name))
+
+    graph, tasks = turns(RoostSaver(client), pay), list[str]()
+    with contextlib.suppress(roost.Conflict):
+        graph.invoke({"log": []}, thread(name))
+    return tasks
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/tool_runs_twice.md")
+def test_a_worker_that_resumes_does_not_run_the_node_that_another_is_in(
+    client: roost.Client, name: str
+) -> None:
+    assert len(tasks_that_pay_in_a_takeover(client, name)) == 1
+
+
+def test_both_runs_of_such_a_node_have_one_task_id(client: roost.Client, name: str) -> None:
+    assert len({*tasks_that_pay_in_a_takeover(client, name)}) == 1

@@ -1,0 +1,204 @@
+// What the table of cases leaves out. `test_langgraph_guards.py` tries the same in Python.
+
+import { randomBytes } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { RunnableConfig } from "@langchain/core/runnables";
+import { Annotation, Command, interrupt, Send, START, StateGraph } from "@langchain/langgraph";
+import { tool } from "langchain";
+import { expect, inject, test, vi } from "vitest";
+import { z } from "zod";
+import { Client, Conflict } from "../src/index.js";
+import { RoostSaver } from "../src/langgraph/index.js";
+import { Death, Disturbed } from "./disturbed.js";
+import { newThread, planner, State } from "./graphs.js";
+import { build, take } from "./shapes.js";
+
+const client = new Client(inject("urls"));
+const checkpointer = new RoostSaver(client);
+const input = { log: [] };
+const retryPolicy = { initialInterval: 0, jitter: false, logWarning: false, maxAttempts: 30 };
+
+type Log = { log: string[] };
+
+function of(node: (state: Log) => Partial<Log> | Promise<Partial<Log>>, options = {}) {
+  const LastLog = Annotation.Root({ log: Annotation<string[]> });
+  return new StateGraph(LastLog).addNode("node", node, options).addEdge(START, "node");
+}
+
+test.for(["parallel", "subgraph", "tasks"])(
+  "a stream shows only what is saved: %s",
+  async (kind) => {
+    const [saver, shown] = [new Disturbed(client), new Set<string>()];
+    saver.before = () => sleep(20);
+    const chunks = await build(kind, saver).stream(input, {
+      ...newThread(),
+      streamMode: ["values", "updates"],
+      subgraphs: true,
+    });
+    for await (const chunk of chunks) {
+      for (const word of ["did plan", "did pay", "May I?"]) {
+        if (!JSON.stringify(chunk).includes(word)) continue;
+        expect(saver.durable).toContain(word);
+        shown.add(word);
+      }
+    }
+    expect(shown.size).toBe(2);
+  },
+);
+
+test("an error handler starts only once the error is saved", async () => {
+  const saver = new Disturbed(client);
+  saver.before = () => sleep(20);
+  const errorHandler = () => ({ log: [saver.durable] });
+  const graph = of(() => Promise.reject(new Error("no funds")), { errorHandler });
+  const { log } = await graph.compile({ checkpointer: saver }).invoke(input, newThread());
+  expect(log[0]).toContain("no funds");
+});
+
+test("a node that swallows a conflict starts no tool", async ({ onTestFinished }) => {
+  // LangChain logs each error that a callback raises.
+  onTestFinished(vi.spyOn(console, "error").mockImplementation(() => {}).mockRestore);
+  const [thread, pay] = [newThread(), vi.fn()];
+  const graph = of(async () => {
+    await checkpointer.deleteThread(thread.configurable.thread_id);
+    await planner()
+      .compile()
+      .invoke(input)
+      .catch(() => {});
+    await tool(pay, { name: "pay", schema: z.object({}) }).invoke({});
+    return {};
+  });
+  await expect(graph.compile({ checkpointer }).invoke(input, thread)).rejects.toThrow(Conflict);
+  expect(pay).not.toHaveBeenCalled();
+});
+
+test("a node may handle the failure of a graph that has a thread of its own", async () => {
+  const other = newThread();
+  const child = planner(() => checkpointer.deleteThread(other.configurable.thread_id));
+  const graph = of(() =>
+    child
+      .compile({ checkpointer })
+      .invoke(input, other)
+      .catch((error) => ({ log: [error.name] })),
+  );
+  expect(await graph.compile({ checkpointer }).invoke(input, newThread())).toEqual({
+    log: ["Conflict"],
+  });
+});
+
+test.for(["async", "exit"] as const)(
+  "an answer goes to the question shown, though a dead run's subgraph saved another: %s",
+  async (durability) => {
+    let hasAsked = false;
+    class Dying extends RoostSaver {
+      override async put(...args: Parameters<RoostSaver["put"]>) {
+        if (args[0].configurable?.checkpoint_ns) return super.put(...args);
+        await vi.waitUntil(() => hasAsked, 60_000);
+        throw new Death();
+      }
+    }
+    const cashier = of((state) => interrupt(state.log) && state).compile({ checkpointer: true });
+    const builder = of((state) =>
+      cashier.invoke(state).finally(() => {
+        hasAsked = true;
+      }),
+    );
+    const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
+    await graph.invoke({ log: ["5"] }, thread);
+    hasAsked = false;
+    const dying = builder.compile({ checkpointer: new Dying(client) });
+    await expect(dying.invoke({ log: ["9000"] }, { ...thread, durability })).rejects.toThrow(Death);
+    expect((await graph.getState(thread)).tasks[0]?.interrupts[0]?.value).toEqual(["5"]);
+    expect(await graph.invoke(new Command({ resume: "yes" }), thread)).toEqual({ log: ["5"] });
+  },
+);
+
+test("a subgraph that times out in a stall starts no node in that attempt", async () => {
+  const [saver, paid] = [new Disturbed(client), [] as number[]];
+  let attempts = 0;
+  saver.before = async () => void (await vi.waitUntil(() => attempts !== 1, 60_000));
+  const call = () => {
+    const attempt = ++attempts;
+    return planner(() => paid.push(attempt))
+      .compile()
+      .invoke(input);
+  };
+  await of(call, { timeout: 1000, retryPolicy })
+    .compile({ checkpointer: saver })
+    .invoke(input, newThread());
+  expect(paid.sort()[0]).toBeGreaterThan(1);
+});
+
+test("an answer by id outlives its node's timeout, unless it is not valid", async () => {
+  const [heard, thread] = [[] as string[], newThread()];
+  const ask = async () => {
+    heard.push(interrupt("May I?", { responseSchema: z.enum(["yes"]) }));
+    return heard.length === 1 ? new Promise<Log>(() => {}) : { log: heard };
+  };
+  const [graph, timed] = [
+    of(ask).compile({ checkpointer }),
+    of(ask, { timeout: 500 }).compile({ checkpointer }),
+  ];
+  await graph.invoke(input, thread);
+  await expect(take(graph as never, { answerById: "maybe" }, thread)).rejects.toThrow("nvalid");
+  expect(await graph.invoke(null, thread)).toHaveProperty("__interrupt__");
+  await expect(take(timed as never, { answerById: "yes" }, thread)).rejects.toThrow("timeout");
+  expect(await graph.invoke(null, thread)).toEqual({ log: ["yes", "yes"] });
+});
+
+test("two calls at once of a subgraph that remembers are rejected, and are no conflict", async () => {
+  let reads = 0;
+  class Meeting extends RoostSaver {
+    override async getTuple(config: RunnableConfig) {
+      const found = await super.getTuple(config);
+      if (reads++ > 0) await vi.waitUntil(() => reads === 3, 60_000);
+      return found;
+    }
+  }
+  const graph = new StateGraph(State)
+    .addNode("inner", planner().compile({ checkpointer: true }))
+    .addConditionalEdges(START, () => [new Send("inner", input), new Send("inner", input)])
+    .compile({ checkpointer: new Meeting(client) });
+  await expect(graph.invoke(input, newThread())).rejects.toThrow("PARALLEL_SUBGRAPH");
+});
+
+test("a saver works behind a Proxy that awaits before each call", async () => {
+  const late = new Proxy(checkpointer, {
+    get: (saver, name, proxy) =>
+      ["getTuple", "put", "putWrites"].includes(String(name))
+        ? (...args: unknown[]) => sleep(20).then(() => Reflect.get(saver, name).apply(proxy, args))
+        : Reflect.get(saver, name),
+  });
+  const thread = newThread();
+  const look = async (): Promise<void> =>
+    expect((await graph.getState(thread)).next).toEqual(["tool"]);
+  const graph = planner(look).compile({ checkpointer: late });
+  expect(await graph.invoke(input, thread)).toEqual({ log: ["planned", "acted"] });
+});
+
+const File = Annotation.Root({ data: Annotation<Uint8Array> });
+
+test("an edit of bytes that a later turn has read back is saved", async () => {
+  const edit = new StateGraph(File).addNode("edit", ({ data }) => ({
+    data: data.fill(Number(data[999]) + 1, 999),
+  }));
+  const [graph, thread] = [edit.addEdge(START, "edit").compile({ checkpointer }), newThread()];
+  await graph.invoke({ data: new Uint8Array(1000) }, thread);
+  await graph.invoke({}, thread);
+  expect((await graph.getState(thread)).values.data[999]).toBe(2);
+});
+
+test("one value may have 50 MB", async () => {
+  const [data, thread] = [randomBytes(50_000_000), newThread()];
+  const graph = new StateGraph(File)
+    .addNode("make", () => ({ data }))
+    .addNode("ask", () => interrupt("?") && {})
+    .addEdge(START, "make")
+    .addEdge(START, "ask")
+    .compile({ checkpointer });
+  await graph.invoke({}, thread);
+  // The first run has saved it as a task's write, and the second saves it as a channel's value.
+  await graph.invoke(new Command({ resume: "yes" }), thread);
+  expect(data.equals((await graph.getState(thread)).values.data)).toBe(true);
+  await checkpointer.deleteThread(thread.configurable.thread_id);
+});
