@@ -1,7 +1,8 @@
 //! Lifecycle rules, in S3's XML or Google's, and what each would do to a fleet's objects.
 //!
-//! A condition that is not understood, such as one on size, age or suffix, is taken to hold: a fleet has
-//! objects of every kind, and some grow old.
+//! A condition that is not understood, such as one on size, age or suffix, is taken to hold for some
+//! objects and not for all: a fleet has objects of every kind, and some grow old. So a harmful rule with such a
+//! condition does harm, and a helpful one does not help.
 
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -85,6 +86,17 @@ struct GoogleCondition {
     number_of_newer_versions: u32,
     days_since_noncurrent_time: Option<u32>,
     noncurrent_time_before: Option<IgnoredAny>,
+    /// In days since the object was written.
+    age: u32,
+    /// Every other condition.
+    #[serde(rename = "$value")]
+    others: Vec<OtherCondition>,
+}
+
+#[derive(Debug, Deserialize)]
+enum OtherCondition {
+    #[serde(other)]
+    Any,
 }
 
 /// What a rule does to the current version of an object.
@@ -129,9 +141,8 @@ impl Rule {
         let on_s3 = self.noncurrent_version_expiration.as_ref().is_some_and(|expiration| {
             expiration.noncurrent_days <= 1 && expiration.newer_noncurrent_versions == 0
         });
-        let on_google = self.action.delete.is_some()
-            && self.condition.days_since_noncurrent_time.is_some_and(|days| days <= 1)
-            && self.condition.number_of_newer_versions <= 1;
+        let on_google =
+            self.action.delete.is_some() && self.condition.holds_a_day_after_replacement();
         let is_for_every_size = (self.filters())
             .all(|it| it.object_size_greater_than == 0 && it.object_size_less_than == 0);
         (on_s3 || on_google)
@@ -158,6 +169,16 @@ impl Rule {
 }
 
 impl GoogleCondition {
+    /// For every old version under its prefixes. Google applies a rule only where all of its conditions hold.
+    fn holds_a_day_after_replacement(&self) -> bool {
+        self.days_since_noncurrent_time.is_some_and(|days| days <= 1)
+            && self.number_of_newer_versions <= 1
+            && self.age <= 1
+            && self.is_live != Some(true)
+            && self.noncurrent_time_before.is_none()
+            && self.others.is_empty()
+    }
+
     fn is_only_for_old_versions(&self) -> bool {
         self.is_live == Some(false)
             || self.number_of_newer_versions > 0
@@ -199,6 +220,23 @@ mod tests {
             (google("<AbortIncompleteMultipartUpload/>", "<Age>1</Age>"), None),
         ] {
             assert_eq!(rule(&xml).effect(), effect, "{xml}");
+        }
+    }
+
+    #[test]
+    fn a_google_rule_clears_old_versions_only_if_all_its_conditions_hold() {
+        for (also, clears) in [
+            ("", true),
+            ("<IsLive>false</IsLive><Age>1</Age><MatchesPrefix>roost/</MatchesPrefix>", true),
+            ("<IsLive>true</IsLive>", false),
+            ("<Age>365</Age>", false),
+            ("<MatchesSuffix>.tmp</MatchesSuffix>", false),
+            ("<NoncurrentTimeBefore>2020-01-01</NoncurrentTimeBefore>", false),
+            ("<CreatedBefore>2020-01-01</CreatedBefore><Age>0</Age><NotYetInvented/>", false),
+        ] {
+            let daily = "<DaysSinceNoncurrentTime>1</DaysSinceNoncurrentTime>";
+            let xml = format!("<Action><Delete/></Action><Condition>{also}{daily}</Condition>");
+            assert_eq!(rule(&xml).clears_old_versions("roost/log/"), clears, "{also}");
         }
     }
 
