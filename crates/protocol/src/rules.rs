@@ -77,6 +77,11 @@ pub fn edited_by(
     edited_up_to(MAX_RULES + usize::from(is_own), rules, edit, wall_clock)
 }
 
+/// Whether an edit that is made `now` drops the revocation of a token with this expiry.
+pub fn is_forgotten(expires: Option<u64>, now: Duration) -> bool {
+    expires.is_some_and(|expires| expires < now.saturating_sub(KEPT_AFTER_EXPIRY).as_secs())
+}
+
 fn edited_up_to(
     most: usize,
     rules: &Rules,
@@ -84,8 +89,7 @@ fn edited_up_to(
     wall_clock: Duration,
 ) -> Result<Rules, BadEdit> {
     let mut next = Rules { revision: rules.revision.saturating_add(1), ..rules.clone() };
-    let forget_before = wall_clock.saturating_sub(KEPT_AFTER_EXPIRY).as_secs();
-    next.revoked.retain(|_, expires| expires.is_none_or(|expires| expires >= forget_before));
+    next.revoked.retain(|_, expires| !is_forgotten(*expires, wall_clock));
     match edit.clone() {
         Edit::Revoke(token, expires) => {
             // A second revocation never shortens the first. One with no expiry lasts for ever.

@@ -45,6 +45,7 @@ mod quarantine;
 mod ranges;
 mod rebalancing;
 mod repeats;
+mod revocations;
 mod ring;
 mod salvage;
 mod scale;
