@@ -60,6 +60,11 @@ pub fn continues_a_stream(body: &[u8]) -> bool {
     body.len() > MAX_SKIMMED_BYTES || skim_baton(body).is_some_and(baton_holds_connection)
 }
 
+pub fn invalid_baton() -> BadRequest {
+    let message = "this baton is not for this database and caller; start a new stream".to_owned();
+    BadRequest { code: "BATON_INVALID", message }
+}
+
 pub struct BatonKey([u8; 32]);
 
 impl BatonKey {
@@ -90,11 +95,7 @@ impl BatonKey {
             }
             postcard::from_bytes(signed.strip_prefix(&[FORMAT_VERSION])?).ok()
         };
-        verify().ok_or_else(|| BadRequest {
-            code: "BATON_INVALID",
-            message: "this baton is not for this database and caller; start a new stream"
-                .to_owned(),
-        })
+        verify().ok_or_else(invalid_baton)
     }
 
     fn mac(&self, name: &DatabaseName, caller: Caller, signed: &[u8]) -> u128 {

@@ -54,6 +54,8 @@ pub struct Latest {
 
 pub struct Held {
     pub opened_by: RequestId,
+    /// [Whose](crate::Caller::to_bytes) it is.
+    pub caller: [u8; 17],
     /// That of the only baton which continues the stream.
     pub sequence: u64,
     pub transaction_began: Option<Duration>,
@@ -134,6 +136,10 @@ impl Streams {
             self.in_flight.insert(request, Vec::new());
         }
         Ok(found)
+    }
+
+    pub fn is_held_for_another(&self, stream: StreamId, caller: [u8; 17]) -> bool {
+        self.held.get(&stream).is_some_and(|held| held.caller != caller)
     }
 
     /// For a repeat of a held stream's latest request. Its client may only now get the baton, so

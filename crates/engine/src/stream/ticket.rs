@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roost_protocol::scheduler::memory::{Holder, Use};
 
-use super::baton::{Hold, StreamId};
+use super::baton::{Hold, StreamId, invalid_baton};
 use super::table::{Answer, Found, Held, Latest, RequestId};
 use crate::database::{Shared, State};
 use crate::vfs::Connection;
@@ -18,6 +18,7 @@ pub enum Admitted {
 
 /// Dropped unsettled, it leaves no trace of the request, and the stream's transaction is lost.
 pub struct Ticket {
+    caller: [u8; 17],
     pub shared: Arc<Shared>,
     pub holder: Holder,
     pub request: RequestId,
@@ -54,11 +55,18 @@ impl Ticket {
             }
             _ => None,
         };
+        let caller = request.caller.to_bytes();
         let position = stream.map(|stream| (stream, request.baton.sequence));
         loop {
             let now = shared.engine.env.now();
             let found = match &mut *shared.state.lock() {
                 State { closed: true, .. } => return Err(ExecuteError::Closed),
+                // A baton's signature says so too, but whoever has read the bucket can make one.
+                State { streams, .. }
+                    if stream.is_some_and(|it| streams.is_held_for_another(it, caller)) =>
+                {
+                    return Err(invalid_baton().into());
+                }
                 State { streams, .. } => streams.admit(id, position, now, &shared.engine.limits)?,
             };
             match found {
@@ -72,6 +80,7 @@ impl Ticket {
                     let resumed = stream.filter(|_| connection.is_some());
                     let (shared, holder) = (shared.clone(), request.holder.clone());
                     let ticket = Self {
+                        caller,
                         shared,
                         holder,
                         request: id,
@@ -126,6 +135,7 @@ impl Ticket {
             let (connection, snapshot) = (Some(connection), self.holder.charge(Use::Writes, 0));
             let held = Held {
                 opened_by,
+                caller: self.caller,
                 sequence,
                 transaction_began,
                 has_temp_objects,
