@@ -103,7 +103,11 @@ impl Connection {
         if let Some(path) = &self.ca {
             let pem = std::fs::read(path)
                 .map_err(Error::io(format!("cannot read {}", path.display())))?;
-            let roots = Certificate::from_pem_bundle(&pem).ok().filter(|roots| !roots.is_empty());
+            let pem = roost_host::saved::pem(&pem).map_err(|why| {
+                Error::new(Exit::Usage, format!("cannot use {}: {why}", path.display()))
+            })?;
+            let roots =
+                Certificate::from_pem_bundle(pem.as_bytes()).ok().filter(|roots| !roots.is_empty());
             let bad =
                 || Error::new(Exit::Usage, format!("{} holds no PEM certificate", path.display()));
             builder = builder.tls_certs_only(roots.ok_or_else(bad)?);

@@ -13,6 +13,7 @@ mod port;
 mod resident;
 mod rest;
 mod runtimes;
+pub mod saved;
 mod solo;
 mod timers;
 

@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use roost_host::saved::{self, BadPem};
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
@@ -37,6 +38,10 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 
 #[derive(Debug, thiserror::Error)]
 pub enum BadCertificate {
+    #[error("in the certificate's file, {0}")]
+    ChainFile(BadPem),
+    #[error("in the key's file, {0}")]
+    KeyFile(BadPem),
     #[error("the certificate's file holds no certificate in PEM")]
     NoCertificate,
     #[error("the key's file holds no unencrypted private key in PEM")]
@@ -186,6 +191,9 @@ impl<S: Stream> AsyncWrite for Watched<S> {
 }
 
 fn acceptor(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor, BadCertificate> {
+    let chain = saved::pem(chain).map_err(BadCertificate::ChainFile)?;
+    let key = saved::pem(key).map_err(BadCertificate::KeyFile)?;
+    let (chain, key) = (chain.as_bytes(), key.as_bytes());
     let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<Vec<_>, _>>().ok();
     let chain = chain.filter(|chain| !chain.is_empty()).ok_or(BadCertificate::NoCertificate)?;
     let key = PrivateKeyDer::from_pem_slice(key).or(Err(BadCertificate::NoKey))?;

@@ -44,7 +44,7 @@ pub(super) fn build<const N: usize>(
         }};
     }
     let clients: Vec<Arc<dyn ObjectStore>> = match location.cloud {
-        Cloud::Amazon => clients!(amazon(&location.bucket, endpoint), Signer::Amazon),
+        Cloud::Amazon => clients!(amazon(&location.bucket, endpoint)?, Signer::Amazon),
         Cloud::Google => clients!(google(&location.bucket, endpoint), |_| Signer::Google),
         Cloud::Azure => clients!(azure(&location.bucket, endpoint), Signer::Azure),
     };
@@ -71,7 +71,7 @@ fn options(endpoint: Option<&str>) -> Vec<(ClientConfigKey, String)> {
     options
 }
 
-pub(super) fn amazon(bucket: &str, endpoint: Option<&str>) -> AmazonS3Builder {
+pub(super) fn amazon(bucket: &str, endpoint: Option<&str>) -> Result<AmazonS3Builder> {
     use AmazonS3ConfigKey::{AccessKeyId, Client, Endpoint, Region, S3Endpoint};
 
     let mut builder = AmazonS3Builder::from_env();
@@ -90,6 +90,15 @@ pub(super) fn amazon(bucket: &str, endpoint: Option<&str>) -> AmazonS3Builder {
         if let Some(keys) = profile.keys {
             builder = builder.with_access_key_id(keys.id).with_secret_access_key(keys.secret);
             builder = keys.token.into_iter().fold(builder, AmazonS3Builder::with_token);
+        } else if let Some(name) =
+            env::var_os("AWS_PROFILE").filter(|it| !it.is_empty() && !profile.exists)
+        {
+            // Going on would use whatever other identity this machine has.
+            let why = format!(
+                "AWS_PROFILE is {}, and the AWS files have no such profile",
+                name.display()
+            );
+            return Err(object_store::Error::Generic { store: "S3", source: why.into() });
         } else if endpoint.is_some_and(is_loopback) {
             // A store on this machine is a test store; asking instance metadata would only hang.
             builder = builder.with_access_key_id("roost").with_secret_access_key("roost");
@@ -99,14 +108,14 @@ pub(super) fn amazon(bucket: &str, endpoint: Option<&str>) -> AmazonS3Builder {
         // Nothing will use TLS, so a machine without root certificates can still run.
         builder = builder.with_config(Client(ClientConfigKey::NoSystemCertificates), "true");
     }
-    options(endpoint)
+    Ok(options(endpoint)
         .into_iter()
         .fold(builder, |builder, (key, value)| builder.with_config(Client(key), value))
         .with_bucket_name(bucket)
         .with_conditional_put(S3ConditionalPut::ETagMatch)
         // Every object carries checksums of its own, so hashing it again would buy nothing.
         .with_unsigned_payload(true)
-        .with_retry(no_retries())
+        .with_retry(no_retries()))
 }
 
 pub(super) fn google(bucket: &str, endpoint: Option<&str>) -> GoogleCloudStorageBuilder {

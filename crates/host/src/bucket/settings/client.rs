@@ -43,7 +43,7 @@ impl Client {
     pub fn new(location: &Location, endpoint: Option<&str>) -> object_store::Result<Self> {
         let (store, signer): (Box<dyn ObjectStore>, _) = match location.cloud {
             Cloud::Amazon => {
-                let builder = amazon(&location.bucket, endpoint).with_http_connector(TapConnector);
+                let builder = amazon(&location.bucket, endpoint)?.with_http_connector(TapConnector);
                 let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
                 let region = region.unwrap_or_else(|| "us-east-1".into());
                 let store = builder.build()?;
