@@ -24,7 +24,9 @@ use crate::resident::{Medium, Resident, is_in_memory};
 
 const THREAD_NAME: &str = "disk";
 const FILE_NAME: &str = "scratch";
-const CATALOG_NAME: &str = "catalog";
+const CATALOG_NAME: &str = "catalog-2";
+/// The builds that wrote this one cached some pages unencrypted, so their file is not kept.
+const EARLIER_CATALOG_NAME: &str = "catalog";
 const MAX_THREADS: usize = 16;
 /// Further operations fail at once, and their callers turn to the bucket.
 const MAX_OPERATIONS: usize = 4096;
@@ -121,9 +123,10 @@ impl Inner {
             opened => opened?,
         };
         // Cut only once it is ours. The lock also lets only one of our own threads get this far.
-        let kept_bytes =
-            if self.directory.join(CATALOG_NAME).exists() { self.kept_bytes } else { 0 };
-        file.set_len(file.metadata()?.len().min(kept_bytes))?;
+        let earlier = self.directory.join(EARLIER_CATALOG_NAME);
+        let is_kept = self.directory.join(CATALOG_NAME).exists() && !earlier.exists();
+        file.set_len(file.metadata()?.len().min(if is_kept { self.kept_bytes } else { 0 }))?;
+        fs::remove_file(earlier).ok();
         Ok(self.file.get_or_init(|| file))
     }
 }

@@ -16,12 +16,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use roost_format::{DatabaseName, LayerRef};
+use roost_format::{DatabaseName, LayerRef, Secret};
 use roost_protocol::disk_space::{DiskSpace, LayerKey, Listing};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Fill;
 use super::guard::Guard;
+use super::veil::Veil;
 use crate::config::Config;
 use crate::runtime::tasks::Tasks;
 use crate::world::Disk;
@@ -40,6 +41,8 @@ pub(crate) struct DiskCache {
     capacity: RangeInclusive<u64>,
     has_changed: AtomicBool,
     space: Mutex<DiskSpace>,
+    /// For each [`Veil`]. It is never stored.
+    secret: Secret,
     tasks: Tasks,
 }
 
@@ -48,7 +51,16 @@ impl DiskCache {
         let [reads, writes] = ["reads", "writes"].map(|kind| Guard::new(kind, tasks.clone()));
         let capacity = config.disk_bytes..=config.most_disk_bytes();
         let (space, has_changed) = (Mutex::new(DiskSpace::new(config.disk_bytes)), false.into());
-        Arc::new(Self { disk, reads, writes, capacity, has_changed, space, tasks: tasks.clone() })
+        Arc::new(Self {
+            disk,
+            reads,
+            writes,
+            capacity,
+            has_changed,
+            space,
+            secret: tasks.secret(),
+            tasks: tasks.clone(),
+        })
     }
 
     /// Takes over the last process's catalog, saves its own, and sizes the file. Nothing waits for any of
@@ -81,11 +93,17 @@ impl DiskCache {
 
     /// What the disk has of a layer, which may be from an earlier wake.
     pub fn open(self: &Arc<Self>, name: &DatabaseName, layer: &LayerRef) -> Arc<DiskCopy> {
-        let layer = postcard::to_allocvec(layer).expect("it can be encoded");
+        let is_plain = layer.secret().is_none();
+        let mut layer = postcard::to_allocvec(layer).expect("it can be encoded");
+        if is_plain {
+            // So that no later process takes this one's copy, which it could not decrypt.
+            layer.extend(blake3::hash(&self.secret.0).as_bytes());
+        }
         let [upper, lower] = [name.as_str().as_bytes(), &layer].map(xxh3_64).map(LayerKey::from);
         let key = upper << 64 | lower;
         self.space.lock().open(key);
-        Arc::new(DiskCopy { cache: self.clone(), key, is_obsolete: false.into() })
+        let veil = is_plain.then(|| Box::new(Veil::new(&self.secret, &key.to_le_bytes())));
+        Arc::new(DiskCopy { cache: self.clone(), key, veil, is_obsolete: false.into() })
     }
 
     pub fn fill(&self) -> Fill {
@@ -125,6 +143,7 @@ fn decode_catalog(bytes: &[u8]) -> Option<Vec<Listing>> {
 pub(crate) struct DiskCopy {
     cache: Arc<DiskCache>,
     key: LayerKey,
+    veil: Option<Box<Veil>>,
     is_obsolete: AtomicBool,
 }
 
@@ -165,20 +184,21 @@ impl DiskCopy {
     /// Room for `place` in a layer of `layer_bytes`, unless other layers have a better use for it.
     pub fn reserve(self: &Arc<Self>, place: Range<u64>, layer_bytes: u64) -> Option<Room> {
         let now = self.cache.tasks.now();
+        let start = place.start;
         let runs = self.cache.space.lock().begin_write(self.key, place, layer_bytes, now)?;
-        Some(Room { copy: self.clone(), runs })
+        Some(Room { copy: self.clone(), start, runs })
     }
 
     /// The bytes at `place`, which is within `chunk`, if that takes no waiting. They are unchecked.
     pub fn read_now(&self, chunk: usize, place: Range<u64>) -> Option<Bytes> {
         let mut bytes = vec![0; (place.end - place.start) as usize];
-        let runs = self.locate(chunk, place).filter(|_| !self.cache.reads.is_bypassed())?;
+        let runs = self.locate(chunk, place.clone()).filter(|_| !self.cache.reads.is_bypassed())?;
         let mut rest = &mut bytes[..];
         for run in runs {
             let out = rest.split_off_mut(..(run.end - run.start) as usize)?;
             self.cache.disk.read_now(run.start, out).then_some(())?;
         }
-        Some(bytes.into())
+        Some(self.toggle(place.start, bytes.into()))
     }
 
     /// Returns what `check` makes of the bytes at `place`, which is within `chunk`. If it rejects them,
@@ -199,7 +219,7 @@ impl DiskCopy {
             };
             let bytes = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
             let is_whole = bytes.len() as u64 == place.end - place.start;
-            let checked = is_whole.then_some(bytes).and_then(check);
+            let checked = is_whole.then(|| self.toggle(place.start, bytes)).and_then(check);
             // Unless it was evicted while it was read.
             if checked.is_none()
                 && self.locate(chunk, place).as_ref() == Some(&runs)
@@ -210,6 +230,11 @@ impl DiskCopy {
             Ok(checked)
         };
         self.cache.reads.run(read).await?
+    }
+
+    /// Turns bytes of the layer into those on the disk, or back.
+    fn toggle(&self, offset: u64, bytes: Bytes) -> Bytes {
+        self.veil.as_ref().map(|veil| veil.toggle(offset, &bytes)).unwrap_or(bytes)
     }
 
     fn locate(&self, chunk: usize, place: Range<u64>) -> Option<Vec<Range<u64>>> {
@@ -227,14 +252,17 @@ impl Drop for DiskCopy {
 /// A stretch of a layer that has its place on the disk, until this is dropped.
 pub(crate) struct Room {
     copy: Arc<DiskCopy>,
+    /// Its offset in the layer.
+    start: u64,
     runs: Vec<Range<u64>>,
 }
 
 impl Room {
     /// Fills it with `bytes`, which are these `chunks`. Only the `intact` ones will be read. False if
     /// the disk is full, failing or slow.
-    pub async fn write(self, mut bytes: Bytes, chunks: Range<usize>, intact: &[usize]) -> bool {
+    pub async fn write(self, bytes: Bytes, chunks: Range<usize>, intact: &[usize]) -> bool {
         let DiskCopy { cache, key, .. } = &*self.copy;
+        let mut bytes = self.copy.toggle(self.start, bytes);
         let is_intact = |chunk: &usize| intact.binary_search(chunk).is_ok();
         // A good copy may be about to be overwritten with a bad one.
         for chunk in chunks.filter(|chunk| !is_intact(chunk)) {

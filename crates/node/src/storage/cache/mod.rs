@@ -2,6 +2,7 @@
 
 mod disk;
 mod guard;
+mod veil;
 
 use std::hash::Hash;
 use std::sync::Arc;

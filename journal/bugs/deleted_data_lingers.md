@@ -1,0 +1,15 @@
+# deleted_data_lingers: a deleted database's pages stayed on nodes' disks
+
+**Status:** fixed for nodes' disks. **Kind:** leak. **Found by** a review of the limits that the manual admitted.
+
+**How it showed.** Bytes of a deleted database's rows could be found in a node's cache file, also after a restart.
+
+**Cause.** The cache holds a layer as the bucket does. Format 4 encrypts that under a secret which the deletion destroys, so the manual overstated the leak. But layers from before format 4 are plain.
+
+**Fix.** Those are encrypted on their way to the disk, under a key that only the process's memory has. Erasing was rejected, since a deletion cannot reach every node that once read the database. The cache file of an earlier build is emptied at the start.
+
+**Test.** `no_page_is_readable_on_a_nodes_disk`.
+
+**Cost.** Each node's cache is cold once, after the upgrade. Plain layers are fetched again after every restart.
+
+**Left.** What stays in the bucket is another matter: layers that a fork shares, history within its retention, and old versions in a versioned bucket.
