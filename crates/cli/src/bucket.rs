@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use roost_format::Damage;
 use roost_host::{CloudBucket, Handles, Location};
 use roost_node::Inspector;
 use roost_node::world::{
@@ -79,16 +80,32 @@ impl Place {
         let bucket = self.open(false)?;
         let inspector =
             Inspector::new(Arc::new(Handles::shared()), bucket.clone(), pace.requests_per_s.into());
-        let ended = bucket.unless_failing(work(&inspector)).await;
+        let checked = async {
+            let Err(damaged) = inspector.check_fleet_record().await else {
+                return work(&inspector).await;
+            };
+            if damaged.damage == Damage::TwoLayouts {
+                return Err(damaged.into());
+            }
+            // Only a sound `fleet` proves that a name with no record is unused. A damaged one may have marked an
+            // unfinished backup, and whatever removed it may have removed records too.
+            let doubt =
+                |it: Error| if it.exit == Exit::NoSuchDatabase { damaged.into() } else { it };
+            work(&inspector).await.map_err(doubt)
+        };
+        let ended = bucket.unless_failing(checked).await;
         ended.map_err(|error| Error { message: inspector.respell(&error.message), ..error })
     }
 
     /// Fails unless the records here can tell which databases exist. Other damage to `fleet` does not
-    /// stop a command, which may be what its user needs to save the data.
+    /// stop a command that finds databases, since it may be what its user needs to save the data.
     pub(crate) async fn require_fleet(&self, inspector: &Inspector) -> Result<()> {
         match inspector.check_fleet().await {
             Ok(false) => Err(self.no_fleet()),
             Err(damaged) if damaged.damage.is_of_version() => Err(damaged.into()),
+            Err(_) if inspector.names(None).await.names.is_empty() => {
+                Ok(inspector.check_fleet_record().await.map(drop)?)
+            }
             Ok(true) | Err(_) => Ok(()),
         }
     }
@@ -141,6 +158,17 @@ impl Watched {
             result = unless_interrupted(work) => result,
             why = self.failure() => Err(unusable(&self.location, &why)),
         }
+    }
+
+    /// The same, for work that writes. If the bucket fails after a write was sent, the outcome is in `doubt`.
+    pub async fn change<T>(&self, doubt: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.unless_failing(work).await.map_err(|error| {
+            if error.exit != Exit::Unavailable || !self.may_have_written() {
+                return error;
+            }
+            let message = format!("{doubt}, so run this again: {}", error.message);
+            Error::new(Exit::OutcomeUnknown, message)
+        })
     }
 
     pub fn has_answered(&self) -> bool {

@@ -9,6 +9,7 @@ mod delete;
 mod doctor;
 mod error;
 mod files;
+mod fleet;
 mod inspect;
 mod list;
 mod output;
@@ -61,6 +62,9 @@ pub enum Command {
     /// Suspend a tenant, or set its quotas
     #[command(subcommand)]
     Tenant(tenant::Command),
+    /// Show or change the settings that every node obeys, or replace the fleet's secret
+    #[command(subcommand)]
+    Fleet(fleet::Command),
     /// Test whether a bucket is fit for a fleet, and how fast it is
     Doctor(Args<doctor::Args>),
     /// Check the data in a bucket, with or without a fleet running
@@ -97,6 +101,7 @@ impl Command {
             Self::Quarantine(quarantine::Command::List(args)) => args.run(quarantine::list),
             Self::Quarantine(quarantine::Command::Lift(args)) => args.run(quarantine::lift),
             Self::Tenant(command) => command.run(),
+            Self::Fleet(command) => command.run(),
             Self::Doctor(args) => args.run(doctor::run),
             Self::Verify(args) => args.run(verify::run),
             Self::Backup(args) => args.run(backup::run),

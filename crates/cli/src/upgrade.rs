@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::bucket::{Place, Watched};
 use crate::conversion;
-use crate::error::{Error, Exit, Result};
+use crate::error::{Error, Result};
 use crate::output::Output;
 
 const EXAMPLES: &str =
@@ -55,13 +55,7 @@ pub async fn run(Args { place, conversion, test_format }: Args, output: Output) 
 async fn upgrade(bucket: Arc<Watched>, format: Format) -> Result<Upgrade> {
     let work =
         async { Ok(upgrade_fleet(Arc::new(Handles::shared()), bucket.clone(), format).await?) };
-    bucket.unless_failing(work).await.map_err(|error| {
-        if error.exit != Exit::Unavailable || !bucket.may_have_written() {
-            return error;
-        }
-        let doubt = "the fleet may or may not have been upgraded, so run this again";
-        Error::new(Exit::OutcomeUnknown, format_args!("{doubt}: {}", error.message))
-    })
+    bucket.change("the fleet may or may not have been upgraded", work).await
 }
 
 #[cfg(test)]
@@ -78,6 +72,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::error::Exit;
 
     type Answer<T> = BoxFuture<'static, std::result::Result<T, BucketError>>;
 

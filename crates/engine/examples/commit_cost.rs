@@ -73,7 +73,8 @@ struct Bench {
 
 impl Bench {
     fn seeded() -> Self {
-        let engine = Engine::new(Arc::new(Host(Instant::now())), "n0", [0; 32], Limits::default());
+        let engine =
+            Engine::new(Arc::new(Host(Instant::now())), "n0", [0; 32], 0, Limits::default());
         let (name, rng) = ("bench".parse().unwrap(), StdRng::seed_from_u64(0));
         let holder = Ledger::new(1 << 40).holder(&Account::own(&name));
         let mut bench = Self { engine, holder, rng, base: Arc::default() };

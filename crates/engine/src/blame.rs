@@ -24,9 +24,8 @@ pub struct Hasher {
 }
 
 impl Hasher {
-    pub fn new(secret: &[u8; 32]) -> Self {
-        let seed = blake3::derive_key("roost fingerprints", secret);
-        Self { seed: u64::from_le_bytes(*seed.first_chunk().expect("32 bytes")) }
+    pub fn new(seed: u64) -> Self {
+        Self { seed }
     }
 
     /// Of `text` after those that gave `before`. A list of one text is known by that text's fingerprint.

@@ -34,15 +34,21 @@ pub(crate) struct Common {
 }
 
 impl Engine {
-    /// Every node of a fleet has the same `baton_key`, so that a baton works through any of them.
-    pub fn new(env: Arc<dyn Environment>, node: &str, baton_key: [u8; 32], limits: Limits) -> Self {
+    /// Every node of a fleet has the same `baton_key` and `fingerprint_seed`, so that batons and holds work through any of them.
+    pub fn new(
+        env: Arc<dyn Environment>,
+        node: &str,
+        baton_key: [u8; 32],
+        fingerprint_seed: u64,
+        limits: Limits,
+    ) -> Self {
         assert!(limits.fit_the_format(), "{limits:?}");
         vfs::initialize();
         Self(Arc::new(Common {
             env,
             node: node.into(),
             baton_key: BatonKey::new(baton_key),
-            hasher: Hasher::new(&baton_key),
+            hasher: Hasher::new(fingerprint_seed),
             holds: Mutex::default(),
             allowances: Allowances::new(),
             limits,

@@ -79,6 +79,11 @@ pub enum Damage {
         "a conversion or a first backup into this prefix has not finished: run the same `roost upgrade --to` or `roost backup` again"
     )]
     HalfConverted,
+    #[error(
+        "this prefix has databases in both layouts of keys, since nodes once ran under another fleet's \
+         record: see \"Two layouts\" in docs/bucket.md"
+    )]
+    TwoLayouts,
     #[error("it is malformed")]
     Malformed,
     #[error("it is missing")]

@@ -10,10 +10,12 @@ use crate::{
 
 pub const FLEET: &str = "fleet";
 pub const POLICY: &str = "policy";
+pub const SETTINGS: &str = "settings";
 pub const RULES: &str = "rules/";
 pub const OPERATOR_REPLIES: &str = "rules/replies";
 pub const PLACEMENT: &str = "placement";
 pub const MEMBERS: &str = "members/";
+pub const PEERS: &str = "peers/";
 pub const TERMS: &str = "terms/";
 pub const DATABASES: &str = "entities/";
 pub const CREATION_MARKERS: &str = "births/";
@@ -31,9 +33,11 @@ pub const BACKUP: &str = "backup/";
 pub const ROOTS: &[&str] = &[
     FLEET,
     POLICY,
+    SETTINGS,
     RULES,
     PLACEMENT,
     MEMBERS,
+    PEERS,
     TERMS,
     LOGS,
     PACKS,
@@ -70,6 +74,20 @@ pub fn member(term: TermId) -> String {
 
 pub fn term_of_member(key: &str) -> Option<TermId> {
     term_id(key.strip_prefix(MEMBERS)?)
+}
+
+/// The prefix of a term's [`peer_key`]. Later terms sort first, so one page of a listing has those that are open.
+pub fn peer_keys(term: TermId, started_ms: u64) -> String {
+    format!("{PEERS}{:016x}-{term}/", u64::MAX - started_ms)
+}
+
+/// An empty marker, which says that the term's holder has the public key with this digest.
+pub fn peer_key(term: TermId, started_ms: u64, digest: &str) -> String {
+    peer_keys(term, started_ms) + digest
+}
+
+pub fn term_of_peer_key(key: &str) -> Option<TermId> {
+    term_id(key.strip_prefix(PEERS)?.split_once('/')?.0.split_once('-')?.1)
 }
 
 /// Only as a term is spelt in a key, so that no stray key passes for a term's.

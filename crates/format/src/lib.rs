@@ -31,6 +31,7 @@ mod ring;
 mod seal_note;
 mod search;
 pub mod seed;
+mod settings;
 mod summary;
 mod superseded;
 mod tenant;
@@ -69,6 +70,7 @@ pub use policy::{EditIntent, OperatorReplies, OperatorReply, PolicyRecord, Quota
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};
 pub use search::{DeferredSearch, SearchId, Subject};
+pub use settings::SettingsRecord;
 pub use summary::{Quiet, Summary};
 pub use superseded::Superseded;
 pub use tenant::Tenant;

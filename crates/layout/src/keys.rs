@@ -18,16 +18,18 @@ pub const PACKS: &str = "packs/";
 pub const OVERFLOW: &str = "overflow/";
 pub const TERMS: &str = "terms/";
 pub const MEMBERS: &str = "members/";
+pub const PEERS: &str = "peers/";
 pub const RULES: &str = "rules/";
 pub const SEARCHES: &str = "searches/";
 pub const ARCHIVES: &str = "archives/";
 pub const FLEET: &str = "fleet";
 pub const POLICY: &str = "policy";
+pub const SETTINGS: &str = "settings";
 pub const PLACEMENT: &str = "placement";
 
-const KINDS: [&str; 15] = [
-    RECORDS, MARKERS, JUMPS, LAYERS, LOG, PACKS, OVERFLOW, TERMS, MEMBERS, RULES, SEARCHES, FLEET,
-    POLICY, PLACEMENT, ARCHIVES,
+const KINDS: [&str; 17] = [
+    RECORDS, MARKERS, JUMPS, LAYERS, LOG, PACKS, OVERFLOW, TERMS, MEMBERS, PEERS, RULES, SEARCHES,
+    FLEET, POLICY, SETTINGS, PLACEMENT, ARCHIVES,
 ];
 
 /// Keys that no fleet writes, in places where a fleet lists its own.

@@ -41,8 +41,13 @@ pub struct Config {
     /// What the whole fleet may ask of the bucket.
     pub bucket_writes_per_s: f64,
     pub bucket_reads_per_s: f64,
-    /// How far back a database can be restored, from format 4 on.
+    /// These four are what this node asks of the fleet's settings. What is in force is in those settings.
     pub retain: Retention,
+    /// False if `retain` is only the default.
+    pub is_retain_given: bool,
+    /// Whether this node's host checks tokens.
+    pub has_keys: bool,
+    pub max_token_life: Option<Duration>,
     pub archives: ArchiveLimits,
     /// A database that nobody has used for this long is put to sleep.
     pub sleep_after: Duration,
@@ -79,6 +84,9 @@ impl Config {
             bucket_writes_per_s: 3500.0,
             bucket_reads_per_s: 5500.0,
             retain: Retention::DEFAULT,
+            is_retain_given: false,
+            has_keys: false,
+            max_token_life: None,
             archives: ArchiveLimits::default(),
             sleep_after: Duration::from_secs(60),
             rebalance: true,

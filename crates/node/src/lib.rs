@@ -42,7 +42,10 @@ mod timeline;
 mod wal;
 pub mod world;
 
+pub use cluster::operator::Operator;
 pub use cluster::policy::quarantine::{CrashExit, ListedCrash};
+pub use cluster::secret::NewSecret;
+pub use cluster::settings::StaysOut;
 pub use cluster::upgrade::{Upgrade, upgrade_fleet};
 pub use config::Config;
 pub use frontend::door::{Arrival, Attempt, Ruling};

@@ -3,6 +3,7 @@
 //!
 //! Any future here may be dropped at any time. That never undoes what was already sent.
 
+mod registry;
 mod waiters;
 
 use std::convert::Infallible;
@@ -17,6 +18,7 @@ pub use futures::future::BoxFuture;
 pub use roost_protocol::Instant;
 use serde::{Deserialize, Serialize};
 
+pub use self::registry::{KeyEntry, PublicKey, Registry};
 pub use self::waiters::{Waiters, Waiting};
 
 #[derive(Clone)]
@@ -311,7 +313,13 @@ pub enum BucketError {
 
 /// Calls to other nodes. The far side hands each message to `Node::answer_peer`.
 pub trait Network: Send + Sync {
-    /// Called once, before any call, with a key that only the fleet's nodes have. A network that
+    /// Called once, before [`Self::set_key`]. The network makes a key pair, returns the public half, and deals
+    /// only with the peers that `registry` admits. One that no stranger can reach returns `None`.
+    fn set_registry(&self, _registry: Arc<dyn Registry>) -> Option<PublicKey> {
+        None
+    }
+
+    /// Called once, before any call, with a key that all the fleet's nodes share. A network that
     /// no stranger can reach has no use for it.
     fn set_key(&self, _key: &[u8; 32]) {}
 

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
 use roost_api::token::PublicKeys;
 use roost_api::{Guard, Origin, Tls, Verifier};
+use roost_node::{Config, Node, StaysOut};
 
 /// Files are read again rather than watched, which also works for a mounted secret or over NFS.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -28,7 +29,8 @@ pub struct Args {
     // Gains a bound on how long a token lasts, even if its issuer makes a mistake. Off because no
     // one bound suits every issuer. Turn it on once you know the longest life that yours need. The
     // gain was not measured, and no journal entry covers it.
-    /// Refuse tokens that were made to last longer than this, as in 24h
+    /// Refuse tokens that were made to last longer than this, as in 24h. It shortens the whole
+    /// fleet's limit, and only `roost fleet set` lengthens that [default: the fleet's]
     #[arg(long, env = "ROOST_MAX_TOKEN_LIFE", value_name = "TIME", requires = "keys")]
     max_token_life: Option<humantime::Duration>,
     // With `--tls-key`, gains encryption of clients' tokens and data. Off because it needs your
@@ -67,11 +69,37 @@ pub struct Security {
     pub tls: Option<Tls>,
 }
 
+impl Security {
+    /// Applies the fleet's settings on tokens: at once, and again as they change while the future is polled.
+    /// It ends if the fleet comes to require tokens, and this node has no keys.
+    pub fn obey(&self, node: &Node) -> impl Future<Output = StaysOut> + use<> {
+        let verifier = match &self.guard {
+            Guard::Tokens(verifier) => Some(verifier.clone()),
+            Guard::Loopback | Guard::Open => None,
+        };
+        let mut settings = node.settings();
+        verifier.iter().for_each(|verifier| verifier.set_settings(*settings.borrow()));
+        async move {
+            let is_unfit = settings.wait_for(|&settings| {
+                verifier.iter().for_each(|verifier| verifier.set_settings(settings));
+                settings.requires_tokens && verifier.is_none()
+            });
+            is_unfit.await.expect("the node outlasts this");
+            StaysOut::Keyless
+        }
+    }
+}
+
 impl Args {
+    pub fn add_to(&self, config: &mut Config) {
+        config.has_keys = self.keys.is_some();
+        config.max_token_life = self.max_token_life.map(Into::into);
+    }
+
     pub fn load(&self, clients: SocketAddr, peers: SocketAddr) -> Result<Security> {
         let exposed = [clients, peers].into_iter().find(|address| !address.ip().is_loopback());
         let guard = match (&self.keys, exposed) {
-            (Some(file), _) => follow_keys(file, self.max_token_life.map(Into::into))?,
+            (Some(file), _) => follow_keys(file)?,
             (None, _) if self.insecure => Guard::Open,
             (None, None) => Guard::Loopback,
             (None, Some(address)) => bail!(
@@ -97,20 +125,38 @@ pub fn parse_keys(file: &Path, pem: &[u8]) -> Result<PublicKeys> {
     PublicKeys::from_pem(pem).with_context(|| format!("cannot take keys from {}", file.display()))
 }
 
-fn follow_keys(file: &Path, max_token_life: Option<Duration>) -> Result<Guard> {
+fn follow_keys(file: &Path) -> Result<Guard> {
     let pem = read(file)?;
     let keys = parse_keys(file, &pem)?;
     // Later on, emptying the file is the way to stop every token at once.
     let is_empty = keys.ids().is_empty();
     ensure!(!is_empty, "{} holds no public key; `roost token keygen` makes one", file.display());
-    let verifier = Arc::new(Verifier::new(keys, max_token_life));
+    let verifier = Arc::new(Verifier::new(keys));
     let (guard, file) = (Guard::Tokens(verifier.clone()), file.to_owned());
-    follow("keys", vec![file.clone()], vec![pem], move |contents| {
-        let keys = parse_keys(&file, &contents[0])?;
-        let ids: Vec<String> = keys.ids().iter().map(ToString::to_string).collect();
-        verifier.set_keys(keys);
-        tracing::info!(?ids, "tokens are now accepted from these keys");
-        Ok(())
+    follow("keys", vec![file.clone()], vec![pem], move |found| {
+        let pem = found.as_ref().map_or(&[][..], |contents| &contents[0]);
+        let ids = |keys: &PublicKeys| Vec::from_iter(keys.ids().iter().map(ToString::to_string));
+        let parsed = PublicKeys::from_pem(pem).map_err(|bad| bad.to_string());
+        match found.as_ref().map_err(|_| "it is missing or unreadable".to_owned()).and(parsed) {
+            Ok(keys) if keys.ids().is_empty() => {
+                verifier.set_keys(keys);
+                tracing::error!(file = %file.display(), "the file holds no key, so every token is refused");
+            }
+            Ok(keys) => {
+                let ids = ids(&keys);
+                verifier.set_keys(keys);
+                tracing::info!(?ids, "tokens are now accepted from these keys");
+            }
+            Err(why) => {
+                let ids = ids(&verifier.handle_bad_file(pem, why.clone()));
+                tracing::error!(
+                    file = %file.display(),
+                    why = found.as_ref().err().unwrap_or(&why),
+                    ?ids,
+                    "cannot use the file of keys; only these, which are still whole in it, stay in force"
+                );
+            }
+        }
     })?;
     Ok(guard)
 }
@@ -120,21 +166,24 @@ fn follow_certificate(chain: PathBuf, key: PathBuf) -> Result<Tls> {
     let tls = Tls::new(&contents[0], &contents[1])
         .with_context(|| format!("cannot use {} with {}", chain.display(), key.display()))?;
     let following = tls.clone();
-    follow("certificate", vec![chain, key], contents, move |contents| {
-        following.replace(&contents[0], &contents[1])?;
-        tracing::info!("the certificate has been replaced");
-        Ok(())
+    follow("certificate", vec![chain, key], contents, move |found| {
+        let replace = |new: Vec<Vec<u8>>| following.replace(&new[0], &new[1]);
+        match found.and_then(|new| replace(new).map_err(|bad| bad.to_string())) {
+            Ok(()) => tracing::info!("the certificate has been replaced"),
+            Err(why) => tracing::error!(why, "still using the old certificate"),
+        }
     })?;
     Ok(tls)
 }
 
-/// Calls `apply` when the files have changed and then stayed the same for one more look, so that
+/// Gives `apply` the files, or why they cannot be read, when they have
+/// changed and then stayed the same for one more look, so that
 /// it is not given a file that is half written. A thread, because a file system can hang.
 fn follow(
     what: &'static str,
     files: Vec<PathBuf>,
     contents: Vec<Vec<u8>>,
-    apply: impl Fn(&[Vec<u8>]) -> Result<()> + Send + 'static,
+    apply: impl Fn(Result<Vec<Vec<u8>>, String>) + Send + 'static,
 ) -> Result<()> {
     let explain = |error: anyhow::Error| format!("{error:#}");
     let (mut handled, mut last) = (Ok(contents.clone()), Ok(contents));
@@ -144,9 +193,7 @@ fn follow(
             let found: Result<Vec<_>, _> = files.iter().map(|f| read(f).map_err(explain)).collect();
             if found == last && found != handled {
                 handled = found.clone();
-                if let Err(why) = found.clone().and_then(|new| apply(&new).map_err(explain)) {
-                    tracing::error!(why, "still using the old {what}");
-                }
+                apply(found.clone());
             }
             last = found;
         }

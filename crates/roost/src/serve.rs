@@ -22,7 +22,7 @@ use roost_host::{
     TcpNetwork, machine_memory_bytes, memory_limit_bytes,
 };
 use roost_node::world::World;
-use roost_node::{Config, Node};
+use roost_node::{Config, Node, Retention};
 use roost_protocol::scheduler::tuning::memory::{
     default_cache_bytes, max_connections, most_default_disk_bytes,
 };
@@ -117,9 +117,10 @@ pub struct Args {
     // been upgraded. See journal/format-4.md.
     #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "4", hide = true)]
     test_format: roost_format::Format,
-    /// How far back a database can be restored. 0 keeps nothing. Give every node the same
-    #[arg(long, env = "ROOST_RETAIN", value_name = "TIME", default_value = "24h", value_parser = humantime::parse_duration)]
-    retain: Duration,
+    /// How far back a database can be restored; 0 keeps nothing. It lengthens the whole fleet's
+    /// retention, and only `roost fleet set` shortens that [default: what that command set, or 24h]
+    #[arg(long, env = "ROOST_RETAIN", value_name = "TIME", value_parser = humantime::parse_duration)]
+    retain: Option<Duration>,
     #[command(flatten)]
     security: security::Args,
 }
@@ -188,6 +189,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     };
     let key = network.key().expect("the node has read the fleet's secret");
     let peers = PeerServer::start(peer_listener, key, memory_bytes, answer);
+    let put_out = security.obey(&node);
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
     let clients = roost_api::Server::start(
         listener,
@@ -202,6 +204,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
 
     let outcome = tokio::select! {
         () = stop.next() => Ok(()),
+        why = put_out => Err(why).context("cannot stay in the fleet"),
         Err(unfit) = &mut review => Err(unfit).with_context(unusable),
     };
     tracing::info!("draining; a second signal stops at once");
@@ -286,7 +289,8 @@ impl Args {
         let mut config = Config {
             zone: self.zone.clone(),
             format: self.test_format,
-            retain: roost_node::Retention(self.retain),
+            retain: self.retain.map_or(Retention::DEFAULT, Retention),
+            is_retain_given: self.retain.is_some(),
             lease: self.lease,
             commit_target: self.commit_target,
             bucket_writes_per_s: self.bucket_writes_per_s.unwrap_or(writes_per_s),
@@ -308,6 +312,7 @@ impl Args {
         }
         ensure!(cache <= memory / 2, "--cache-mb may be half of the node's {} MiB", memory >> 20);
         (config.memory_bytes, config.cache_bytes) = (memory, cache);
+        self.security.add_to(&mut config);
         config.limits.allows_vectors = self.sqlite_vec;
         Ok(config)
     }

@@ -128,14 +128,14 @@ fn keygen(key_file: &Path, keys_file: &Path, as_json: bool) -> Result<()> {
     let gap = if old.is_empty() { "" } else { "\n" };
     let entry =
         format!("{gap}# {}, made {}\n{}", key.id(), date(UnixTime::now()), key.public_pem());
-    parse_keys(keys_file, &[&old, entry.as_bytes()].concat())?;
+    let all = roost_host::saved::text(&old).into_owned() + &entry;
+    parse_keys(keys_file, all.as_bytes())?;
 
     (File::options().write(true).create_new(true).mode(0o600).open(key_file))
         .and_then(|mut file| file.write_all(key.private_pem().as_bytes()))
         .with_context(|| format!("cannot write {private}"))?;
-    (File::options().append(true).create(true).open(keys_file))
-        .and_then(|mut file| file.write_all(entry.as_bytes()))
-        .with_context(|| format!("cannot write {public}"))?;
+    // All of it is written, since the old file may be in another encoding.
+    std::fs::write(keys_file, all).with_context(|| format!("cannot write {public}"))?;
     if as_json {
         let (key, keys, id) = (private.to_string(), public.to_string(), key.id().to_string());
         println!("{}", json!({ "id": id, "key": key, "keys": keys }));

@@ -12,7 +12,8 @@ use roost_format::{FleetRecord, Format, PolicyRecord, Secret, Stored, keys};
 use roost_node::backup::{Backup, Stopped, Totals};
 use roost_node::world::{Runtime, World};
 use roost_node::{
-    Account, Config, Damaged, Failure, Inspector, Node, Request, Ruling, Upgrade, upgrade_fleet,
+    Account, Config, Damaged, Failure, Inspector, Node, Operator, Request, Ruling, StaysOut,
+    Upgrade, upgrade_fleet,
 };
 use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
 
@@ -113,7 +114,8 @@ impl Fleet {
         self.start_with(machine, self.config.clone())
     }
 
-    /// The same, for a node that is unlike the others.
+    /// The same, for a node that is unlike the others. The retention belongs to the fleet, so if that
+    /// differs, an operator first sets it.
     pub fn start_with(&self, machine: Machine, config: Config) -> Host {
         if let Some(host) = self.host(machine) {
             return host;
@@ -125,7 +127,13 @@ impl Fleet {
         self.running.lock().insert(machine, host.clone());
         let config = Config { address: name.clone(), name, ..config };
         let (world, network) = (self.world(machine, &host), self.network.clone());
+        let retain = Some(config.retain.0).filter(|&retain| retain != self.config.retain.0);
         let main = async move {
+            if let Some(retain) = retain {
+                let operator = Operator::new(world.host.clone(), world.bucket.clone());
+                let changed = operator.change_settings(|settings| settings.retain = retain).await;
+                changed.expect("the fleet's settings are intact");
+            }
             let node = Node::start(config, world).await.expect("the fleet's record is intact");
             network.listen(machine, process, node);
         };
@@ -140,7 +148,13 @@ impl Fleet {
         let start = Node::start(self.config.clone(), world).map(Result::err);
         let refusal = self.sim.call(process, Some(Runtime::Requests), start).await;
         self.sim.kill(process);
-        refusal.flatten()
+        refusal.flatten().map(Self::damage_in)
+    }
+
+    /// All simulated nodes have the same flags, so only damage keeps one out.
+    pub fn damage_in(refusal: StaysOut) -> Damaged {
+        let StaysOut::Damaged(damaged) = refusal else { panic!("{refusal}") };
+        damaged
     }
 
     /// Reads the bucket as `roost verify` does, by the route of a machine that runs no node.

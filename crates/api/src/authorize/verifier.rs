@@ -2,11 +2,10 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use roost_format::Sender;
+use roost_format::{Sender, SettingsRecord};
 use roost_node::{Signer, Subject};
 
 use crate::base::access::Access;
@@ -19,7 +18,9 @@ pub struct Verifier {
     keys: RwLock<Arc<PublicKeys>>,
     /// The signers that it has had, and has no longer.
     removed: RwLock<HashSet<Signer>>,
-    max_life: Option<Duration>,
+    /// Why the file of keys cannot be used as it now is.
+    fault: RwLock<Option<String>>,
+    settings: RwLock<SettingsRecord>,
     /// By a hash, so that memory holds no token and a lookup's time tells nothing of one. Only
     /// signed tokens get in, so a stranger cannot push the others out.
     signed: Cache<blake3::Hash, Arc<Signed>>,
@@ -33,9 +34,19 @@ struct Signed {
 }
 
 impl Verifier {
-    pub fn new(keys: PublicKeys, max_life: Option<Duration>) -> Self {
+    pub fn new(keys: PublicKeys) -> Self {
         let (keys, removed) = (RwLock::new(Arc::new(keys)), RwLock::default());
-        Self { keys, removed, max_life, signed: Cache::new(MAX_REMEMBERED) }
+        Self {
+            keys,
+            removed,
+            fault: RwLock::default(),
+            settings: RwLock::default(),
+            signed: Cache::new(MAX_REMEMBERED),
+        }
+    }
+
+    pub fn set_settings(&self, settings: SettingsRecord) {
+        *self.settings.write() = settings;
     }
 
     /// The tokens of keys that stay are not verified again, so a rotation causes no rush.
@@ -44,6 +55,17 @@ impl Verifier {
         removed.extend(current.ids().iter().map(KeyId::signer));
         removed.retain(|&signer| keys.ids().iter().all(|key| key.signer() != signer));
         *current = Arc::new(keys);
+        *self.fault.write() = None;
+    }
+
+    /// For a file of keys that cannot be used, and now holds `pem`. No key is added. Any key that is no longer
+    /// whole in it is dropped, since the edit that broke the file may have been meant to remove that key.
+    /// Tokens of other keys are refused with the `fault`. Returns the keys that are left.
+    pub fn handle_bad_file(&self, pem: &[u8], fault: String) -> PublicKeys {
+        let left = self.keys.read().still_in(pem);
+        self.set_keys(left.clone());
+        *self.fault.write() = Some(fault);
+        left
     }
 
     /// A key that is merely unknown here may be a new one, which another node has been given first.
@@ -52,6 +74,13 @@ impl Verifier {
     }
 
     pub fn verify(&self, token: &str, now: UnixTime) -> Result<Access, BadToken> {
+        self.check(token, now).map_err(|refusal| match (refusal, &*self.fault.read()) {
+            (BadToken::UnknownSigner, Some(fault)) => BadToken::BadKeysFile(fault.clone()),
+            (refusal, _) => refusal,
+        })
+    }
+
+    fn check(&self, token: &str, now: UnixTime) -> Result<Access, BadToken> {
         let hash = blake3::hash(token.as_bytes());
         let signed = match self.signed.get(&hash) {
             Some(signed) => signed,
@@ -70,7 +99,11 @@ impl Verifier {
             return Err(BadToken::UnknownSigner);
         }
         claims.check_time(now)?;
-        self.max_life.iter().try_for_each(|&max_life| claims.check_life(max_life, now))?;
+        let SettingsRecord { max_token_life, tokens_from_s, .. } = *self.settings.read();
+        max_token_life.iter().try_for_each(|&max_life| claims.check_life(max_life, now))?;
+        if claims.issued.map_or(0, |issued| issued.0) < tokens_from_s {
+            return Err(BadToken::BeforeRestore);
+        }
         Ok(Access::new(claims, subject, sender, key))
     }
 }
@@ -90,8 +123,7 @@ mod tests {
     #[test]
     fn a_remembered_token_still_expires_and_still_goes_with_its_key() {
         let key = SigningKey::generate();
-        let verifier =
-            Verifier::new(PublicKeys::from_pem(key.public_pem().as_bytes()).unwrap(), None);
+        let verifier = Verifier::new(PublicKeys::from_pem(key.public_pem().as_bytes()).unwrap());
         let token = key.sign(&Claims {
             scope: Scope::Admin,
             mode: Mode::ReadWrite,

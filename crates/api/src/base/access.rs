@@ -177,6 +177,7 @@ impl Denied {
         match self {
             Self::NoToken => "TOKEN_MISSING",
             Self::BadToken(BadToken::Expired) => "TOKEN_EXPIRED",
+            Self::BadToken(BadToken::BeforeRestore) => "TOKEN_REVOKED",
             Self::BadToken(_) => Failure::TOKEN_INVALID,
             _ => "FORBIDDEN",
         }

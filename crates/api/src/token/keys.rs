@@ -7,6 +7,7 @@ use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use roost_host::saved::{self, BadPem, PemBlock};
 use roost_node::Signer;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{PrivatePkcs8KeyDer, SubjectPublicKeyInfoDer};
@@ -23,8 +24,10 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 pub enum BadKey {
     #[error("it holds no Ed25519 private key in PEM; `roost token keygen` makes one")]
     NotPrivate,
-    #[error("it holds something other than Ed25519 public keys in PEM")]
-    NotPublic,
+    #[error("it holds something other than Ed25519 public keys in PEM, at line {0}")]
+    NotPublic(usize),
+    #[error(transparent)]
+    Pem(#[from] BadPem),
     #[error("it holds a private key, which no node should have; give the public one")]
     Private,
     #[error("it holds over {MAX_KEYS} keys; remove those that are no longer used")]
@@ -61,7 +64,8 @@ impl SigningKey {
     }
 
     pub fn from_pem(pem: &[u8]) -> Result<Self, BadKey> {
-        let der = PrivatePkcs8KeyDer::from_pem_slice(pem).or(Err(BadKey::NotPrivate))?;
+        let pem = saved::pem(pem)?;
+        let der = PrivatePkcs8KeyDer::from_pem_slice(pem.as_bytes()).or(Err(BadKey::NotPrivate))?;
         Self::from_pkcs8(der.secret_pkcs8_der())
     }
 
@@ -101,6 +105,16 @@ fn pem(label: &str, der: &[u8]) -> String {
     format!("-----BEGIN {label}-----\n{}\n-----END {label}-----\n", STANDARD.encode(der))
 }
 
+fn public_key(block: Result<PemBlock, BadPem>) -> Result<KeyId, BadKey> {
+    let PemBlock { line, text } = block?;
+    if text.contains("PRIVATE KEY-----") {
+        return Err(BadKey::Private);
+    }
+    let der = SubjectPublicKeyInfoDer::from_pem_slice(text.as_bytes()).ok();
+    let key = der.and_then(|der| der.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok());
+    key.map(KeyId).ok_or(BadKey::NotPublic(line))
+}
+
 /// The keys whose tokens a fleet accepts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PublicKeys(Vec<KeyId>);
@@ -108,15 +122,16 @@ pub struct PublicKeys(Vec<KeyId>);
 impl PublicKeys {
     /// Any number of keys, one after another. Text between them is ignored.
     pub fn from_pem(pem: &[u8]) -> Result<Self, BadKey> {
-        if String::from_utf8_lossy(pem).contains("PRIVATE KEY-----") {
-            return Err(BadKey::Private);
-        }
-        let key = |der: SubjectPublicKeyInfoDer<'_>| {
-            der.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok().map(KeyId)
-        };
-        let keys = SubjectPublicKeyInfoDer::pem_slice_iter(pem).map(|der| key(der.ok()?));
-        let keys: Vec<KeyId> = keys.collect::<Option<_>>().ok_or(BadKey::NotPublic)?;
+        let keys = saved::pem_blocks(pem).into_iter().map(public_key);
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
         if keys.len() > MAX_KEYS { Err(BadKey::TooMany) } else { Ok(Self(keys)) }
+    }
+
+    /// Those of these keys that are still whole in a file, whatever else is wrong with it.
+    #[must_use]
+    pub fn still_in(&self, pem: &[u8]) -> Self {
+        let whole = Vec::from_iter(saved::pem_blocks(pem).into_iter().flat_map(public_key));
+        Self(self.0.iter().copied().filter(|key| whole.contains(key)).collect())
     }
 
     pub fn ids(&self) -> &[KeyId] {
@@ -177,8 +192,8 @@ mod tests {
         let read = |pem: String| PublicKeys::from_pem(pem.as_bytes()).map(|keys| keys.0.len());
         assert_eq!(read(format!("# old\n{PUBLIC}\n# new\n{PUBLIC}")), Ok(2));
         assert_eq!(read(format!("{PUBLIC}{PRIVATE}")), Err(BadKey::Private));
-        assert_eq!(read(PUBLIC.replace("K2Vw", "K2Vu")), Err(BadKey::NotPublic));
-        assert_eq!(read(PUBLIC[..60].to_owned()), Err(BadKey::NotPublic));
+        assert_eq!(read(PUBLIC.replace("K2Vw", "K2Vu")), Err(BadKey::NotPublic(1)));
+        assert_eq!(read(PUBLIC[..60].to_owned()), Err(BadPem::Broken(1).into()));
         assert_eq!(read(PUBLIC.repeat(MAX_KEYS + 1)), Err(BadKey::TooMany));
     }
 }

@@ -23,6 +23,8 @@ pub enum BadToken {
     WrongAlgorithm,
     #[error("the token is not signed by any of the fleet's keys; get a new one")]
     UnknownSigner,
+    #[error("the token's key is not in force on this node, which cannot use its file of keys: {0}")]
+    BadKeysFile(String),
     #[error("the token's claims are wrong: {0}")]
     BadClaims(String),
     #[error("the token has expired; get a new one")]
@@ -31,4 +33,9 @@ pub enum BadToken {
     Early,
     #[error("this fleet takes no token that is good for over {0} s; get one that expires sooner")]
     TooLongLived(u64),
+    #[error(
+        "this fleet was restored from a backup, which cannot know the tokens that were revoked since; \
+         get a token whose `iat` is after the restore"
+    )]
+    BeforeRestore,
 }

@@ -44,7 +44,7 @@ impl Engine {
             ..usual.clone()
         };
         // An engine of its own, for those limits.
-        let engine = Self::new(self.0.env.clone(), &self.0.node, [0; 32], limits);
+        let engine = Self::new(self.0.env.clone(), &self.0.node, [0; 32], 0, limits);
 
         let common = engine.0.clone();
         let allowance = self.0.allowances.of_nobody(&self.0.limits);

@@ -168,7 +168,7 @@ impl TestDatabase {
     pub fn with_limits(limits: Limits) -> Arc<Self> {
         let env = TestEnvironment { origin: Instant::now(), draws: AtomicU64::new(0) };
         Self::open(
-            Engine::new(Arc::new(env), "n0", [7; 32], limits),
+            Engine::new(Arc::new(env), "n0", [7; 32], 7, limits),
             name(),
             Epoch(1),
             [TxId(0); 2],

@@ -71,7 +71,7 @@ impl Rig {
         };
         let config = Config { format, sleep_after: SLEEP_AFTER, ..Config::new(name, name) };
         let started = self.sim.call(process, Some(Runtime::Requests), Node::start(config, world));
-        let node = started.await.expect("nothing kills it")?;
+        let node = started.await.expect("nothing kills it").map_err(roost_sim::Fleet::damage_in)?;
         self.network.listen(name, node.clone());
         Ok(node)
     }

@@ -2,11 +2,13 @@
 //!
 //! Every node derives the same Ed25519 key from the secret in the bucket, presents it bare
 //! (RFC 7250) and accepts no other. So there is no certificate to issue, and no clock is trusted.
+//! That keeps out whoever cannot read the bucket. A [proof](super::proof) then keeps out whoever cannot write it.
 
 use std::io;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
+use roost_node::world::Registry;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
@@ -26,6 +28,8 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::proof::{PROTOCOL, Prover};
+
 /// Left to itself, rustls asks the kernel for 4 KiB at a time.
 const READ_BYTES: usize = 16 << 10;
 
@@ -36,14 +40,24 @@ pub type PeerStream = TlsStream<BufReader<TcpStream>>;
 pub struct PeerKey {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    prover: Option<Arc<Prover>>,
 }
 
 impl PeerKey {
+    /// The shared key alone, which neither gives nor asks for a proof.
     pub fn new(seed: &[u8; 32]) -> Self {
-        Self::try_new(seed).expect("any 32 bytes are a key, and the algorithms are built in")
+        Self::with_prover(seed, None)
     }
 
-    fn try_new(seed: &[u8; 32]) -> Result<Self, Box<dyn std::error::Error>> {
+    pub(super) fn with_prover(seed: &[u8; 32], prover: Option<Arc<Prover>>) -> Self {
+        Self::try_new(seed, prover)
+            .expect("any 32 bytes are a key, and the algorithms are built in")
+    }
+
+    fn try_new(
+        seed: &[u8; 32],
+        prover: Option<Arc<Prover>>,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![kx_group::X25519],
@@ -70,7 +84,23 @@ impl PeerKey {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours)));
         // Connections are few and last long, so each can afford a whole handshake.
         (client.resumption, server.send_tls13_tickets) = (Resumption::disabled(), 0);
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        client.alpn_protocols = prover.iter().map(|_| PROTOCOL.to_vec()).collect();
+        server.alpn_protocols.clone_from(&client.alpn_protocols);
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), prover })
+    }
+
+    /// Does nothing if the other end has no proof to give. That leaves it [`Self::unproven`].
+    pub(super) async fn exchange_proofs(&self, stream: &mut PeerStream) -> io::Result<()> {
+        match &self.prover {
+            Some(prover) if self.unproven(stream).is_none() => prover.exchange(stream).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// If the other end has shown only the shared key: the registry, which says for how long that will do.
+    pub(super) fn unproven(&self, stream: &PeerStream) -> Option<Arc<dyn Registry>> {
+        let has_proof = stream.get_ref().1.alpn_protocol() == Some(PROTOCOL);
+        self.prover.as_ref().filter(|_| !has_proof).map(|prover| prover.registry.clone())
     }
 
     pub async fn connect(&self, socket: TcpStream) -> io::Result<PeerStream> {

@@ -10,6 +10,7 @@ mod frame;
 mod inbox;
 mod key;
 mod outbox;
+mod proof;
 mod server;
 
 use std::net::IpAddr;
@@ -20,7 +21,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use roost_node::world::{BoxFuture, CallError, Network, Runtime};
+use roost_node::world::{BoxFuture, CallError, Network, PublicKey, Registry, Runtime};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -28,6 +29,7 @@ use tokio::sync::oneshot;
 use self::connection::Connection;
 pub use self::frame::MAX_MESSAGE_BYTES;
 pub use self::key::{PeerKey, PeerStream};
+use self::proof::Prover;
 pub use self::server::PeerServer;
 use crate::Handles;
 
@@ -47,6 +49,7 @@ enum Peer {
 pub struct TcpNetwork {
     peers: Arc<Peers>,
     source: IpAddr,
+    prover: OnceLock<Arc<Prover>>,
     key: OnceLock<PeerKey>,
     runtime: Handle,
 }
@@ -56,7 +59,7 @@ impl TcpNetwork {
     pub fn new(source: IpAddr, handles: &Handles) -> Self {
         let (peers, runtime) = (Arc::default(), handles.handle(Runtime::Requests).clone());
         runtime.spawn(watch(Arc::downgrade(&peers)));
-        Self { peers, source, key: OnceLock::new(), runtime }
+        Self { peers, source, prover: OnceLock::new(), key: OnceLock::new(), runtime }
     }
 
     /// A network with this one's address and key, and none of its connections or threads.
@@ -93,8 +96,13 @@ impl TcpNetwork {
 }
 
 impl Network for TcpNetwork {
+    fn set_registry(&self, registry: Arc<dyn Registry>) -> Option<PublicKey> {
+        Some(self.prover.get_or_init(|| Arc::new(Prover::new(registry))).public_key())
+    }
+
     fn set_key(&self, key: &[u8; 32]) {
-        assert!(self.key.set(PeerKey::new(key)).is_ok(), "a network serves one node");
+        let key = PeerKey::with_prover(key, self.prover.get().cloned());
+        assert!(self.key.set(key).is_ok(), "a network serves one node");
     }
 
     fn call(&self, address: &str, message: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>> {
@@ -130,7 +138,11 @@ async fn connect(
     peers.lock().insert(address.clone(), Peer::Connected(connection.clone()));
     report.send(Ok(connection.clone())).ok();
 
-    let reason = connection.run(stream).await;
+    let unproven = key.unproven(&stream);
+    let reason = tokio::select! {
+        reason = connection.run(stream) => reason,
+        reason = dial::until_proof_is_due(unproven.as_deref()) => reason,
+    };
     tracing::debug!(address, %reason, "the connection to a peer ended");
     peers.lock().remove(&address);
     connection.close();

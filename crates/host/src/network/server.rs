@@ -9,12 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_node::world::{HangUp, Line};
+use roost_node::world::{HangUp, Line, Registry};
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::dial::{End, greet};
+use super::dial::{End, greet, no_proof, until_proof_is_due};
 use super::frame::{CallId, Kind, garbage};
 use super::inbox::{Inbox, Received};
 use super::key::PeerKey;
@@ -122,11 +122,13 @@ where
             _ = pushed_out => return Err(garbage("it did not prove itself in time")),
             greeted = greet(socket, &self.key, End::Callee) => greeted?,
         };
+        let unproven = self.key.unproven(&stream);
         let (reader, writer) = tokio::io::split(stream);
         let caller = Arc::new(Caller::default());
         self.enlist(&caller);
         let ended = tokio::select! {
-            ended = self.receive(Inbox::new(reader), &caller) => ended,
+            ended = self.receive(Inbox::new(reader), &caller, unproven.as_deref()) => ended,
+            reason = until_proof_is_due(unproven.as_deref()) => Err(reason),
             ended = caller.outbox.flush(writer) => ended,
         };
         caller.outbox.close();
@@ -140,9 +142,22 @@ where
         callers.push(Arc::downgrade(caller));
     }
 
-    async fn receive(&self, mut inbox: Inbox, caller: &Arc<Caller>) -> io::Result<Infallible> {
+    async fn receive(
+        &self,
+        mut inbox: Inbox,
+        caller: &Arc<Caller>,
+        unproven: Option<&dyn Registry>,
+    ) -> io::Result<Infallible> {
         loop {
-            match inbox.next().await? {
+            let received = inbox.next().await?;
+            // A node of an earlier build that wants to join is not yet a member. Only its message says who it is.
+            if let Some(registry) = unproven.filter(|registry| !registry.has_earlier_builds()) {
+                let Received::Message(_, message) = &received else { return Err(no_proof()) };
+                if !registry.finds_earlier_build(Some(message.clone())).await {
+                    return Err(no_proof());
+                }
+            }
+            match received {
                 Received::Message(id, message) => self.dispatch(id, message, caller),
                 Received::HungUp(id) => drop(caller.lines.lock().remove(&id)),
                 Received::Ping => signal(&caller.outbox, Kind::Pong, CallId::default()),

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::v1::Unfinished;
-use roost_format::{Damage, FleetRecord, Stored, is_intact, keys};
+use roost_format::{Damage, FleetRecord, SettingsRecord, Stored, is_intact, keys};
 
 use super::{Stopped, WHY};
 use crate::cluster::policy::FirstRead;
+use crate::cluster::{secret, settings};
 use crate::inspector::Inspector;
 use crate::storage::store::Written;
 use crate::world::{Condition, Object};
@@ -24,13 +25,13 @@ impl<'a> Target<'a> {
     pub async fn begin(original: &'a Inspector, inspector: &'a Inspector) -> Result<Self, Stopped> {
         let target = Self { original, inspector };
         target.write_fleet(false).await?;
-        target.copy_policy().await?;
+        target.copy_rules().await?;
         Ok(target)
     }
 
     /// Lets nodes start. The original may have been upgraded, or given new rules, since the run began.
     pub async fn finish(&self) -> Result<(), Stopped> {
-        self.copy_policy().await?;
+        self.copy_rules().await?;
         self.write_fleet(true).await
     }
 
@@ -44,53 +45,95 @@ impl<'a> Target<'a> {
         !self.inspector.terms(None).await.is_empty()
     }
 
-    /// The target's secret follows from the original's. So a later run knows the target for its own,
-    /// and the two fleets accept neither each other's nodes nor each other's batons.
+    /// The original's record with the backup's secret, and the original's settings.
+    async fn read_original(&self) -> Result<(FleetRecord, SettingsRecord), Stopped> {
+        let store = &self.original.store;
+        let fleet = store.read_fleet().await?.ok_or(Stopped::NoFleet)?.record;
+        let stored = settings::read(store).await?;
+        let settings = stored.map_or_else(|| secret::first_settings(&fleet.secret), |it| it.0);
+        Ok((FleetRecord { secret: secret::of_backup(&fleet.secret), ..fleet }, settings))
+    }
+
+    /// A run knows the target for its own by the original's lineage, which outlasts the original's secret.
+    /// The target's `settings` name that. If they are lost, or an earlier build made it, its `fleet` tells.
     async fn write_fleet(&self, is_finished: bool) -> Result<(), Stopped> {
-        let found = self.original.store.read::<FleetRecord>(WHY, keys::FLEET).await?;
-        let (mut fleet, _) = found.ok_or(Stopped::NoFleet)?;
-        fleet.secret = blake3::keyed_hash(&fleet.secret, b"backup").into();
-        let unfinished = Unfinished { original: blake3::hash(&fleet.secret).into() }.encode();
+        let (fleet, SettingsRecord { lineage, .. }) = self.read_original().await?;
+        let unfinished = Unfinished { original: lineage }.encode();
         let store = &self.inspector.store;
         // Until a first run has finished, the target's `fleet` does not say this.
         store.set_layout(fleet.layout);
         loop {
             // Listed first, so that what another run writes meanwhile is not taken for a stranger's.
-            let listed = store.list_page(WHY, "", None).await;
+            let listed = store.list_page(WHY, "", None).await.into_iter().next();
             let found = self.read(keys::FLEET).await;
-            let bytes = match (&found, listed.into_iter().next()) {
-                (None, Some(key)) => return Err(Stopped::TargetInUse(key)),
+            let own = found.as_ref().map(|found| FleetRecord::decode(&found.bytes));
+            let its_settings = settings::read(store).await.ok().flatten();
+            let is_ours = its_settings.is_some_and(|(it, _)| it.backup_of == Some(lineage))
+                || found.as_ref().is_some_and(|found| found.bytes == unfinished)
+                || matches!(&own, Some(Ok(own)) if own.secret == fleet.secret || secret::lineage(&own.secret) == lineage);
+            let bytes = match (own, listed) {
                 (None, None) if is_finished => return Err(Stopped::TargetGarbles(missing_fleet())),
                 (None, None) => unfinished.clone(),
-                (Some(found), _) if found.bytes == unfinished && !is_finished => return Ok(()),
-                (Some(found), _) if found.bytes == unfinished => fleet.encode(),
-                (Some(found), _) => {
-                    let own = FleetRecord::decode(&found.bytes).ok();
-                    match own.filter(|own| own.secret == fleet.secret) {
-                        None => return Err(Stopped::TargetInUse(keys::FLEET.into())),
-                        Some(_) if self.is_served().await => return Err(Stopped::TargetServed),
-                        Some(own) if own.format >= fleet.format => return Ok(()),
-                        Some(_) => fleet.encode(),
-                    }
+                (None, Some(key)) if !is_ours => return Err(Stopped::TargetInUse(key)),
+                (own, _) if !is_ours || matches!(own, Some(Err(Damage::Newer(_)))) => {
+                    return Err(Stopped::TargetInUse(keys::FLEET.into()));
                 }
+                _ if self.is_served().await => return Err(Stopped::TargetServed),
+                (Some(Ok(own)), _) if own.format >= fleet.format && own.secret == fleet.secret => {
+                    return Ok(());
+                }
+                (Some(Ok(own)), _) if own.format < fleet.format => {
+                    FleetRecord { format: fleet.format, ..own }.encode()
+                }
+                // A record that is damaged or lost may have said "unfinished", so it is mended only at the end. A new
+                // secret waits too, until the target's `settings` say whose it is.
+                _ if !is_finished => return Ok(()),
+                (Some(Ok(own)), _) => FleetRecord { secret: fleet.secret, ..own }.encode(),
+                _ => fleet.encode(),
             };
             store.write(WHY, keys::FLEET, bytes, Condition::of(found)).await;
         }
     }
 
-    async fn copy_policy(&self) -> Result<(), Stopped> {
-        loop {
-            // In this order, so that neither a node's rules nor a later run's are replaced.
-            let when = Condition::of(self.read(keys::POLICY).await);
-            if self.is_served().await {
-                return Err(Stopped::TargetServed);
-            }
-            let policy = FirstRead::attempt(&self.original.store, &self.original.tasks).await?;
-            let write = self.inspector.store.write(WHY, keys::POLICY, policy.record.encode(), when);
-            if let Written::Won(_) = write.await {
-                return Ok(());
+    /// Copies the policy and the settings.
+    async fn copy_rules(&self) -> Result<(), Stopped> {
+        for key in [keys::POLICY, keys::SETTINGS] {
+            loop {
+                // In this order, so that neither a node's rules nor a later run's are replaced.
+                let when = Condition::of(self.read(key).await);
+                if self.is_served().await {
+                    return Err(Stopped::TargetServed);
+                }
+                let bytes = match key {
+                    keys::POLICY => self.policy().await?,
+                    _ => self.settings().await?,
+                };
+                if let Written::Won(_) = self.inspector.store.write(WHY, key, bytes, when).await {
+                    break;
+                }
             }
         }
+        Ok(())
+    }
+
+    async fn policy(&self) -> Result<Bytes, Stopped> {
+        Ok(FirstRead::attempt(&self.original.store, &self.original.tasks).await?.record.encode())
+    }
+
+    /// The original's, apart from what makes the target a fleet of its own.
+    async fn settings(&self) -> Result<Bytes, Stopped> {
+        let (fleet, original) = self.read_original().await?;
+        let store = &self.inspector.store;
+        // The target may have backups of its own, which know it by the secret that it had first.
+        let lineage = match settings::read(store).await {
+            Ok(Some((own, _))) => own.lineage,
+            _ => {
+                let own = store.read::<FleetRecord>(WHY, keys::FLEET).await.ok().flatten();
+                secret::first_settings(&own.map_or(fleet, |it| it.0).secret).lineage
+            }
+        };
+        let (backup_of, tokens_from_s) = (Some(original.lineage), SettingsRecord::FROM_THE_RESTORE);
+        Ok(SettingsRecord { lineage, backup_of, tokens_from_s, ..original }.encode())
     }
 
     async fn read(&self, key: &str) -> Option<Object> {

@@ -132,7 +132,7 @@ fn read_reply<T: DeserializeOwned>(
     }
 }
 
-fn report_disowning(cluster: &Cluster, term: TermId) {
+pub(super) fn report_disowning(cluster: &Cluster, term: TermId) {
     if let Some(peer) = cluster.roster.peer(term).filter(|peer| peer.note_foreign()) {
         cluster.metrics.strangers.inc();
         tracing::warn!(
@@ -143,6 +143,11 @@ fn report_disowning(cluster: &Cluster, term: TermId) {
              nothing passes between them, and its term will be sealed here only"
         );
     }
+}
+
+/// The term that an envelope claims to be from.
+pub(super) fn sender_of(envelope: &Bytes) -> Option<TermId> {
+    decode(envelope).map(|envelope: Envelope| envelope.from)
 }
 
 /// Returns the envelope if its message may be acted on, and otherwise the reply that refuses it.

@@ -130,12 +130,16 @@ async fn look_up(cluster: Arc<Cluster>, term: TermId) {
         cluster.identities.known.lock().others.handle_present(term);
     } else {
         cluster.identities.known.lock().others.handle_absent(term, cluster.tasks.now());
-        cluster.metrics.strangers.inc();
-        tracing::warn!(
-            its_term = %term,
-            "met a node that has this fleet's secret and another bucket, so one bucket is a copy \
-             of the other; nothing passes between them"
-        );
+        report_stranger(&cluster, term);
     }
     cluster.identities.changed.notify_waiters();
+}
+
+pub(super) fn report_stranger(cluster: &Cluster, term: TermId) {
+    cluster.metrics.strangers.inc();
+    tracing::warn!(
+        its_term = %term,
+        "met a node that has this fleet's secret and another bucket, so one bucket is a copy \
+         of the other; nothing passes between them"
+    );
 }

@@ -4,23 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, join_all, join3};
+use futures::future::{join_all, join3};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use roost_format::keys::{Layout, Shard};
-use roost_format::{
-    Damage, FleetRecord, Format, Member, PolicyRecord, Stored, TermId, TermRecord, TermState, keys,
-};
+use roost_format::{Member, Stored, TermId, TermRecord, TermState, keys};
 
 use super::envelope::ask;
 use super::identity::list_members;
 use super::messages::{Message, TermSummary};
 use super::probe::ping;
-use super::{Cluster, former};
-use crate::request::Damaged;
+use super::{Cluster, former, peer_keys};
 use crate::runtime::purpose::Purpose;
-use crate::runtime::tasks::Tasks;
-use crate::storage::store::{Store, Written};
+use crate::storage::store::Written;
 use crate::world::{CallError, Condition, Version};
 
 /// Changes are announced. The listing is for when an announcement was missed.
@@ -203,6 +199,7 @@ impl Reserved {
                 address: cluster.config.address.clone(),
                 started_ms: cluster.tasks.wall_clock().as_millis() as u64,
             };
+            peer_keys::register(cluster, &member).await;
             let zone = cluster.config.zone.clone();
             let record = TermRecord { zone, ..TermRecord::open(member, cluster.config.ring) };
             let key = keys::term(record.member.term);
@@ -235,50 +232,6 @@ async fn draw_term(cluster: &Cluster) -> TermId {
     let room = |&term: &TermId| taken.iter().map(|it| it.distance(Shard::of_term(term))).min();
     let drawn = std::iter::repeat_with(draw).take(TERMS_DRAWN.min(taken.len() + 1));
     drawn.max_by_key(room).expect("one is drawn")
-}
-
-/// Creates the fleet in `format` if there is none, and refuses one of a later format.
-pub(crate) async fn fleet_record(
-    store: &Store,
-    tasks: &Tasks,
-    format: Format,
-) -> Result<FleetRecord, Damaged> {
-    let mut must_exist = false;
-    loop {
-        if let Some((fleet, _)) = store.read::<FleetRecord>(Purpose::Lease, keys::FLEET).await? {
-            if fleet.format > format {
-                return Err(Damaged::at(keys::FLEET)(Damage::Newer(fleet.format as u8)));
-            }
-            store.set_layout(fleet.layout);
-            return Ok(fleet);
-        }
-        if must_exist {
-            return Err(Damaged::at(keys::FLEET)(Damage::Missing));
-        }
-        // Databases may have been seeded before any node ran.
-        let layout = match Layout::of_a_new_fleet(format) {
-            Layout::HashFirst
-                if store.has_databases_in(Layout::KindFirst).await
-                    || store.has_terms_in(Layout::KindFirst).await =>
-            {
-                Layout::KindFirst
-            }
-            layout => layout,
-        };
-        // With a second secret, the members and this node would refuse each other's batons.
-        // And a rule that expires old objects takes the members too, before the terms' records.
-        let members = store.list_page(Purpose::Lease, keys::MEMBERS, None);
-        let (members, has_terms) = join(members, store.has_terms_in(layout)).await;
-        must_exist = members.iter().any(|key| keys::term_of_member(key).is_some()) || has_terms;
-        if must_exist {
-            continue;
-        }
-        // First, so that a fleet without one is known to have lost it.
-        let no_rules = PolicyRecord::default().encode();
-        store.write(Purpose::Lease, keys::POLICY, no_rules, Condition::Absent).await;
-        let fleet = FleetRecord { secret: tasks.random_bytes(), format, layout };
-        store.write(Purpose::Lease, keys::FLEET, fleet.encode(), Condition::Absent).await;
-    }
 }
 
 /// That a term is open, or is being sealed, only steers requests, so a peer's word will do. Claims

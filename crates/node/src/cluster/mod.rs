@@ -5,16 +5,21 @@ mod carrier;
 pub(crate) mod dialling;
 pub(crate) mod envelope;
 mod former;
+pub(crate) mod founding;
 pub(crate) mod identity;
 pub(crate) mod joining;
 pub(crate) mod membership;
 pub(crate) mod messages;
 pub(crate) mod news;
+pub(crate) mod operator;
+pub(crate) mod peer_keys;
 mod permits;
 pub(crate) mod placement;
 pub(crate) mod policy;
 pub(crate) mod probe;
 pub(crate) mod roster;
+pub(crate) mod secret;
+pub(crate) mod settings;
 pub(crate) mod unlisted;
 pub(crate) mod upgrade;
 pub(crate) mod witness;
@@ -23,14 +28,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_format::{Damage, Format, TermId, TermRecord, keys};
+use roost_format::{Damage, Format, SettingsRecord, TermId, TermRecord, Timestamp, keys};
+use roost_protocol::retention::Retention;
 use roost_protocol::strain::{self, AnswerTimes};
 use roost_protocol::suspicion::Demand;
+use tokio::sync::watch;
 
 use self::dialling::Outbound;
 use self::former::FormerTerms;
 use self::identity::Identities;
 use self::news::Outbox;
+use self::peer_keys::PeerKeys;
 use self::roster::{NEIGHBOURS, Peer, Roster};
 use self::unlisted::KnownSealed;
 use crate::config::Config;
@@ -41,6 +49,9 @@ use crate::runtime::tasks::Tasks;
 use crate::storage::Storage;
 use crate::storage::store::Store;
 use crate::world::{Network, Runtime, Version};
+
+/// Stands in for a retention of zero: see [`Cluster::retain`].
+const UNSETTLED_RETENTION: Retention = Retention(Duration::from_secs(300));
 
 /// This node's view of its fleet, and its means of reaching the others.
 pub(crate) struct Cluster {
@@ -53,6 +64,9 @@ pub(crate) struct Cluster {
     pub identities: Identities,
     pub outbound: Outbound,
     pub demand: Mutex<Demand>,
+    /// They are set before the node has a term.
+    pub settings: watch::Sender<SettingsRecord>,
+    pub peer_keys: PeerKeys,
     answer_times: Mutex<AnswerTimes>,
     format: Mutex<Format>,
     known_sealed: KnownSealed,
@@ -72,6 +86,8 @@ impl Cluster {
             identities: Identities::default(),
             outbound: Outbound::default(),
             demand: Mutex::default(),
+            settings: watch::Sender::default(),
+            peer_keys: PeerKeys::default(),
             answer_times: Mutex::default(),
             format: Mutex::new(Format::V2),
             known_sealed: KnownSealed::default(),
@@ -91,6 +107,26 @@ impl Cluster {
     pub fn learn_format(&self, seen: Format) {
         let mut format = self.format.lock();
         *format = seen.max(*format);
+    }
+
+    /// The fleet's retention. While it is unsettled it is never zero, since that would clear what history there is.
+    pub fn retain(&self) -> Retention {
+        let retain = Retention(self.settings.borrow().retain);
+        if retain.keeps_nothing() && self.is_retention_unsettled() {
+            UNSETTLED_RETENTION
+        } else {
+            retain
+        }
+    }
+
+    /// History that ended up to this time may expire, once the store has shown this `date`.
+    pub fn horizon(&self, date: Timestamp) -> Timestamp {
+        self.retain().horizon(if self.is_retention_unsettled() { Timestamp::UNKNOWN } else { date })
+    }
+
+    /// Nodes of an earlier build do not store their `--retain`, so the longest is known only once they are all upgraded.
+    fn is_retention_unsettled(&self) -> bool {
+        !self.settings.borrow().is_retain_chosen && self.peer_keys.has_earlier_builds()
     }
 
     /// Reads a term's record into the roster.

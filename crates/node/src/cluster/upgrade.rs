@@ -16,11 +16,9 @@ use futures::future::join_all;
 use roost_format::{FleetRecord, Format, Stored, TermId, TermRecord, TermState, keys};
 
 use super::Cluster;
-use crate::config::Config;
+use super::operator::Operator;
 use crate::request::Damaged;
-use crate::runtime::metrics::Metrics;
 use crate::runtime::purpose::Purpose;
-use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
 use crate::world::{Bucket, Condition, Host};
 
@@ -64,8 +62,7 @@ pub async fn upgrade_fleet(
     bucket: Arc<dyn Bucket>,
     format: Format,
 ) -> Result<Upgrade, Damaged> {
-    let store =
-        Store::new(bucket, Tasks::new(host), Arc::new(Metrics::new()), &Config::new("", ""));
+    let store = Operator::new(host, bucket).store;
     loop {
         let Some((fleet, version)) = store.read::<FleetRecord>(WHY, keys::FLEET).await? else {
             return Ok(Upgrade::NoFleet);

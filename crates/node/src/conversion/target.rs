@@ -45,6 +45,7 @@ impl Target {
         .encode();
         let Conversion { host, target, requests_per_s, .. } = conversion;
         let inspector = Inspector::new(host.clone(), target.clone(), *requests_per_s);
+        inspector.store.set_layout(keys::Layout::KindFirst);
         Self { inspector, unfinished, finished }
     }
 

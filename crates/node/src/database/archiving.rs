@@ -38,7 +38,7 @@ impl Archiver {
     /// Begins the archives that are due in this round of maintenance.
     pub fn begin(&mut self, term: &Term, databases: &[Arc<OpenDatabase>], standings: &[Standing]) {
         let (service, config) = (&term.service, &term.service.config);
-        if config.retain.keeps_nothing() || service.store.is_congested() {
+        if service.cluster.retain().keeps_nothing() || service.store.is_congested() {
             return;
         }
         let now = term.tasks.now();
@@ -79,7 +79,7 @@ impl Archiver {
 pub(super) async fn collect_archives(term: Arc<Term>) {
     let service = &term.service;
     loop {
-        let every = service.config.retain.step().clamp(COLLECTED_EVERY.0, COLLECTED_EVERY.1);
+        let every = service.cluster.retain().step().clamp(COLLECTED_EVERY.0, COLLECTED_EVERY.1);
         term.tasks.sleep(every).await;
         let peers = service.cluster.roster.open_terms();
         let able = peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);

@@ -51,8 +51,8 @@ impl Term {
 }
 
 async fn follow_store_clock(term: Arc<Term>) {
-    let Service { backend, store, config, .. } = &*term.service;
-    backend.clock.follow(store, &term.wal, config.retain.look_every(), term.began).await;
+    let Service { backend, store, cluster, .. } = &*term.service;
+    backend.clock.follow(store, &term.wal, || cluster.retain().look_every(), term.began).await;
 }
 
 async fn collect_layers(term: Arc<Term>) {

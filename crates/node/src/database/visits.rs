@@ -55,12 +55,12 @@ async fn expire(
     gc_intent: &GcIntent,
 ) -> Result<(), Damaged> {
     let (service, backend, name) = (&term.service, &term.service.backend, &record.name.clone());
-    let (retain, now) = (service.config.retain, backend.clock.now());
+    let (retain, now) = (service.cluster.retain(), backend.clock.now());
     let Some(next_visit) = retain.next_visit(record.history(), now) else { return Ok(()) };
     if record.history().visit_due > now || record.history_expires_by_itself() {
         return Ok(());
     }
-    let horizon = retain.horizon(backend.clock.passed());
+    let horizon = service.cluster.horizon(backend.clock.passed());
     if record.owner.is_some() || first_end(record.history()) > Some(horizon) {
         // A living owner expires the history itself. A dead one's sweep passes over a database
         // that has no commit in its log.
@@ -89,8 +89,9 @@ async fn expire(
 /// Leaves a note if the record's visitor is a whole retention late.
 pub(crate) fn replace_lost_note(term: &Term, record: &DatabaseRecord) {
     let (history, now) = (record.history(), term.service.backend.clock.now());
-    let is_late =
-        |ended: Timestamp| term.service.config.retain.expiry_of(ended.max(history.visit_due)) < now;
+    let is_late = |ended: Timestamp| {
+        term.service.cluster.retain().expiry_of(ended.max(history.visit_due)) < now
+    };
     if first_end(history).is_some_and(is_late) && !record.history_expires_by_itself() {
         term.writer.gc.visit_at(&record.name, now);
     }
@@ -98,6 +99,6 @@ pub(crate) fn replace_lost_note(term: &Term, record: &DatabaseRecord) {
 
 fn come_back(term: &Term, name: &DatabaseName) {
     let backend = &term.service.backend;
-    let wait = backend.config.retain.step().max(FIRST_WAIT);
+    let wait = backend.cluster.retain().step().max(FIRST_WAIT);
     term.writer.gc.visit_at(name, backend.clock.now() + wait);
 }

@@ -230,7 +230,7 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
 /// The dead term may have owed a note for any of these databases, and a replay of its log leaves none. One
 /// visit comes soon, and one after the latest time that their records can name.
 async fn leave_notes(service: &Service, names: BTreeSet<DatabaseName>) {
-    let (backend, retain) = (&service.backend, service.config.retain);
+    let (backend, retain) = (&service.backend, service.cluster.retain());
     if service.cluster.format() >= Format::V4 && !retain.keeps_nothing() && !names.is_empty() {
         let now = backend.clock.now();
         for due in [now, retain.expiry_of(now)] {

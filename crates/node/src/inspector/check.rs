@@ -36,14 +36,25 @@ pub struct TermVerdict {
 }
 
 impl Inspector {
-    /// False if no node has ever run here.
+    /// False if the prefix holds no fleet.
     pub async fn check_fleet(&self) -> Result<bool, Damaged> {
+        if !self.check_fleet_record().await? {
+            return Ok(false);
+        }
+        crate::cluster::settings::read(&self.store).await?;
+        FirstRead::attempt(&self.store, &self.tasks).await.map(|_| true)
+    }
+
+    /// The same, for the `fleet` object alone.
+    pub async fn check_fleet_record(&self) -> Result<bool, Damaged> {
+        if self.store.read_fleet().await?.is_some() {
+            return Ok(true);
+        }
         // In this order, because the first node writes them in the other.
-        let has_terms = !self.terms(None).await.is_empty();
+        let has_records = self.store.layout_of_records().await?.is_some();
         match self.store.read::<FleetRecord>(WHY, keys::FLEET).await? {
-            None if has_terms => Err(Damaged::at(keys::FLEET)(Damage::Missing)),
-            None => Ok(false),
-            Some(_) => FirstRead::attempt(&self.store, &self.tasks).await.map(|_| true),
+            None if has_records => Err(Damaged::at(keys::FLEET)(Damage::Missing)),
+            found => Ok(found.is_some()),
         }
     }
 

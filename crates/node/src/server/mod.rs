@@ -11,21 +11,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::join3;
+use futures::future::join4;
 use futures::{Stream, TryFutureExt};
 use roost_engine::{Caller, Engine};
 use roost_format::{
     Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Format, Point,
-    Tenant, TxId,
+    SettingsRecord, Tenant, TxId,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Ledger;
+use tokio::sync::watch;
 
 use self::observe::{History, LatestRanking};
-use crate::cluster::membership::fleet_record;
+use crate::cluster::founding::fleet_record;
 use crate::cluster::policy::quarantine::{CrashExit, ListedCrash};
 use crate::cluster::policy::{FirstRead, Policy};
-use crate::cluster::{Cluster, dialling, membership, news, placement};
+use crate::cluster::settings::StaysOut;
+use crate::cluster::{Cluster, dialling, membership, news, peer_keys, placement, secret, settings};
 use crate::config::Config;
 use crate::database::Service;
 use crate::failover;
@@ -35,7 +37,7 @@ use crate::frontend::door::{Arrival, Attempt};
 use crate::frontend::files::Export;
 use crate::inspector;
 use crate::inspector::{Listing, ListingQuery, Outline};
-use crate::request::{Damaged, Description, Extent, Failure, Request, Response};
+use crate::request::{Description, Extent, Failure, Request, Response};
 use crate::runtime::metrics::Metrics;
 use crate::runtime::scheduler::watch_load;
 use crate::runtime::tasks::Tasks;
@@ -69,8 +71,8 @@ struct Server {
 }
 
 impl Node {
-    /// Returns once the node has the fleet's secret and its policy. It joins the fleet in the background.
-    pub async fn start(config: Config, world: World) -> Result<Self, Damaged> {
+    /// Returns once the node has the fleet's secret, settings and policy. It joins the fleet in the background.
+    pub async fn start(config: Config, world: World) -> Result<Self, StaysOut> {
         let (config, tasks) = (Arc::new(config), Tasks::new(world.host));
         let storage = Storage::new(&config, tasks.clone(), world.bucket, world.disk.clone());
         let (store, metrics) = (storage.store.clone(), storage.metrics.clone());
@@ -81,10 +83,11 @@ impl Node {
             membership::first_refresh(&lister).await;
             let _ = listed.send(());
         });
-        let (fleet, policy, (homes, _)) = join3(
+        let (fleet, policy, (homes, _), found_settings) = join4(
             fleet_record(&store, &tasks, config.format),
             FirstRead::attempt(&store, &tasks),
             placement::read_stored(&store),
+            settings::read(&store),
         )
         .await;
         let FleetRecord { secret, format, .. } = fleet?;
@@ -99,10 +102,15 @@ impl Node {
             // The fleet may have been created since.
             Err(_) => FirstRead::insist(&store, &tasks).await?,
         };
-        world.network.set_key(&blake3::derive_key("roost peer", &secret));
-        let baton_key = blake3::derive_key("roost baton", &secret);
-        let engine =
-            Engine::new(Arc::new(tasks.clone()), &config.name, baton_key, config.limits.clone());
+        let in_force = settings::join(&cluster, &secret, found_settings).await?;
+        peer_keys::secure_network(&cluster, secret::peer_key(&secret));
+        let engine = Engine::new(
+            Arc::new(tasks.clone()),
+            &config.name,
+            secret::baton_key(&secret),
+            in_force.fingerprint_seed,
+            config.limits.clone(),
+        );
         cluster.roster.learn_placement(homes);
         let policy = Policy::new(cluster.clone(), engine.clone(), policy);
         let service = Service::new(storage, cluster.clone(), policy.clone(), engine);
@@ -317,6 +325,11 @@ impl Node {
         self.0.frontend.fork(from, to, caller, key).await
     }
 
+    /// The fleet's settings, as they change. The host applies those on tokens.
+    pub fn settings(&self) -> watch::Receiver<SettingsRecord> {
+        self.0.cluster.settings.subscribe()
+    }
+
     /// Tells this fleet from others, apart from copies of its bucket. It is no secret.
     pub fn fleet_id(&self) -> String {
         self.0.fleet_id.to_hex()[..16].to_owned()
@@ -392,6 +405,7 @@ impl Server {
     fn spawn_loops(self: &Arc<Self>, first_listing: oneshot::Receiver<()>) {
         let Self { tasks, service, failover, .. } = &**self;
         tasks.spawn(Runtime::Log, self.policy.clone().follow());
+        tasks.spawn(Runtime::Log, settings::follow(self.cluster.clone()));
         tasks.spawn(Runtime::Log, watch_load(service.scheduler.clone(), tasks.clone()));
         tasks.spawn(Runtime::Background, service.cpu_meter.clone().keep_sampling(tasks.clone()));
         tasks.spawn(Runtime::Background, prefetch(service.storage.clone()));

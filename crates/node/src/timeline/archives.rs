@@ -27,7 +27,7 @@ pub(crate) struct Draft {
 impl Draft {
     /// Of the history that these have in their records and in memory, which is about `bytes` in all.
     pub async fn of(backend: &Backend, timelines: &[&Timeline], bytes: usize) -> Self {
-        let retain = backend.config.retain;
+        let retain = backend.cluster.retain();
         let until = backend.clock.now() + retain.step();
         let id = ArchiveId { due: retain.expiry_of(until), until, number: backend.tasks.random() };
         let (mut archive, mut histories) = (NewArchive::new(id, bytes), Vec::new());
@@ -49,11 +49,11 @@ impl Draft {
     }
 }
 
-/// Deletes the archives that have expired both by their writers' retention and by this node's.
+/// Deletes the archives that have expired both by their writers' retention and by the one in force.
 pub(crate) async fn collect(backend: &Backend) {
     let (store, why, date) = (&backend.store, Purpose::Cleanup, backend.clock.passed());
     let has_expired = |id: &ArchiveId| {
-        backend.config.retain.has_expired(id, date) || broken!(AnArchiveExpiresAtOnce)
+        backend.cluster.retain().has_expired(id, date) || broken!(AnArchiveExpiresAtOnce)
     };
     loop {
         let page = store.list_page(why, keys::ARCHIVES, None).await;

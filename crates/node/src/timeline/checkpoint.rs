@@ -392,7 +392,7 @@ impl<'a> Checkpoint<'a> {
         let Writer { backend, wal, .. } = self.writer;
         let history_bytes = self.record.history().inline_bytes();
         let mut objects = Vec::from_iter(new.as_mut().map(|(layer, _)| {
-            match backend.config.retain.shares_object(layer.bytes.len(), history_bytes) {
+            match backend.cluster.retain().shares_object(layer.bytes.len(), history_bytes) {
                 true => backend.flush_behind(&mut self.record, layer),
                 false => layer.object(),
             }

@@ -41,7 +41,13 @@ impl StoreClock {
     }
 
     /// Runs for as long as the term, which began to write its entry among the members at `began`.
-    pub async fn follow(&self, store: &Store, wal: &Wal, every: Duration, mut began: Instant) {
+    pub async fn follow(
+        &self,
+        store: &Store,
+        wal: &Wal,
+        every: impl Fn() -> Duration,
+        mut began: Instant,
+    ) {
         let mut written = store.get(Purpose::Lease, &keys::member(wal.id), None).await;
         loop {
             if let Some(Object { date, .. }) = written {
@@ -54,7 +60,7 @@ impl StoreClock {
                 *self.reading.write() = Some(Reading { date, began, ended: self.tasks.now() });
                 self.is_set.cancel();
                 // A reading that took long says little, and is followed by another the sooner.
-                self.tasks.sleep(began + every - self.tasks.now()).await;
+                self.tasks.sleep(began + every() - self.tasks.now()).await;
             }
             began = self.tasks.now();
             let revision = wal.lease.amend(|_| {});

@@ -32,6 +32,7 @@ impl Expired {
         horizon: Timestamp,
         most: usize,
     ) -> Self {
+        let horizon = horizon.min(backend.cluster.horizon(backend.clock.passed()));
         let (name, mut expired) = (record.name.clone(), Self::default());
         if let Some(history) = record.history_mut() {
             let reader = HistoryReader { store: &backend.store, why, name: &name };
@@ -130,7 +131,7 @@ impl Backend {
         let history = record.history_mut()?;
         let now = self.clock.now();
         history.visit_due =
-            self.config.retain.next_visit(history, now).filter(|_| history.visit_due <= now)?;
+            self.cluster.retain().next_visit(history, now).filter(|_| history.visit_due <= now)?;
         Some(history.visit_due)
     }
 }

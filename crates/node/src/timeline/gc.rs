@@ -223,7 +223,7 @@ impl GarbageCollector {
         visits.sort();
         while let Some(&(due, _)) = visits.last() {
             let earlier =
-                visits.partition_point(|(at, _)| *at + self.backend.config.retain.step() < due);
+                visits.partition_point(|(at, _)| *at + self.backend.cluster.retain().step() < due);
             let names = visits.drain(earlier..).map(|(_, name)| name).collect();
             defer_visits(&self.backend, names, due).await;
         }

@@ -19,7 +19,10 @@ pub(super) const MAX_INLINE_HISTORY_BYTES: usize = 256 << 10;
 #[derive(Clone, Default)]
 pub(crate) struct Unsaved {
     newest: Option<Moment>,
-    /// None, if the node keeps no history. They share their bytes with the log's.
+    /// How many there are up to the last that was made under a retention of zero. A history has no gaps,
+    /// so it begins again only after a checkpoint has saved those.
+    unkept: u64,
+    /// The ones after them. They share their bytes with the log's.
     kept: Vec<(Stamp, LogRecord)>,
     /// The latest archive that has landed, unless a commit has come too late for it.
     archived: Option<Box<Archived>>,
@@ -48,7 +51,7 @@ impl Unsaved {
     pub fn next_stamp(&self, backend: &Backend, base: &History) -> Stamp {
         let last = self.newest.map_or(base.written_at, |newest| newest.at);
         let at = backend.clock.now().max(last + Timestamp::TICK);
-        Stamp { at, is_kept: !backend.config.retain.keeps_nothing() }
+        Stamp { at, is_kept: !backend.cluster.retain().keeps_nothing() }
     }
 
     pub fn push(&mut self, stamp: Stamp, commit: &LogRecord) {
@@ -57,6 +60,9 @@ impl Unsaved {
             self.archived.take_if(|it| !it.can_last_until(stamp.at)).is_some();
         if stamp.is_kept {
             self.kept.push((stamp, commit.clone()));
+        } else {
+            self.unkept += std::mem::take(&mut self.kept).len() as u64 + 1;
+            self.archived = None;
         }
     }
 
@@ -67,7 +73,9 @@ impl Unsaved {
 
     /// A checkpoint has saved the first `count`.
     pub fn forget(&mut self, count: u64) {
-        self.kept = self.kept.split_off(self.kept.len().min(count as usize));
+        let unkept = self.unkept.min(count);
+        self.unkept -= unkept;
+        self.kept = self.kept.split_off(self.kept.len().min((count - unkept) as usize));
         (self.archived, self.has_a_spare_archive) = (None, false);
     }
 
@@ -76,7 +84,7 @@ impl Unsaved {
     }
 
     pub fn may_be_archived(&self) -> bool {
-        !self.has_a_spare_archive
+        !self.has_a_spare_archive && self.unkept == 0
     }
 
     pub fn archived_in(
@@ -87,7 +95,7 @@ impl Unsaved {
     ) -> Archived {
         let commits = self.kept.len();
         let (mut history, _) = self.added_to(backend, base);
-        let earliest_end = backend.config.retain.earliest_end_to_archive(backend.clock.now());
+        let earliest_end = backend.cluster.retain().earliest_end_to_archive(backend.clock.now());
         history.archive(archive, earliest_end, || backend.tasks.secret());
         Archived { revision: base.revision, commits, history }
     }
@@ -95,7 +103,7 @@ impl Unsaved {
     /// The archive has landed. It is of no use if there has been a checkpoint since.
     pub fn handle_archived(&mut self, archived: Archived, base: &DatabaseRecord) {
         let end = self.newest.map_or(Timestamp::UNKNOWN, |newest| newest.at);
-        if archived.revision == base.revision && archived.can_last_until(end) {
+        if archived.revision == base.revision && self.unkept == 0 && archived.can_last_until(end) {
             (self.archived, self.has_a_spare_archive) = (Some(Box::new(archived)), false);
         }
     }
@@ -105,7 +113,9 @@ impl Unsaved {
         let stand_in = self.kept.first().map(|(stamp, _)| stamp.before());
         let saved = backend.extent_of(base, stand_in);
         match self.newest.filter(|newest| newest.txid > base.txid) {
-            Some(newest) if self.kept.is_empty() => Extent { oldest: newest, newest },
+            Some(newest) if self.unkept > 0 || self.kept.is_empty() => {
+                Extent { oldest: newest, newest }
+            }
             Some(newest) => Extent { newest, ..saved },
             None => saved,
         }
@@ -129,15 +139,16 @@ impl Unsaved {
         base: &DatabaseRecord,
         mut history: History,
     ) -> (History, bool) {
-        let retain = backend.config.retain;
+        let retain = backend.cluster.retain();
         let newest = self.newest.map_or(history.written_at, |newest| newest.at);
-        let has_dropped = retain.keeps_nothing() && history.clear();
+        let has_dropped = (self.unkept > 0 || retain.keeps_nothing()) && history.clear();
+        let kept = if self.unkept > 0 { &[] } else { &self.kept[..] };
         if history.open.as_ref().is_some_and(|open| retain.closes(open, base.page_count, newest))
-            && !self.kept.is_empty()
+            && !kept.is_empty()
         {
             history.begin(Span::new(base, history.written_at));
         }
-        history.extend(base, decrypted(&self.kept, base));
+        history.extend(base, decrypted(kept, base));
         history.written_at = newest;
         (history, has_dropped)
     }
@@ -153,7 +164,7 @@ impl Unsaved {
     ) -> History {
         let Stamp { at, is_kept } = self.next_stamp(backend, base.history());
         let mut history = History::default();
-        if keeps_past && is_kept && !broken!(AReplacementDropsTheHistory) {
+        if keeps_past && is_kept && self.unkept == 0 && !broken!(AReplacementDropsTheHistory) {
             history = base.history().clone();
             history.make_last_until(base, at);
             (history, _) = self.extending(backend, base, history);
@@ -182,7 +193,7 @@ impl Backend {
     /// Tells whether an archive has expired by now.
     pub fn expired_archives(&self) -> impl Fn(&ArchiveId) -> bool {
         let now = self.clock.now();
-        move |archive| self.config.retain.has_expired(archive, now)
+        move |archive| self.cluster.retain().has_expired(archive, now)
     }
 
     /// Whether the record has too much history in it to be swapped in as it is.

@@ -94,6 +94,9 @@ fn lock(data: &Path) -> Result<File> {
 async fn start(args: &Args) -> Result<(Child, Vec<Child>)> {
     let flags = ["bucket", "--listen", "127.0.0.1:0", "--latency", &args.latency];
     let bucket = Child::start("bucket", &flags, &args.data).await?;
+    if args.keys.is_none() {
+        child::allow_keyless_nodes(bucket.address).await?;
+    }
     let nodes = (0..args.nodes).map(|index| start_node(args, index, bucket.address));
     let nodes = try_join_all(nodes).await?;
 

@@ -3,7 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use base64::Engine as _;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bytes::Bytes;
 use futures::future::join_all;
+use roost_format::{FleetRecord, Stored, TermRecord, keys};
+use roost_host::{Handles, TcpNetwork};
+use roost_node::world::{BoxFuture, CallError, KeyEntry, Network, PublicKey, Registry};
+use roost_node::{Caller, Subject};
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -16,7 +23,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use crate::harness::Fleet;
+use crate::harness::{Fleet, Issuer};
 
 /// A hello, and then the frame of a ping.
 const PING: &[u8] = b"roost\r\n\x04\x04\0\0\0\0\0\0\0\0\0\0\0\0";
@@ -127,4 +134,77 @@ async fn strangers_that_stall_are_soon_cut_off_and_keep_no_peer_out() {
     let ends = stallers.iter_mut().map(|staller| staller.read_u8());
     let ends = timeout(Duration::from_secs(30), join_all(ends)).await.unwrap();
     assert!(ends.iter().all(Result::is_err));
+}
+
+async fn key_from_the_bucket(fleet: &Fleet, purpose: &str) -> [u8; 32] {
+    let record = FleetRecord::decode(&fleet.objects().get(keys::FLEET).await.unwrap()).unwrap();
+    blake3::derive_key(purpose, &record.secret)
+}
+
+/// Claims a node's entry, and believes any peer.
+struct Claiming(KeyEntry);
+
+impl Registry for Claiming {
+    fn own_entry(&self) -> Option<KeyEntry> {
+        Some(self.0)
+    }
+
+    fn has(&self, _: KeyEntry, _: PublicKey) -> BoxFuture<'static, Option<bool>> {
+        Box::pin(async { Some(true) })
+    }
+
+    fn note_disowned_by(&self, _: KeyEntry) {}
+
+    fn has_earlier_builds(&self) -> bool {
+        false
+    }
+
+    fn finds_earlier_build(&self, _: Option<Bytes>) -> BoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+}
+
+#[tokio::test]
+async fn a_peer_is_answered_only_once_it_has_written_to_the_bucket() {
+    let fleet = Fleet::start(1).await;
+    let (objects, shared) = (fleet.objects(), key_from_the_bucket(&fleet, "roost peer").await);
+    let record = objects.get(&objects.keys(keys::TERMS).await[0]).await.unwrap();
+    let node = TermRecord::decode(&record).unwrap().member;
+    let [keyless, own_key] =
+        [(); 2].map(|()| TcpNetwork::new([127, 0, 0, 1].into(), &Handles::shared()));
+    let entry = (u128::from(node.term.0) << 64 | u128::from(node.started_ms)).to_be_bytes();
+    let public = own_key.set_registry(Arc::new(Claiming(entry))).unwrap();
+    let call = async |network: &TcpNetwork| network.call(&node.address, "hello".into()).await;
+
+    keyless.set_key(&shared);
+    assert_eq!(call(&keyless).await, Err(CallError::Broken));
+    own_key.set_key(&shared);
+    assert_eq!(call(&own_key).await, Err(CallError::Refused));
+
+    let digest = blake3::keyed_hash(&shared, &public).to_hex();
+    objects.set(&keys::peer_key(node.term, node.started_ms, &digest), Some(Vec::new())).await;
+    assert!(call(&own_key).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_baton_signed_with_the_buckets_secret_reaches_no_other_callers_transaction() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let (writer, reader) = (issuer.token("--db a").await, issuer.token("--db a --read-only").await);
+    let db = fleet.db(0, "a");
+    let baton = db.call(&["BEGIN", "CREATE TABLE t(x)"]).token(&writer).executed().await.baton();
+
+    let bytes = URL_SAFE_NO_PAD.decode(&baton).unwrap();
+    let (signed, _mac) = bytes.split_last_chunk::<16>().unwrap();
+    let key = key_from_the_bucket(&fleet, "roost baton").await;
+    let sign = |read_only| {
+        let caller = Caller { subject: Subject::NOBODY, read_only, ..Caller::ANY_WRITER };
+        let mac = blake3::keyed_hash(&key, &[b"a/", &caller.to_bytes()[..], signed].concat());
+        URL_SAFE_NO_PAD.encode([signed, &mac.as_bytes()[..16]].concat())
+    };
+    assert_eq!(sign(false), baton);
+    let taken = db.stream(Some(&sign(true)), &["ROLLBACK"]).token(&reader).executed().await;
+    assert_eq!(taken.refusal().1, "BATON_INVALID");
+    let commit = db.stream(Some(&baton), &["COMMIT"]).token(&writer).executed().await;
+    assert_eq!((commit.status, commit.sql_error()), (200, None));
 }

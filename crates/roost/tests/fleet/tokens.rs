@@ -226,10 +226,30 @@ async fn keys_are_added_and_removed_without_a_restart() {
     becomes(&old, 401).await;
     assert_eq!(status_with(&fleet, 0, &new).await, 200);
 
-    fs::remove_file(issuer.keys_file()).unwrap();
-    let is_complaint = |line: &Value| line.to_string().contains("still using the old keys");
+    // An edit that removes one key and breaks another still removes it, and spares a key that is whole.
+    fs::write(issuer.keys_file(), &both).unwrap();
+    becomes(&old, 200).await;
+    let broken =
+        both.replace(&old_keys, "-----BEGIN PUBLIC KEY-----\nMCow\n-----END PUBLIC KEY-----\n");
+    fs::write(issuer.keys_file(), broken).unwrap();
+    becomes(&old, 401).await;
+    let is_complaint = |line: &Value| line.to_string().contains("at line 1");
     until("a complaint", async || fleet.log(0).iter().any(is_complaint)).await;
     assert_eq!((status_with(&fleet, 0, &new).await, status_with(&fleet, 0, "").await), (200, 401));
+    let refusal = fleet.db(0, "a").call(&["SELECT 1"]).token(&old).send().await;
+    assert!(refusal.text.contains("at line 1"), "{refusal:?}");
+
+    fs::remove_file(issuer.keys_file()).unwrap();
+    becomes(&new, 401).await;
+    assert_eq!(status_with(&fleet, 0, "").await, 401);
+
+    let marked = format!("\u{feff}{both}");
+    let utf_16 = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+    fs::write(issuer.keys_file(), utf_16).unwrap();
+    becomes(&new, 200).await;
+    assert!(issuer.run("keygen --key third.key").await.status.success());
+    becomes(&issuer.token("--admin --key third.key").await, 200).await;
+    assert_eq!(status_with(&fleet, 0, &new).await, 200);
 
     fs::write(issuer.keys_file(), "").unwrap();
     becomes(&new, 401).await;

@@ -61,7 +61,7 @@ impl<'a> Change<'a> {
             Some(layout::LAYERS) => Self::Layer(key),
             Some(layout::OVERFLOW) => Self::Overflow(key),
             Some(layout::MEMBERS) => Self::Member(term()?),
-            Some(layout::FLEET | layout::POLICY) => Self::Fleet,
+            Some(layout::FLEET | layout::POLICY | layout::SETTINGS) => Self::Fleet,
             Some(layout::RULES) if key == keys::OPERATOR_REPLIES => Self::Fleet,
             Some(layout::RULES) => Self::Rules(keys::revision_of(key).ok_or(Damage::Misplaced)?),
             Some(layout::PLACEMENT) => PlacementRecord::decode(bytes).map(|_| Self::Placement)?,

@@ -134,6 +134,10 @@ fn a_copys_node_that_keeps_calling_costs_each_node_two_reads_a_minute() {
         let ours = stage.bucket.keys(layout::TERMS);
         reads.retain(|read| read.verb == Verb::Get && layout::selects(layout::TERMS, &read.key));
         reads.retain(|read| !ours.contains(&read.key));
-        assert_eq!(reads.len(), 2 * stage.running().len());
+        for node in stage.running() {
+            assert_eq!(stage.metric(node, "roost_strangers_total"), 2.0, "look-ups");
+            // The store sends a copy of any read that it finds slow.
+            assert!((2..=4).contains(&reads.iter().filter(|read| read.from == node).count()));
+        }
     });
 }

@@ -22,6 +22,9 @@ fn layout_of(stage: &Stage) -> Layout {
     FleetRecord::decode(&stage.bucket.bytes(keys::FLEET)).unwrap().layout
 }
 
+/// Each inspector begins with these listings, whatever it is asked.
+const CHECKS_OF_THE_LAYOUT: usize = 2;
+
 /// The names on all pages, sorted, and how many listings that took.
 async fn list_all(stage: &Stage, prefix: &str, limit: usize) -> (Vec<DatabaseName>, usize) {
     let mut query = ListingQuery {
@@ -46,7 +49,7 @@ async fn list_all(stage: &Stage, prefix: &str, limit: usize) -> (Vec<DatabaseNam
     let listing = async { names = stage.inspect(OPERATOR, 1000.0, list).await };
     let requests = stage.bucket.requests_during(listing).await;
     names.sort();
-    (names, requests.iter().filter(|it| it.verb == Verb::List).count())
+    (names, requests.iter().filter(|it| it.verb == Verb::List).count() - CHECKS_OF_THE_LAYOUT)
 }
 
 #[test]

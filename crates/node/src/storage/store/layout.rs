@@ -2,11 +2,13 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::{Either, join, select};
 use roost_format::keys::{self, Layout, Place, Shard};
-use roost_format::{Damage, FleetRecord};
+use roost_format::{Damage, FleetRecord, Format};
 use tokio::sync::{OnceCell, SetOnce};
 
 use super::Store;
@@ -18,6 +20,14 @@ use crate::world::{
 };
 
 type Answer<T> = BoxFuture<'static, Result<T, BucketError>>;
+
+/// What [`Store::read_fleet`] finds.
+pub(crate) struct FoundFleet {
+    pub record: FleetRecord,
+    pub version: Version,
+    /// The stored object names a layout that the keys do not have. `record` has the right one.
+    pub was_corrected: bool,
+}
 
 /// The operations of [`Bucket`] that name keys, for keys as [`roost_format::keys`] gives them.
 pub(super) struct LaidOut {
@@ -65,8 +75,9 @@ impl LaidOut {
         self.raw.bypass_caches();
     }
 
+    /// The layout stays unknown only in a prefix that has no record in either, where both spellings find the same.
     pub fn assumed(&self) -> Layout {
-        self.known().unwrap_or_default()
+        self.known().unwrap_or(Layout::KindFirst)
     }
 
     fn known(&self) -> Option<Layout> {
@@ -117,6 +128,50 @@ impl Store {
         self.has_any_in(layout, keys::DATABASES, |key| keys::name_of(key).is_some()).await
     }
 
+    /// Whether a record of either kind is.
+    async fn has_records_in(&self, layout: Layout) -> bool {
+        // A store that lists in no order goes through all of the databases for one page.
+        match select(pin!(self.has_terms_in(layout)), pin!(self.has_databases_in(layout))).await {
+            Either::Left((has_terms, databases)) => has_terms || databases.await,
+            Either::Right((has_databases, terms)) => has_databases || terms.await,
+        }
+    }
+
+    /// The layout that the stored records have, if there are any.
+    pub async fn layout_of_records(&self) -> Result<Option<Layout>, Damaged> {
+        let (old, new) = (Layout::KindFirst, Layout::HashFirst);
+        let mut found = join(self.has_records_in(old), self.has_records_in(new)).await;
+        if found == (true, true) {
+            // A node of an earlier build, under a foreign `fleet`, may have left only its term in the wrong layout.
+            found = join(self.has_databases_in(old), self.has_databases_in(new)).await;
+        }
+        match found {
+            (true, true) => Err(Damaged::at(keys::FLEET)(Damage::TwoLayouts)),
+            (true, false) => Ok(Some(old)),
+            (false, true) => Ok(Some(new)),
+            (false, false) => Ok(None),
+        }
+    }
+
+    /// Reads `fleet`, and checks its layout against the stored records.
+    ///
+    /// An operator may have copied the object from another prefix, to replace one that was lost. If that prefix
+    /// has the other layout, believing the object would make every database look unused.
+    pub async fn read_fleet(&self) -> Result<Option<FoundFleet>, Damaged> {
+        let read = self.read::<FleetRecord>(Purpose::Lease, keys::FLEET);
+        // A search of the other layout can walk the whole bucket, so it is made only if this one raises a doubt.
+        let (found, has_kind_first) = join(read, self.has_records_in(Layout::KindFirst)).await;
+        let Some((mut record, version)) = found? else { return Ok(None) };
+        let claimed = record.layout;
+        if has_kind_first != (claimed == Layout::KindFirst) {
+            record.layout = self.layout_of_records().await?.unwrap_or(claimed);
+        }
+        if record.layout == Layout::HashFirst {
+            record.format = record.format.max(Format::V4);
+        }
+        Ok(Some(FoundFleet { was_corrected: record.layout != claimed, record, version }))
+    }
+
     /// Boxed, since it makes requests itself.
     fn wait_for_layout(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
@@ -129,14 +184,11 @@ impl Store {
     /// A fleet that has lost its record must still be readable, so the keys themselves are evidence too.
     /// `None` if there is none. A fleet may yet be created in either layout, so that is not remembered.
     async fn find_layout(&self) -> Option<Layout> {
-        match self.read::<FleetRecord>(Purpose::Lease, keys::FLEET).await {
-            Ok(Some((fleet, _))) => Some(fleet.layout),
-            Err(Damaged { damage: Damage::Obsolete(_) | Damage::HalfConverted, .. }) => {
-                Some(Layout::KindFirst)
-            }
-            _ if self.has_terms_in(Layout::KindFirst).await => Some(Layout::KindFirst),
-            _ if self.has_databases_in(Layout::KindFirst).await => Some(Layout::KindFirst),
-            _ => self.has_terms_in(Layout::HashFirst).await.then_some(Layout::HashFirst),
+        match self.read_fleet().await {
+            Ok(Some(found)) => Some(found.record.layout),
+            Err(Damaged { damage: Damage::Obsolete(_), .. }) => Some(Layout::KindFirst),
+            // Nodes and commands refuse a prefix that has both layouts, before they look for any database.
+            _ => self.layout_of_records().await.ok()?,
         }
     }
 }

@@ -3,6 +3,7 @@
 mod client;
 mod command;
 mod issuer;
+mod operator;
 mod socket;
 
 use std::env;

@@ -1,0 +1,49 @@
+//! `settings`: what belongs to the whole fleet, and outlasts its secret.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::{unwrap, wrap};
+use crate::{Damage, Stored};
+
+/// The object has a version of its own, because builds that do not know it never read it.
+const VERSION: u8 = 1;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsRecord {
+    /// Rises with each change that may loosen a setting. Within one edition, settings only get stricter.
+    pub edition: u64,
+    /// How far back a database can be restored.
+    pub retain: Duration,
+    /// Whether an operator's command has set `retain`. Until then, a node with no flag asks for the default.
+    pub is_retain_chosen: bool,
+    pub requires_tokens: bool,
+    pub max_token_life: Option<Duration>,
+    /// Tokens that were made before this time, in seconds since 1970, are refused. With 0, none is.
+    pub tokens_from_s: u64,
+    /// Seeds the hashes by which quarantine knows SQL and files.
+    pub fingerprint_seed: u64,
+    /// What this fleet's backups know it by.
+    pub lineage: [u8; 32],
+    /// In a backup on which no node has started: the original's `lineage`.
+    pub backup_of: Option<[u8; 32]>,
+}
+
+impl SettingsRecord {
+    /// A backup's `tokens_from_s`. The first node that starts there puts the time in its place.
+    pub const FROM_THE_RESTORE: u64 = u64::MAX;
+}
+
+impl Stored for SettingsRecord {
+    const KIND: [u8; 4] = *b"stng";
+
+    fn encode(&self) -> Bytes {
+        wrap(Self::KIND, VERSION, self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, Damage> {
+        unwrap(Self::KIND, VERSION, bytes)
+    }
+}

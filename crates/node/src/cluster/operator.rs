@@ -1,0 +1,48 @@
+//! What `roost fleet` does to a fleet's bucket.
+
+use std::sync::Arc;
+
+use roost_format::SettingsRecord;
+
+use super::secret::{self, NewSecret};
+use super::settings;
+use crate::config::Config;
+use crate::request::Damaged;
+use crate::runtime::metrics::Metrics;
+use crate::runtime::tasks::Tasks;
+use crate::storage::store::Store;
+use crate::world::{Bucket, Host};
+
+/// It needs no node, and tries each request until the bucket answers.
+pub struct Operator {
+    pub(super) store: Store,
+    tasks: Tasks,
+}
+
+impl Operator {
+    pub fn new(host: Arc<dyn Host>, bucket: Arc<dyn Bucket>) -> Self {
+        let (tasks, metrics) = (Tasks::new(host), Arc::new(Metrics::new()));
+        Self { store: Store::new(bucket, tasks.clone(), metrics, &Config::new("", "")), tasks }
+    }
+
+    pub async fn has_fleet(&self) -> Result<bool, Damaged> {
+        Ok(self.store.read_fleet().await?.is_some())
+    }
+
+    /// `None` if none are stored, as in a fleet that only earlier builds have run.
+    pub async fn settings(&self) -> Result<Option<SettingsRecord>, Damaged> {
+        Ok(settings::read(&self.store).await?.map(|(settings, _)| settings))
+    }
+
+    /// Returns the new settings, or `None` if there is no fleet.
+    pub async fn change_settings(
+        &self,
+        edit: impl Fn(&mut SettingsRecord),
+    ) -> Result<Option<SettingsRecord>, Damaged> {
+        settings::change(&self.store, edit).await
+    }
+
+    pub async fn replace_secret(&self) -> Result<NewSecret, Damaged> {
+        secret::replace(&self.store, &self.tasks).await
+    }
+}

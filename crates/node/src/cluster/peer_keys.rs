@@ -1,0 +1,284 @@
+//! Which processes are the fleet's nodes: those that have written their public key to its bucket.
+//!
+//! Whoever can read the bucket has the fleet's secret, so that cannot prove a node. Each process therefore makes
+//! a key pair, keeps the private half in memory, and *registers* the public half for each of its terms, before it
+//! writes the term's record. The network deals only with a peer that proves a registered key. Registering takes
+//! the right to write the bucket, and whoever has that can change everything anyway.
+//!
+//! A registration is all in an object's name, so one listing fetches a whole fleet's. Those of all members are
+//! fetched ahead of need, so that a node that has lost the bucket can still reach any of its peers.
+//!
+//! **Nodes of an earlier build** have only the secret. It is accepted alone just while the bucket shows such a
+//! node: a term that is open, has no registration, and is either a member or was reserved moments ago. That too
+//! takes a write, so a reader can neither open this way in nor keep it open. It shuts [`LINGER`] after the last
+//! such term is sealed, and opens again if an operator goes back to the earlier build.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join;
+use parking_lot::Mutex;
+use roost_format::{Member, TermId, TermRecord, TermState, keys};
+use tokio::sync::{Notify, Semaphore, oneshot};
+
+use super::Cluster;
+use super::envelope::{report_disowning, sender_of};
+use super::identity::report_stranger;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::until;
+use crate::world::{BoxFuture, Condition, Instant, KeyEntry, PublicKey, Registry, Runtime};
+
+const WHY: Purpose<'static> = Purpose::Lease;
+/// A node goes on forwarding requests after it has sealed its term, and exits within this time.
+const LINGER: Duration = Duration::from_secs(25);
+/// A term that never joins stays open for ever, so it counts only for this long after it was reserved.
+const JOINS_WITHIN: Duration = Duration::from_secs(300);
+const SURVEY_EVERY: Duration = Duration::from_secs(5);
+/// The least time between two surveys, however fast the members change.
+const SURVEY_GAP: Duration = Duration::from_millis(250);
+/// A peer's greeting waits this long for a survey that may be under way.
+const SURVEY_LIMIT: Duration = Duration::from_secs(1);
+/// With more look-ups under way than this, a whole fleet is starting, and a survey will find them all.
+const LOOK_UPS_APART: usize = 8;
+/// However many strangers call, no more look-ups than this are under way.
+const MAX_LOOK_UPS: usize = 512;
+/// A registration that is forgotten costs one look-up.
+const MAX_REGISTERED: usize = 8192;
+/// A stranger keeps calling, and is logged no more often than this.
+const REPORT_EVERY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct PeerKeys {
+    /// Unset on a network that needs no keys.
+    own: OnceLock<OwnKeys>,
+    known: Mutex<Known>,
+    changed: Notify,
+}
+
+struct OwnKeys {
+    shared: [u8; 32],
+    public: PublicKey,
+}
+
+#[derive(Default)]
+struct Known {
+    own_entry: Option<Entry>,
+    /// The name of each registration that has been seen in the bucket.
+    registered: BTreeMap<TermId, String>,
+    /// When a node of an earlier build was last seen, unless that is too long ago to count.
+    earlier_build: Option<Instant>,
+    stranger_reported: Option<Instant>,
+}
+
+/// A [`KeyEntry`], taken apart.
+#[derive(Clone, Copy)]
+struct Entry {
+    term: TermId,
+    started_ms: u64,
+}
+
+impl From<KeyEntry> for Entry {
+    fn from(entry: KeyEntry) -> Self {
+        let both = u128::from_be_bytes(entry);
+        Self { term: TermId((both >> 64) as u64), started_ms: both as u64 }
+    }
+}
+
+impl From<Entry> for KeyEntry {
+    fn from(Entry { term, started_ms }: Entry) -> Self {
+        (u128::from(term.0) << 64 | u128::from(started_ms)).to_be_bytes()
+    }
+}
+
+impl OwnKeys {
+    /// The name depends on the secret, so that replacing the secret voids every registration.
+    fn registration(&self, entry: Entry, key: &PublicKey) -> String {
+        keys::peer_key(
+            entry.term,
+            entry.started_ms,
+            &blake3::keyed_hash(&self.shared, key).to_hex(),
+        )
+    }
+}
+
+impl PeerKeys {
+    pub fn has_earlier_builds(&self) -> bool {
+        self.known.lock().earlier_build.is_some()
+    }
+
+    fn is_known(&self, term: TermId, name: &str) -> bool {
+        self.known.lock().registered.get(&term).is_some_and(|known| known == name)
+    }
+
+    fn learn(&self, names: impl IntoIterator<Item = String>) {
+        let registered = &mut self.known.lock().registered;
+        if registered.len() >= MAX_REGISTERED {
+            registered.clear();
+        }
+        registered
+            .extend(names.into_iter().filter_map(|it| Some((keys::term_of_peer_key(&it)?, it))));
+        self.changed.notify_waiters();
+    }
+}
+
+/// Gives the network its keys. `shared` is the one that all the fleet's nodes have.
+pub(crate) fn secure_network(cluster: &Arc<Cluster>, shared: [u8; 32]) {
+    let look_ups = Arc::new(Semaphore::new(MAX_LOOK_UPS));
+    let registry = InBucket { cluster: Arc::downgrade(cluster), look_ups };
+    if let Some(public) = cluster.network.set_registry(Arc::new(registry)) {
+        cluster.peer_keys.own.get_or_init(|| OwnKeys { shared, public });
+        cluster.tasks.spawn(Runtime::Log, keep_surveying(cluster.clone()));
+    }
+    cluster.network.set_key(&shared);
+}
+
+/// It must end before the term's record is written, or the term would pass for an earlier build's.
+pub(super) async fn register(cluster: &Cluster, &Member { term, started_ms, .. }: &Member) {
+    let Some(own) = cluster.peer_keys.own.get() else { return };
+    let entry = Entry { term, started_ms };
+    let name = own.registration(entry, &own.public);
+    cluster.store.write(WHY, &name, Bytes::new(), Condition::Absent).await;
+    cluster.peer_keys.learn([name]);
+    cluster.peer_keys.known.lock().own_entry = Some(entry);
+}
+
+/// The open terms whose registration this node has not seen.
+fn unexplained(cluster: &Cluster) -> Vec<TermId> {
+    let open = cluster.roster.open_terms().into_iter().map(|peer| peer.member.term);
+    let known = cluster.peer_keys.known.lock();
+    open.filter(|term| !known.registered.contains_key(term)).collect()
+}
+
+/// Fetches the members' registrations, and notes whether any member has none. Once it has them all, it
+/// makes no request.
+async fn keep_surveying(cluster: Arc<Cluster>) {
+    let (Cluster { tasks, store, roster, peer_keys, .. }, mut seen) = (&*cluster, Vec::new());
+    loop {
+        let has_new = || unexplained(&cluster).iter().any(|it| !seen.contains(it)).then_some(());
+        if tasks.within(SURVEY_EVERY, until(&roster.changed, has_new)).await.is_some() {
+            seen = unexplained(&cluster);
+            peer_keys.learn(store.list_page(WHY, keys::PEERS, None).await);
+        }
+        let began = tasks.now();
+        for term in unexplained(&cluster) {
+            if is_of_earlier_build(&cluster, term).await {
+                break;
+            }
+        }
+        if peer_keys.known.lock().earlier_build.take_if(|last| *last + LINGER <= began).is_some() {
+            tracing::info!(
+                "no node of an earlier build is left, so every peer must prove a key of its own"
+            );
+        }
+        tasks.sleep(SURVEY_GAP).await;
+    }
+}
+
+/// Goes only by what the bucket holds, since the word of a peer with no key is what is in doubt.
+async fn is_of_earlier_build(cluster: &Cluster, term: TermId) -> bool {
+    let Cluster { tasks, store, peer_keys, .. } = cluster;
+    let Ok(Some((record, _))) = store.read::<TermRecord>(WHY, &keys::term(term)).await else {
+        return false;
+    };
+    let (prefix, mark) = (keys::peer_keys(term, record.member.started_ms), keys::member(term));
+    let (registered, mark) =
+        join(store.list_page(WHY, &prefix, None), store.get(WHY, &mark, None)).await;
+    let age = tasks.wall_clock().abs_diff(Duration::from_millis(record.member.started_ms));
+    let is_alive = record.state == TermState::Open && (mark.is_some() || age < JOINS_WITHIN);
+    let is_earlier = is_alive && registered.is_empty();
+    if is_earlier && peer_keys.known.lock().earlier_build.replace(tasks.now()).is_none() {
+        tracing::warn!(
+            node = record.member.name,
+            "a node of an earlier build is in the fleet; until it has gone, whoever can read the \
+             bucket and reach the peer port can pass for a node"
+        );
+    }
+    peer_keys.learn(registered);
+    is_earlier
+}
+
+async fn look_up(cluster: Arc<Cluster>, term: TermId, name: String, is_one_of_many: bool) -> bool {
+    let Cluster { tasks, store, peer_keys, .. } = &*cluster;
+    let surveyed = until(&peer_keys.changed, || peer_keys.is_known(term, &name).then_some(()));
+    if is_one_of_many && tasks.within(SURVEY_LIMIT, surveyed).await.is_some() {
+        return true;
+    }
+    if store.get(WHY, &name, None).await.is_some() {
+        peer_keys.learn([name.clone()]);
+        return true;
+    }
+    let reported = &mut peer_keys.known.lock().stranger_reported;
+    if reported.is_none_or(|at| tasks.now() - at >= REPORT_EVERY) {
+        *reported = Some(tasks.now());
+        report_stranger(&cluster, term);
+    }
+    false
+}
+
+/// The cluster holds the network, which holds this.
+#[derive(Clone)]
+struct InBucket {
+    cluster: Weak<Cluster>,
+    look_ups: Arc<Semaphore>,
+}
+
+impl InBucket {
+    /// A look-up goes on after its greeting has timed out, so that the peer's next attempt finds it done.
+    async fn detached(&self, look_up: impl Future<Output = bool> + Send + 'static) -> Option<bool> {
+        let turn = self.look_ups.clone().try_acquire_owned().ok()?;
+        let (tell, told) = oneshot::channel();
+        self.cluster.upgrade()?.tasks.spawn(Runtime::Log, async move {
+            _ = tell.send(look_up.await);
+            drop(turn);
+        });
+        told.await.ok()
+    }
+}
+
+impl Registry for InBucket {
+    fn own_entry(&self) -> Option<KeyEntry> {
+        self.cluster.upgrade()?.peer_keys.known.lock().own_entry.map(Into::into)
+    }
+
+    fn has(&self, entry: KeyEntry, key: PublicKey) -> BoxFuture<'static, Option<bool>> {
+        let (this, entry) = (self.clone(), Entry::from(entry));
+        Box::pin(async move {
+            let cluster = this.cluster.upgrade()?;
+            let name = cluster.peer_keys.own.get()?.registration(entry, &key);
+            if cluster.peer_keys.is_known(entry.term, &name) {
+                return Some(true);
+            }
+            let is_one_of_many = MAX_LOOK_UPS - this.look_ups.available_permits() > LOOK_UPS_APART;
+            this.detached(look_up(cluster, entry.term, name, is_one_of_many)).await
+        })
+    }
+
+    fn note_disowned_by(&self, entry: KeyEntry) {
+        if let Some(cluster) = self.cluster.upgrade() {
+            report_disowning(&cluster, Entry::from(entry).term);
+        }
+    }
+
+    fn has_earlier_builds(&self) -> bool {
+        self.cluster.upgrade().is_some_and(|cluster| cluster.peer_keys.has_earlier_builds())
+    }
+
+    fn finds_earlier_build(&self, message: Option<Bytes>) -> BoxFuture<'static, bool> {
+        let this = self.clone();
+        let found = async move {
+            let cluster = this.cluster.upgrade()?;
+            let is_found = || cluster.peer_keys.has_earlier_builds().then_some(());
+            if is_found().is_none()
+                && let Some(term) = message.and_then(|message| sender_of(&message))
+            {
+                let cluster = cluster.clone();
+                this.detached(async move { is_of_earlier_build(&cluster, term).await }).await;
+            }
+            cluster.tasks.within(SURVEY_LIMIT, until(&cluster.peer_keys.changed, is_found)).await
+        };
+        Box::pin(found.map(|found| found.is_some()))
+    }
+}

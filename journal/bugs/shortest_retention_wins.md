@@ -1,0 +1,13 @@
+# shortest_retention_wins: one node's `--retain` destroyed the fleet's history
+
+**Status:** fixed. **Kind:** lost data. **Found by** a review of the limits that the manual admitted.
+
+**How it showed.** A node with a shorter `--retain` expired the history of each database that it owned or visited. With `0`, one commit cleared it all.
+
+**Cause.** Retention was a flag of each node.
+
+**Fix.** It is one of [the fleet's settings](../fleet-settings.md). A node with a shorter flag stays out. While a node of an earlier build is left, upgraded nodes expire nothing.
+
+**Test.** `a_node_cannot_shorten_the_fleets_retention_and_an_operator_can`, and `tests/repro/bucket_reader_becomes_a_node.py` for a rolling upgrade.
+
+**Cost.** One small read for each node every 5 s. Shortening the retention takes a command.
