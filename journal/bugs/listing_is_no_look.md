@@ -36,4 +36,4 @@ Making every database exist only from its first page would be simpler, but break
 **Cost.** A deletion takes one more read and one more write, to the same key, so on a store that allows one write a second to a key it takes a second longer. A read that creates its database waits for the marker.
 A listing reads the marker of each database that has had no checkpoint. A commit costs no more.
 
-**What is left.** The deletion of a damaged database is not announced, since its record may be unreadable. A listing still asks about a database that was made again after a deletion, or under a quota, until its first checkpoint.
+**What is left.** The deletion of a damaged database is [not always announced](look_does_not_settle_a_504.md), since its record may be unreadable. A listing still asks about a database that was made again after a deletion, or under a quota, until its first checkpoint.

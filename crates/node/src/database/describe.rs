@@ -27,6 +27,10 @@ pub(super) async fn describe(
 ) -> Result<Outcome, Absent> {
     let (account, after) = (&call.account(), call.waits_after.as_deref().copied());
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
+    if let Some(wreck) = term.databases.wreck(&account.database) {
+        // Its deletion may be on its way to the bucket, and this call may be the look that settles a 504.
+        wreck.until_settled().await;
+    }
     if term.databases.open_database(&account.database).is_none() {
         let (record, when) = marker::find_record(&term.writer, account, false).await?;
         if when == Condition::Absent {

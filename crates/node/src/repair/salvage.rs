@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use futures::channel::oneshot;
+use roost_format::DatabaseRecord;
 use tokio::sync::Mutex;
 
 use super::lost_keys;
@@ -24,7 +25,7 @@ use crate::runtime::scheduler::Scheduler;
 use crate::runtime::tasks::Tasks;
 use crate::tenants::memory::Charges;
 use crate::tenants::{Quotas, uploads};
-use crate::timeline::{Pins, Writer};
+use crate::timeline::{Pins, Writer, announce_deletion_if};
 use crate::world::{Instant, Runtime};
 
 /// What is left of a wake that found damage. It keeps the database's seat, so no other wake begins here.
@@ -39,6 +40,11 @@ struct Tenure {
 impl Wreck {
     pub fn new(until: Instant) -> Arc<Self> {
         Arc::new(Self(Arc::new(Mutex::new(Some(Tenure { until, pins: Pins::default() })))))
+    }
+
+    /// Returns once no swap of a salvage is under way.
+    pub async fn until_settled(&self) {
+        drop(self.0.lock().await);
     }
 
     /// Gives the seat up when its time is over, which an import puts off for as long as it writes layers.
@@ -91,6 +97,10 @@ impl Salvager<'_> {
         let wreck = wreck.ok_or_else(changing)?;
         let mut seat = wreck.0.clone().lock_owned().await;
         let tenure = seat.as_mut().ok_or_else(changing)?;
+        if matches!(what, AdminOp::Replace(it, _) if it.kind.is_deletion()) {
+            let is_ours = |record: &DatabaseRecord, _: &_| record.owner == Some(writer.term);
+            announce_deletion_if(&backend.store, &account, is_ours).await;
+        }
         let mut remains = Remains::find(writer, &account).await?.ok_or(damage)?;
         let holder = backend.memory.holder(&account);
         let memory = Charges::to_wake(&holder, &remains.record)?;

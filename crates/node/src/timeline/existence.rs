@@ -16,12 +16,13 @@
 
 use bytes::Bytes;
 use roost_format::{CreationMarker, DatabaseRecord, Stored, keys};
+use roost_protocol::scheduler::Account;
 
 use super::state::Timeline;
 use crate::runtime::purpose::Purpose;
 use crate::storage::record::{Creation, read_creation};
 use crate::storage::store::{Store, Written};
-use crate::world::Condition;
+use crate::world::{Condition, Version};
 
 impl Timeline {
     /// The first write of a deletion. It writes the stored record again, and not the state in memory,
@@ -34,19 +35,30 @@ impl Timeline {
             // A void record that has an owner is in doubt already.
             return;
         }
-        let (why, key) = (Purpose::Client(&self.account), keys::database(self.name()));
-        let Ok(Some((mut record, version))) = store.read::<DatabaseRecord>(why, &key).await else {
-            return;
-        };
-        if version == base.version {
-            record.announce_deletion();
-            let when = Condition::Matches(version.clone());
-            let version = match store.write(why, &key, record.encode(), when).await {
-                Written::Won(won) => won,
-                Written::Lost(_) => version,
-            };
-            self.note_swap(record.revision, version);
+        let is_ours = |_: &_, version: &Version| *version == base.version;
+        if let Some((revision, version)) = announce_deletion_if(store, &self.account, is_ours).await
+        {
+            self.note_swap(revision, version);
         }
+    }
+}
+
+/// Adds the announcement to the stored record, if that can be read and `is_ours`. Returns the revision
+/// that was sent, and the version on which to make the next swap.
+pub(crate) async fn announce_deletion_if(
+    store: &Store,
+    account: &Account,
+    is_ours: impl FnOnce(&DatabaseRecord, &Version) -> bool,
+) -> Option<(u64, Version)> {
+    let (why, key) = (Purpose::Client(account), keys::database(&account.database));
+    let found = store.read::<DatabaseRecord>(why, &key).await.ok().flatten();
+    let (mut record, version) = found
+        .filter(|(record, version)| record.name == account.database && is_ours(record, version))?;
+    record.announce_deletion();
+    let when = Condition::Matches(version.clone());
+    match store.write(why, &key, record.encode(), when).await {
+        Written::Won(won) => Some((record.revision, won)),
+        Written::Lost(_) => Some((record.revision, version)),
     }
 }
 

@@ -55,6 +55,7 @@ pub(crate) use self::backend::Backend;
 pub(crate) use self::checkpoint::{Checkpointed, Then};
 pub(crate) use self::claim::{Claim, Claimed, release_unowned};
 pub(crate) use self::compaction::{ExpiredReplies, keeps_returned_pages};
+pub(crate) use self::existence::announce_deletion_if;
 pub(crate) use self::expiry::Expired;
 pub(crate) use self::gc::GcIntent;
 pub(crate) use self::pins::Pins;

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use futures::future::join;
 use roost_format::{DatabaseName, keys};
+use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Failure, Inspector, ListingQuery, Node};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::world::{BucketFault, Machine, Refuser, Requests};
 use serde_json::json;
 
+use crate::damage::REMOVE;
 use crate::repeats::batch;
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds};
 
@@ -20,6 +22,8 @@ const SOURCE: usize = 1;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Change {
     Delete,
+    /// Of a database that has lost its layer.
+    DeleteDamaged,
     Fork,
     Import,
     Sql(&'static str),
@@ -53,12 +57,21 @@ fn list_after_a_stall(change: Change, prefix: &'static str, delay: Duration, own
         if change == Change::Delete {
             stage.run(0, &[CREATE]).await;
         }
+        if change == Change::DeleteDamaged {
+            stage.run(0, &["CREATE TABLE t AS SELECT randomblob(500000)"]).await;
+            stage.until_asleep(0).await;
+            let mut layers = stage.bucket.keys(layout::LAYERS);
+            layers.retain(|key| key.contains(&format!("/{}/", name(0))));
+            assert!(!layers.is_empty());
+            layers.iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
+        }
+        let deletes = matches!(change, Change::Delete | Change::DeleteDamaged);
         let owner = stage.home();
         let via = stage.all_but(owner)[0];
         let request = async move |node: Node| {
             let (target, by) = (Account::own(&name(0)), Caller::ANY_WRITER);
             match change {
-                Change::Delete => node.delete(&target, by, None).await,
+                Change::Delete | Change::DeleteDamaged => node.delete(&target, by, None).await,
                 Change::Fork => node.fork(&Account::own(&name(SOURCE)), &target, by, None).await,
                 Change::Import => {
                     let file = futures::stream::iter([Ok::<_, Failure>(file)]);
@@ -90,9 +103,15 @@ fn list_after_a_stall(change: Change, prefix: &'static str, delay: Duration, own
             stage.sim.sleep(pause).await;
             let later = stage.is_listed(via).await.unwrap();
             assert_ne!(first, Ok(!later), "{case}");
-            assert!(answer.is_err() || later == (change != Change::Delete), "{case}");
+            assert!(answer.is_err() || later != deletes, "{case}");
             let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
-            assert_eq!(stage.call(via, describe).await.unwrap().is_some(), later, "{case}");
+            let exists = match stage.call(via, describe).await {
+                Err(Unanswered::Failed(Failure::Damaged(_))) if change == Change::DeleteDamaged => {
+                    true
+                }
+                found => found.unwrap().is_some(),
+            };
+            assert_eq!(exists, later, "{case}");
         }
     });
 }
@@ -109,6 +128,11 @@ fn list_after_each_stall(change: Change, prefix: &'static str, round_trips: u32)
 #[test]
 fn a_listing_settles_a_deletion() {
     list_after_each_stall(Change::Delete, keys::DATABASES, 4);
+}
+
+#[test]
+fn a_listing_settles_the_deletion_of_a_damaged_database() {
+    list_after_each_stall(Change::DeleteDamaged, keys::DATABASES, 20);
 }
 
 #[test]
