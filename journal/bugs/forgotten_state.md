@@ -17,5 +17,8 @@ After a failed `commit()`, Python's client believed that its transaction was ope
 
 - A program that catches `STATEMENT_WITHOUT_EFFECT` inside its transaction and goes on has its later writes commit by themselves.
 - A setting or a TEMP trigger from an earlier pipeline, as in an interactive transaction, is dropped silently with the `COMMIT`.
+  `a_setting_of_a_transaction_outlasts_its_commit_or_fails_it` is expected to fail. To fail that `COMMIT` would stop every program that keeps a setting inside one transaction, as the manual advises.
+
+A read in a `sequence` no longer counts as a use of its transaction, since nobody gets its rows. So the script `BEGIN; SELECT 1` fails (`a_read_uses_its_transaction_only_if_its_client_gets_the_rows`).
 
 One harmless script is refused: a TEMP table that is only inserted into, so that its `CHECK` asserts something. It must end with a `DROP`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roost_engine::baton_holds_connection;
-use roost_hrana::socket::{ClientMessage, Refusal, Session};
+use roost_hrana::socket::{ClientMessage, MissedPong, Refusal, Session};
 use serde_json::{Value, json};
 
 use crate::harness::{TestDatabase, execute, offload, outcome};
@@ -12,11 +12,14 @@ pub struct Socket {
     pub db: Arc<TestDatabase>,
     session: Session,
     stream: i32,
+    /// What becomes of each of its pings.
+    pub missed_pong: Option<MissedPong>,
 }
 
 impl Socket {
     pub fn new(db: &Arc<TestDatabase>) -> Self {
-        let mut socket = Self { db: db.clone(), session: Session::default(), stream: 0 };
+        let mut socket =
+            Self { db: db.clone(), session: Session::default(), stream: 0, missed_pong: None };
         socket.push(json!({"type": "open_stream"}));
         socket.session.poll_answer();
         socket
@@ -59,6 +62,9 @@ impl Socket {
             let outcome = self.db.opened.execute(&request, self.db.new_key(), &offload).await;
             let outcome = outcome.map(|executed| self.db.publish(executed));
             let outcome = outcome.map_err(|error| Refusal::new("RETRY", error.to_string()));
+            if let Some(missed) = self.missed_pong.filter(|_| call.may_precede_close) {
+                self.session.handle_missed_pong(call.stream, missed);
+            }
             self.session.handle_outcome(call.stream, outcome, baton_holds_connection);
         }
     }

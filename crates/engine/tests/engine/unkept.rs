@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use roost_hrana::socket::MissedPong;
 use serde_json::{Value, json};
 
 use crate::harness::{TestDatabase, describe, execute, outcome};
@@ -57,7 +58,6 @@ const IN_VAIN: &[&[&str]] = &[
 
 /// Each must succeed, and leave this sum.
 const HARMLESS: &[(&[&str], &str)] = &[
-    (&["BEGIN", SUM], "1"),
     (&["BEGIN", INSERT, "ROLLBACK"], "1"),
     (&["BEGIN", INSERT, "COMMIT"], "3"),
     (&["SAVEPOINT s", INSERT, "RELEASE s"], "3"),
@@ -108,6 +108,7 @@ async fn in_every_form(sql: &[&str]) -> Vec<(String, Arc<TestDatabase>)> {
     ] {
         let routes = &["socket", "late close", "http"][..if form == cursor { 2 } else { 3 }];
         form.push(plain("get_autocommit"));
+        let kind = form[0]["type"].as_str().unwrap();
         for &route in routes {
             let db = TestDatabase::with_table().await;
             let and = |close| [form.clone(), vec![plain(close)]].concat();
@@ -116,7 +117,7 @@ async fn in_every_form(sql: &[&str]) -> Vec<(String, Arc<TestDatabase>)> {
                 "socket" => Socket::new(&db).send(&and("close_stream"), 99).await,
                 _ => Socket::new(&db).send_during(&form, &[plain("close_stream")]).await,
             };
-            outcomes.push((format!("{route}: {}", Value::from(answers)), db));
+            outcomes.push((format!("{route} of a {kind}: {}", Value::from(answers)), db));
         }
     }
     outcomes
@@ -134,7 +135,9 @@ async fn a_statement_fails_if_the_close_sent_with_it_drops_its_effect() {
                     answers.starts_with("late") || answers.contains("cursor"),
                     "{sql:?}, {answers}"
                 );
-                assert!(!answers.contains("code"), "{sql:?}, {answers}");
+                let is_told = answers.contains("OUTCOME_UNKNOWN");
+                assert_eq!(is_told, answers.starts_with("late close of a sequence"), "{answers}");
+                assert!(is_told || !answers.contains("code"), "{sql:?}, {answers}");
             } else {
                 assert!(answers.contains(DROPPED), "{sql:?}, {answers}");
             }
@@ -242,7 +245,7 @@ async fn a_statement_that_arrives_with_a_late_close_still_uses_the_state() {
 async fn a_socket_that_sees_the_close_too_late_refuses_the_next_stream() {
     let in_batch = |sql: &[&str]| json!({"type": "batch", "batch": batch(sql)});
     for (requests, is_refused) in [
-        (vec![execute("BEGIN")], true),
+        (vec![execute("BEGIN")], false),
         (vec![execute(READ_ONLY), plain("get_autocommit"), describe(SUM)], true),
         (vec![in_batch(&["BEGIN", "CREATE TEMP TABLE t(x)", "COMMIT"])], true),
         (vec![execute(SCRATCH)], false),
@@ -263,4 +266,59 @@ async fn a_socket_that_sees_the_close_too_late_refuses_the_next_stream() {
     socket.send_during(&[execute(CASE), execute(INSERT)], &[plain("close_stream")]).await;
     socket.reopen().await;
     assert_eq!(socket.all(&[SUM], 1).await, [DROPPED]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_pong_fails_the_statement_itself_and_no_other_stream() {
+    for (sql, told) in [
+        ("BEGIN IMMEDIATE", [DROPPED, "STREAM_CLOSED"]),
+        ("CREATE TEMP TABLE t(x)", [DROPPED, "STREAM_CLOSED"]),
+        (READ_ONLY, [DROPPED, "STREAM_CLOSED"]),
+        (SUM, ["1", "1"]),
+    ] {
+        let mut socket = Socket::new(&TestDatabase::with_table().await);
+        socket.missed_pong = Some(MissedPong::Late);
+        assert_eq!(socket.all(&[sql, SUM], 1).await, told, "{sql}");
+        assert!(!socket.db.opened.has_open_transactions());
+        socket.reopen().await;
+        assert_eq!(socket.all(&[INSERT, SUM], 1).await, ["", "3"], "{sql}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_answers_no_ping_runs_nothing_more_once_it_has_been_misled() {
+    let mut socket = Socket::new(&TestDatabase::with_table().await);
+    socket.missed_pong = Some(MissedPong::NeverAnswered);
+    assert_eq!(socket.all(&["BEGIN", INSERT, "COMMIT"], 1).await, [""; 3]);
+    socket.reopen().await;
+    assert_eq!(socket.all(&["BEGIN"], 1).await, [""]);
+    for _task in 0..3 {
+        socket.reopen().await;
+        assert_eq!(socket.all(&["DELETE FROM t"], 1).await, [DROPPED]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_uses_its_transaction_only_if_its_client_gets_the_rows() {
+    for (answers, _) in in_every_form(&["BEGIN", SUM]).await {
+        let is_script = answers.contains("of a sequence");
+        assert_eq!(
+            [answers.contains(DROPPED), answers.contains("code")],
+            [is_script; 2],
+            "{answers}"
+        );
+        assert!(answers.contains(r#""is_autocommit":true"#), "{answers}");
+    }
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the setting was dropped silently")]
+async fn a_setting_of_a_transaction_outlasts_its_commit_or_fails_it() {
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
+    client.all_ok(&["BEGIN", CASE, "DELETE FROM t WHERE 'a' LIKE 'A'"]).await;
+    let committed = outcome(&client.send(&[execute("COMMIT"), plain("close")]).await[0]);
+    let later = db.client().sql("SELECT 'a' LIKE 'A'").await;
+    assert!(committed == DROPPED || later == "0", "the setting was dropped silently");
 }

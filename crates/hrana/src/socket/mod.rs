@@ -42,6 +42,16 @@ pub struct StreamId(pub i32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct CursorId(pub i32);
 
+/// No pong has shown that a call's stream is to stay open, so a close may still be on its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MissedPong {
+    /// The statement fails as if the close had come, and ends its stream.
+    Late,
+    /// The client may be one that ignores pings, and so the statement succeeds. If a close then follows
+    /// it, every later stream of the socket is refused, since any of them may be the misled task's.
+    NeverAnswered,
+}
+
 /// A body to post. Its stream waits until [`Session::handle_outcome`] is told how that ended.
 #[derive(Clone, Debug)]
 pub struct Call {
@@ -52,7 +62,7 @@ pub struct Call {
     pub is_release: bool,
     /// It is its stream's first statement or script, alone. A client that gives each statement a stream
     /// sends the close right behind it. So if the reply [`has_unkept`], the socket should be read to
-    /// its end before the [`Session`] gets the reply: see [`Session::rule_out_early_close`].
+    /// its end before the [`Session`] gets the reply. If that fails, use [`Session::handle_missed_pong`].
     pub may_precede_close: bool,
 }
 
@@ -64,6 +74,11 @@ pub struct Refusal {
 }
 
 impl Refusal {
+    fn closing() -> Self {
+        let message = "the socket is closing, so the request was not executed; send it on another";
+        Self::new("RETRY", message)
+    }
+
     pub fn new(code: &str, message: impl Into<String>) -> Self {
         Self { message: message.into(), code: code.into() }
     }

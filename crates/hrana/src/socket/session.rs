@@ -7,7 +7,9 @@ use bytes::Bytes;
 use super::answers::Answers;
 use super::stream::{Job, Load, Progress, Stream, no_cursor};
 use super::writer::Writer;
-use super::{Call, CloseCode, CursorId, Farewell, Refusal, Request, RequestId, StreamId};
+use super::{
+    Call, CloseCode, CursorId, Farewell, MissedPong, Refusal, Request, RequestId, StreamId,
+};
 use crate::{Endpoint, StreamState};
 
 const MAX_STREAMS: usize = 256;
@@ -34,6 +36,8 @@ pub struct Session {
     /// A stream was closed too late for the statement that left this state to be refused. The next
     /// stream that is opened is refused in its place.
     dropped: Option<StreamState>,
+    /// If so, all later streams are refused for `dropped`. See [`MissedPong::NeverAnswered`].
+    ignores_pings: bool,
 }
 
 /// A stream, and what its client has asked of it so far, which the stream may not have reached yet.
@@ -134,10 +138,10 @@ impl Session {
         self.note_dropped_state(stream);
     }
 
-    /// Says that the socket has been read as far as anything that the client sent together with the
-    /// stream's running call. A close that comes later is then a deliberate rollback.
-    pub fn rule_out_early_close(&mut self, stream: StreamId) {
-        self.change(stream, |stream, _| stream.rule_out_early_close());
+    /// For the stream's running call, just before its outcome.
+    pub fn handle_missed_pong(&mut self, stream: StreamId, missed: MissedPong) {
+        self.ignores_pings |= missed == MissedPong::NeverAnswered;
+        self.change(stream, |stream, _| stream.handle_missed_pong(missed));
     }
 
     fn note_dropped_state(&mut self, stream: StreamId) {
@@ -154,8 +158,7 @@ impl Session {
 
     /// Refuses all that has not begun. The only calls from now on let go of transactions.
     pub fn abandon(&mut self) {
-        let message = "the socket is closing, so the request was not executed; send it on another";
-        let refusal = Refusal::new("RETRY", message);
+        let refusal = Refusal::closing();
         (self.stored, self.stored_bytes) = Default::default();
         for id in self.stream_ids() {
             self.change(id, |stream, answers| stream.abandon(&refusal, answers));
@@ -199,7 +202,8 @@ impl Session {
         }
         if self.streams.len() < MAX_STREAMS {
             let entry = self.streams.entry(stream).or_default();
-            (entry.stream.lacks, entry.opening) = (self.dropped.take(), Some(id));
+            (entry.stream.lacks, entry.opening) = (self.dropped, Some(id));
+            self.dropped.take_if(|_| !self.ignores_pings);
             self.answers.plain(id, "open_stream");
         } else {
             let message = format!("a socket may have {MAX_STREAMS} streams; close some");

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::answers::Answers;
-use super::{Call, Refusal, RequestId, StreamId, retract};
+use super::{Call, MissedPong, Refusal, RequestId, StreamId, retract};
 use crate::value::write_json;
 use crate::{Endpoint, Error, Notice, StreamState, Unkept};
 
@@ -96,6 +96,13 @@ struct Running {
     bytes: usize,
     /// See [`Call::may_precede_close`].
     may_precede_close: bool,
+    missed_pong: Option<MissedPong>,
+}
+
+impl Running {
+    fn is_close_suspected(&self) -> bool {
+        self.missed_pong == Some(MissedPong::Late)
+    }
 }
 
 /// A batch has run whole, and is durable, before its first entry is fetched.
@@ -135,14 +142,19 @@ impl Stream {
         self.unused.take_if(|_| is_last)
     }
 
-    pub fn rule_out_early_close(&mut self) {
-        self.running.iter_mut().for_each(|running| running.may_precede_close = false);
+    pub fn handle_missed_pong(&mut self, missed: MissedPong) {
+        let is_unclear = !self.has_later_statements() && !self.closes_before_any_statement();
+        self.running
+            .iter_mut()
+            .for_each(|running| running.missed_pong = is_unclear.then_some(missed));
     }
 
     fn closes_before_any_statement(&self) -> bool {
-        matches!(self.waiting.back(), Some((_, Job::Close)))
-            && !self.has_abandoned_statements
-            && !self.waiting.iter().any(|(_, job)| job.has_statements())
+        matches!(self.waiting.back(), Some((_, Job::Close))) && !self.has_later_statements()
+    }
+
+    fn has_later_statements(&self) -> bool {
+        self.has_abandoned_statements || self.waiting.iter().any(|(_, job)| job.has_statements())
     }
 
     pub fn push(&mut self, request: RequestId, job: Job) {
@@ -289,7 +301,13 @@ impl Stream {
         // A batch is left out, since that is how the JavaScript client begins each transaction.
         let may_precede_close = self.jobs_with_statements == 1
             && ["execute", "sequence"].iter().any(|name| is_of_type(pieces[0], name));
-        self.running = Some(Running { endpoint, requests, bytes: body.len(), may_precede_close });
+        self.running = Some(Running {
+            endpoint,
+            requests,
+            bytes: body.len(),
+            may_precede_close,
+            missed_pong: None,
+        });
         Progress::Call(Call { stream, endpoint, body: body.into(), is_release, may_precede_close })
     }
 
@@ -318,10 +336,11 @@ impl Stream {
         let results = results.get(..running.requests.len())?.iter();
         let results = results.map(|result| result.response.map(Ok).or(result.error.map(Err)));
         let results = results.collect::<Option<Vec<_>>>()?;
+        let is_abandoned = self.is_broken;
         let retracted = self.must_retract(running, unkept);
         // From here on, the responses describe a stream that its client has closed.
         let mut first_stale = results.len();
-        if self.closes_before_any_statement() {
+        if self.closes_before_any_statement() || retracted.is_some() {
             let is_question = |it: &&RawValue| !has_statements(it.get().as_bytes());
             let questions =
                 results.iter().rev().take_while(|it| it.as_ref().is_ok_and(is_question));
@@ -336,13 +355,14 @@ impl Stream {
                 (Ok(response), _) if is_of_type(response.as_bytes(), "get_autocommit") => {
                     answers.ok(request, &[AUTOCOMMIT]);
                 }
-                (Ok(response), Some(Unkept { state, place, .. }))
+                (Ok(response), Some(unkept @ Unkept { place, .. }))
                     if has_statements(response.as_bytes()) =>
                 {
                     let first_step = if index == place.request { place.step } else { 0 };
-                    match retract::batch(response, first_step, &dropped(state)) {
+                    let refusal = dropped(unkept, running.is_close_suspected(), is_abandoned);
+                    match retract::batch(response, first_step, &refusal) {
                         Some(response) => answers.ok(request, &[&response]),
-                        None => answers.refuse(request, &dropped(state)),
+                        None => answers.refuse(request, &refusal),
                     }
                 }
                 (Ok(response), _) => answers.ok(request, &[response.as_bytes()]),
@@ -351,15 +371,17 @@ impl Stream {
         Some((baton, notice))
     }
 
-    /// Returns `unkept` if the close came during the call, so that its statement can still be failed.
+    /// Returns `unkept` if the close came during the call, or may have, and its statement can still be failed.
     /// Otherwise remembers it, if the close could mislead the client's next stream.
     fn must_retract(&mut self, running: &Running, unkept: Option<Unkept>) -> Option<Unkept> {
-        let (unkept, is_closed) = (unkept?, self.closes_before_any_statement());
-        if is_closed && !unkept.has_committed {
+        let is_closed = self.closes_before_any_statement() || running.is_close_suspected();
+        let unkept = unkept?;
+        if is_closed && (!unkept.has_committed || running.may_precede_close) {
+            self.is_broken |= running.is_close_suspected();
             return Some(unkept);
         }
         let would_mislead = match unkept.state {
-            StreamState::Transaction => running.may_precede_close,
+            StreamState::Transaction => running.missed_pong.is_some(),
             StreamState::Temp => false,
             // The JavaScript client closes a batch's stream only once it has the answer.
             StreamState::TempOverride | StreamState::Setting => self.jobs_with_statements == 1,
@@ -388,9 +410,25 @@ impl Stream {
     }
 }
 
-fn dropped(state: StreamState) -> Refusal {
-    let Error { code, message } = state.dropped();
-    Refusal::new(code, message)
+/// For a statement that had succeeded. `is_abandoned` says that its socket is closing.
+fn dropped(unkept: Unkept, is_close_suspected: bool, is_abandoned: bool) -> Refusal {
+    let Error { code, mut message } = unkept.state.dropped();
+    if is_close_suspected {
+        message =
+            "a transaction, a TEMP object or a setting was dropped with its stream, because no \
+            pong came to show that the client meant to keep the stream open"
+                .to_owned();
+    }
+    if unkept.has_committed {
+        Refusal::new(
+            "OUTCOME_UNKNOWN",
+            format!("the script has committed its writes, but {message}"),
+        )
+    } else if is_close_suspected && is_abandoned && unkept.place.step == 0 {
+        Refusal::closing()
+    } else {
+        Refusal::new(code, message)
+    }
 }
 
 fn dropped_earlier(state: StreamState) -> Refusal {

@@ -21,23 +21,19 @@ async fn with_notes(size: usize) -> Fleet {
     fleet
 }
 
-/// The client sends the close only once the node has the owner's reply, but before it answers the ping.
+/// The close arrives a second after the node has the owner's reply, but before the pong.
 #[tokio::test]
 async fn the_answer_to_a_lone_begin_waits_for_a_close_that_is_on_its_way() {
     let fleet = with_notes(1).await;
     let mut socket = Socket::open(fleet.address(0), "a").await;
-    let began = Instant::now();
     let begin = socket.send(execute(0, "BEGIN")).await;
     socket.wire.flush().await.unwrap();
     socket.send(json!({"type": "close_stream", "stream_id": 0})).await;
     assert!(socket.wire.next().await.unwrap().unwrap().is_ping());
-    let begun = socket.response(begin).await;
-    // On a busy machine the node may stop waiting, and then refuses the next stream.
-    assert!(begun.is_err() || began.elapsed() >= Duration::from_millis(500));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(socket.response(begin).await.unwrap_err(), "STATEMENT_WITHOUT_EFFECT");
     socket.ask(json!({"type": "open_stream", "stream_id": 2})).await.unwrap();
-    let next = socket.run(2, "SELECT 1").await;
-    assert!(begun.is_ok() != next.is_ok());
-    assert_eq!(begun.and(next).unwrap_err(), "STATEMENT_WITHOUT_EFFECT");
+    socket.run(2, "SELECT 1").await.unwrap();
 }
 
 #[tokio::test]

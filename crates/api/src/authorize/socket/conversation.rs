@@ -85,6 +85,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         let ended = cut.run_until_cancelled(self.converse(draining)).await;
         let Err(ending) = ended.unwrap_or(Err(Ending::Broken));
         self.work.session.abandon();
+        self.work.echo.stop_listening();
         let farewell = match ending {
             Ending::Broken => None,
             Ending::Theirs(farewell) => Some(farewell),

@@ -5,20 +5,22 @@
 
 use std::time::Duration;
 
-use roost_hrana::socket::Frame;
+use roost_hrana::socket::{Frame, MissedPong};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// A transaction may keep other writers waiting meanwhile.
-const PONG_WAIT: Duration = Duration::from_millis(500);
+/// A slower client has its statement refused. Meanwhile its transaction is like any other idle one.
+const PONG_WAIT: Duration = Duration::from_secs(10);
 
-/// Pings are numbered from 1. Each field is the highest number that has reached that state.
+/// Pings are numbered from 1. Each count is the highest number that has reached that state.
 #[derive(Clone, Copy, Default)]
 struct Pings {
     wanted: u64,
     sent: u64,
     answered: u64,
     given_up: u64,
+    /// The socket is no longer read, so no pong will come.
+    is_deaf: bool,
 }
 
 /// Clones share their state.
@@ -26,22 +28,28 @@ struct Pings {
 pub struct Echo(watch::Sender<Pings>);
 
 impl Echo {
-    /// Returns whether the client answered in time. One that ignores pings is waited for only once.
-    pub async fn round_trip(&self) -> bool {
-        let Pings { answered, given_up, .. } = *self.0.borrow();
-        if answered < given_up {
-            return false;
-        }
+    /// A client that has never answered is waited for only once.
+    pub async fn round_trip(&self) -> Result<(), MissedPong> {
         let mut number = 0;
         self.0.send_modify(|pings| {
             pings.wanted += 1;
             number = pings.wanted;
         });
-        let pong = timeout(PONG_WAIT, self.until(|pings| pings.answered >= number)).await;
-        if pong.is_err() {
+        let is_over =
+            |it: &Pings| it.answered >= number || it.is_deaf || it.answered == 0 && it.given_up > 0;
+        if timeout(PONG_WAIT, self.until(is_over)).await.is_err() {
             self.0.send_modify(|pings| pings.given_up = number);
         }
-        pong.is_ok()
+        match *self.0.borrow() {
+            Pings { answered, .. } if answered >= number => Ok(()),
+            Pings { answered: 0, is_deaf: false, .. } => Err(MissedPong::NeverAnswered),
+            _ => Err(MissedPong::Late),
+        }
+    }
+
+    /// Ends every round trip, now and later.
+    pub fn stop_listening(&self) {
+        self.0.send_modify(|pings| pings.is_deaf = true);
     }
 
     /// Returns once a ping should be sent.

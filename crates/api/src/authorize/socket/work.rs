@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_format::{DatabaseName, Tenant};
-use roost_hrana::socket::{Call, Session, StreamId, has_unkept};
+use roost_hrana::socket::{Call, MissedPong, Session, StreamId, has_unkept};
 use roost_node::{Account, Caller, Failure, Request, baton_holds_connection};
 use roost_protocol::scheduler::memory::Holder;
 use tokio::sync::watch;
@@ -36,8 +36,8 @@ struct Ended {
     stream: StreamId,
     holder: (Caller, Tenant),
     outcome: Result<Bytes, Failure>,
-    /// Any close that the client sent together with the call has been read.
-    is_caught_up: bool,
+    /// If so, a close that would fail the call may have been sent with it, and still be on its way.
+    missed_pong: Option<MissedPong>,
 }
 
 impl<'a> Work<'a> {
@@ -109,10 +109,11 @@ impl<'a> Work<'a> {
                     let echo = self.echo.clone();
                     self.calls.spawn(async move {
                         let outcome = socket_call::run(&node, &memory, request, is_release).await;
-                        let is_caught_up = may_precede_close
-                            && outcome.as_deref().is_ok_and(has_unkept)
-                            && echo.round_trip().await;
-                        Ended { stream, holder: (caller, tenant), outcome, is_caught_up }
+                        let is_at_risk =
+                            may_precede_close && outcome.as_deref().is_ok_and(has_unkept);
+                        let missed_pong =
+                            if is_at_risk { echo.round_trip().await.err() } else { None };
+                        Ended { stream, holder: (caller, tenant), outcome, missed_pong }
                     });
                 }
                 Err(denied) => {
@@ -125,13 +126,12 @@ impl<'a> Work<'a> {
     /// Never returns if there is none.
     pub async fn end_call(&mut self) {
         // A task is cancelled only when the runtime stops.
-        let Some(Ok(Ended { stream, holder, outcome, is_caught_up })) =
-            self.calls.join_next().await
+        let Some(Ok(Ended { stream, holder, outcome, missed_pong })) = self.calls.join_next().await
         else {
             return std::future::pending().await;
         };
-        if is_caught_up {
-            self.session.rule_out_early_close(stream);
+        if let Some(missed) = missed_pong {
+            self.session.handle_missed_pong(stream, missed);
         }
         if outcome.is_ok() {
             self.holders.remove(&stream);
