@@ -1,6 +1,6 @@
 # content_taken_for_inner: a search table's external content could not be written if it was called `NAME_content`
 
-**Status:** fixed for external content; open for other tables that have an inner table's name. **Kind:** broken promise (SQL runs as in stock SQLite). **Found by** a tester of SQL and streams.
+**Status:** fixed. **Kind:** broken promise (SQL runs as in stock SQLite). **Found by** a tester of SQL and streams.
 
 **How it showed.** After `CREATE VIRTUAL TABLE docs USING fts5(body, content=docs_content)`, the client's own `docs_content` "may not be modified". A file with that layout and the usual triggers was refused on import.
 
@@ -14,7 +14,7 @@ Either module then makes no such table and writes to none, or else refuses its a
 
 **Cost.** One more patch. A node of an earlier build still refuses such writes.
 
-**What is left.** A table of the client's is still taken for an inner one if it is called `NAME_content` beside a table with no content, or `NAME_docsize` beside one that keeps no sizes.
-That is a clear error, which another name avoids. `a_table_can_be_written_beside_a_search_table_that_has_no_inner_one_of_its_name` is expected to fail.
+**The second fix.** A table was still taken for an inner one if it was called `NAME_content` beside a table with no content, or `NAME_docsize` beside one that keeps no sizes.
+The patch now reads all the options that decide this, with FTS5's abbreviations. `a_table_can_be_written_beside_a_search_table_that_has_no_inner_one_of_its_name` failed before.
 
 **What failed.** Nothing.

@@ -26,7 +26,8 @@ pub const SQLITE_NAMES_OPTIMIZER: c_int = 100;
 /// answers `SQLITE_OK`, the table is dropped as if foreign keys were off.
 pub const SQLITE_DROP_PARENT: c_int = 110;
 /// What the authorizer is asked while a statement runs, whenever a foreign key's action has changed
-/// rows. Unless it answers `SQLITE_OK`, the statement is undone and fails with `SQLITE_AUTH`.
+/// rows. Unless it answers `SQLITE_OK`, the statement is undone and fails with `SQLITE_AUTH`. It is
+/// asked too for a rename that rewrites the children's references only because foreign keys are on.
 pub const SQLITE_KEY_ACTION: c_int = 111;
 
 /// Where a guarded call was entered.

@@ -5,6 +5,7 @@
 //! so an index may store its results: a change to one is a change to what users have stored.
 
 mod regexp;
+mod survey;
 mod vector;
 mod vectors;
 

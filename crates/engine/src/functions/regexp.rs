@@ -3,14 +3,14 @@
 //! It has the syntax and the lazy DFA of the `regex` crate. That crate's own search cannot be paused,
 //! and may take the text's length times the pattern's size, so the DFA is stepped here.
 
-use std::convert::Infallible;
-
-use regex_automata::Input;
+use regex_automata::hybrid::LazyStateID;
 use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::nfa::thompson::{self, WhichCaptures};
-use regex_syntax::ast::{self, AssertionKind, Ast, ClassPerl, ClassPerlKind, ClassSetItem, Span};
+use regex_automata::{Input, MatchKind};
+use regex_syntax::ast;
 use roost_hrana::ValueRef;
 
+use super::survey::Survey;
 use super::{Fault, Function, Output, function, hold};
 use crate::vfs::{self, Call};
 
@@ -96,6 +96,8 @@ impl Pattern {
             program = within(MAX_PROGRAM_BYTES);
         }
         let config = DFA::config().cache_capacity(DFA_BYTES).skip_cache_capacity_check(true);
+        // Otherwise it would not go on after a match that `is_in` rejects.
+        let config = config.match_kind(MatchKind::All);
         let dfa = DFA::builder().configure(config).build_from_nfa(program.ok_or(TOO_COMPLEX)?);
         let dfa = dfa.map_err(|error| error.to_string())?;
         Ok(Self { text: text.into(), states: dfa.create_cache(), dfa })
@@ -110,13 +112,17 @@ impl Pattern {
     fn is_in(&mut self, text: &[u8], call: &Call<'_>, others_bytes: usize) -> Result<bool, Fault> {
         // The DFA is not configured to give up or to quit, so none of these errors can happen.
         let failed = |error: &dyn std::error::Error| Fault::Invalid(error.to_string());
+        // The DFA tells of a match one byte late. An empty one, as of `\B`, may lie inside a character.
+        let has_matched = |state: LazyStateID, bytes_read: usize| {
+            state.is_match() && !splits_character(text, bytes_read - 1)
+        };
         let work_per_state = 16 * self.dfa.get_nfa().states().len();
         let start = self.dfa.start_state_forward(&mut self.states, &Input::new(text));
         let mut state = start.map_err(|error| failed(&error))?;
-        for piece in text.chunks(BYTES_PER_SPENDING) {
+        for (number, piece) in text.chunks(BYTES_PER_SPENDING).enumerate() {
             call.spend(piece.len())?;
-            for &byte in piece {
-                if state.is_match() || state.is_dead() {
+            for (at, &byte) in (number * BYTES_PER_SPENDING..).zip(piece) {
+                if has_matched(state, at) || state.is_dead() {
                     return Ok(state.is_match());
                 }
                 let known = (!state.is_tagged())
@@ -131,8 +137,7 @@ impl Pattern {
                 call.spend(work_per_state)?;
             }
         }
-        // The DFA tells of a match one byte late.
-        if !state.is_match() {
+        if !has_matched(state, text.len()) {
             let end = self.dfa.next_eoi_state(&mut self.states, state);
             state = end.map_err(|error| failed(&error))?;
         }
@@ -150,89 +155,10 @@ const TOO_COMPLEX: &str = "the pattern is too complex";
 /// More than any of Unicode's classes takes, once it is parsed.
 const MAX_CLASS_BYTES: usize = 8 << 10;
 
-/// Counts what is slow to compile, and finds `\d`, `\s`, `\w` and `\b`. Those mean only ASCII in
-/// libSQL, and all of Unicode in the `regex` crate.
-#[derive(Default)]
-struct Survey {
-    ignores_case: bool,
-    classes: usize,
-    /// In the pattern's order.
-    replacements: Vec<(Span, String)>,
-}
-
-impl Survey {
-    fn rewrite(&self, pattern: &str) -> String {
-        let (mut rewritten, mut copied) = (String::new(), 0);
-        for (span, ascii) in &self.replacements {
-            rewritten.extend([&pattern[copied..span.start.offset], ascii]);
-            copied = span.end.offset;
-        }
-        rewritten + &pattern[copied..]
-    }
-
-    fn replace_class(&mut self, class: &ClassPerl) {
-        let name = match class.kind {
-            ClassPerlKind::Digit => "digit",
-            ClassPerlKind::Space => "space",
-            ClassPerlKind::Word => "word",
-        };
-        let not = if class.negated { "^" } else { "" };
-        self.replacements.push((class.span, format!("[[:{not}{name}:]]")));
-    }
-
-    fn replace_boundary(&mut self, assertion: &ast::Assertion) {
-        use AssertionKind as Is;
-        let spelling = match assertion.kind {
-            Is::StartLine | Is::EndLine | Is::StartText | Is::EndText => return,
-            Is::WordBoundary => r"\b",
-            Is::NotWordBoundary => r"\B",
-            Is::WordBoundaryStart | Is::WordBoundaryStartAngle => r"\<",
-            Is::WordBoundaryEnd | Is::WordBoundaryEndAngle => r"\>",
-            Is::WordBoundaryStartHalf => r"\b{start-half}",
-            Is::WordBoundaryEndHalf => r"\b{end-half}",
-        };
-        self.replacements.push((assertion.span, format!("(?-u:{spelling})")));
-    }
-
-    fn note_flags(&mut self, flags: &ast::Flags) {
-        self.ignores_case |= flags.flag_state(ast::Flag::CaseInsensitive) == Some(true);
-    }
-}
-
-impl ast::Visitor for Survey {
-    type Output = Self;
-    type Err = Infallible;
-
-    fn finish(self) -> Result<Self, Infallible> {
-        Ok(self)
-    }
-
-    fn visit_pre(&mut self, node: &Ast) -> Result<(), Infallible> {
-        match node {
-            Ast::ClassPerl(class) => self.replace_class(class),
-            Ast::Assertion(assertion) => self.replace_boundary(assertion),
-            Ast::ClassUnicode(_) | Ast::ClassBracketed(_) => self.classes += 1,
-            Ast::Flags(set) => self.note_flags(&set.flags),
-            Ast::Group(group) => group.flags().into_iter().for_each(|it| self.note_flags(it)),
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), Infallible> {
-        match item {
-            ClassSetItem::Perl(class) => self.replace_class(class),
-            ClassSetItem::Unicode(_) | ClassSetItem::Bracketed(_) => self.classes += 1,
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn visit_class_set_binary_op_pre(
-        &mut self,
-        _: &ast::ClassSetBinaryOp,
-    ) -> Result<(), Infallible> {
-        self.classes += 2;
-        Ok(())
-    }
+/// Whether `at` is between two bytes of one character. A blob need not be valid UTF-8.
+fn splits_character(text: &[u8], at: usize) -> bool {
+    let is_one_character = |bytes| str::from_utf8(bytes).is_ok_and(|it| it.chars().count() == 1);
+    (at.saturating_sub(3)..at).any(|start| {
+        (at + 1..=start + 4).any(|end| text.get(start..end).is_some_and(is_one_character))
+    })
 }

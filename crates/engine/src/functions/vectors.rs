@@ -44,24 +44,40 @@ fn extract(call: &Call<'_>) -> Result<Output, Fault> {
 
 /// It is NULL if either vector is all zeros. For bits it is the number that differ, as in libSQL.
 fn cosine_distance(call: &Call<'_>) -> Result<Output, Fault> {
-    let (a, b) = read_pair(call)?;
+    let (mut a, mut b) = read_pair(call)?;
     if a.element == Element::Bit {
         return Ok(distance(sum(&a, &b, |a, b| f64::from(a != b))));
     }
-    let dot = |a, b| sum(a, b, |a, b| a * b);
-    let similarity = dot(&a, &b) / (dot(&a, &a) * dot(&b, &b)).sqrt();
+    let ((a_squared, _), (b_squared, _)) = (squared_length(&mut a), squared_length(&mut b));
+    let similarity = sum(&a, &b, |a, b| a * b) / (a_squared * b_squared).sqrt();
     Ok(distance(1.0 - similarity.clamp(-1.0, 1.0)))
 }
 
 fn euclidean_distance(call: &Call<'_>) -> Result<Output, Fault> {
-    let (a, b) = read_pair(call)?;
-    Ok(distance(sum(&a, &b, |a, b| (a - b) * (a - b)).sqrt()))
+    let (mut difference, b) = read_pair(call)?;
+    difference.values.iter_mut().zip(b.values).for_each(|(a, b)| *a -= b);
+    let (squared, divisor) = squared_length(&mut difference);
+    Ok(distance(squared.sqrt() * divisor))
 }
 
-/// libSQL's distances are 32-bit floats.
+/// If the result could not be multiplied by another such without an overflow or an underflow, this first
+/// divides the vector by its largest element. It also returns that divisor, or 1.
+fn squared_length(vector: &mut Vector) -> (f64, f64) {
+    let square = |vector: &Vector| sum(vector, vector, |a, b| a * b);
+    let squared = square(vector);
+    if (squared * squared).is_normal() {
+        return (squared, 1.0);
+    }
+    let largest = vector.values.iter().map(|it| it.abs()).fold(0.0, f64::max);
+    let divisor = largest.clamp(f64::MIN_POSITIVE, f64::MAX);
+    vector.values.iter_mut().for_each(|it| *it /= divisor);
+    (square(vector), divisor)
+}
+
+/// libSQL's distances are 32-bit floats. One that is too large or too small for that is left as it is.
 fn distance(exact: f64) -> Output {
     let rounded = exact as f32;
-    Output::Float(if rounded.is_finite() { rounded.into() } else { exact })
+    Output::Float(if rounded.is_normal() { rounded.into() } else { exact })
 }
 
 /// Several running totals let the compiler use vector instructions.

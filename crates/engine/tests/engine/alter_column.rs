@@ -7,7 +7,7 @@ use crate::import::through_a_file;
 
 const SCHEMA: &str = "SELECT group_concat(sql, ';') FROM sqlite_schema";
 
-async fn client_after(script: &str) -> Client {
+pub async fn client_after(script: &str) -> Client {
     let mut client = TestDatabase::new().client();
     let result = client.send(&[json!({"type": "sequence", "sql": script})]).await.remove(0);
     assert_eq!(result["type"], "ok", "{result}");
@@ -155,5 +155,53 @@ async fn it_is_part_of_its_transaction_and_other_streams_see_it_after() {
         assert_eq!(other.sql(query).await, "text,TEXT");
         client.all_ok(&[end]).await;
         assert_eq!([client.sql(query).await, other.sql(query).await], [expected; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_check_may_name_its_table() {
+    let mut client = client_after(
+        "CREATE TABLE t (age); ALTER TABLE t ALTER COLUMN age TO age INT CHECK (t.age > 0)",
+    )
+    .await;
+    let inserts = ["INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (0)"];
+    assert_eq!(client.all(&inserts).await, ["", "SQLITE_CONSTRAINT"]);
+}
+
+#[tokio::test]
+async fn an_empty_table_keeps_a_type_that_its_vector_index_can_have() {
+    let mut client = client_after(
+        "CREATE TABLE t (x, e F32_BLOB(2)); CREATE INDEX near ON t (libsql_vector_idx(e));
+        ALTER TABLE t ALTER COLUMN x TO x TEXT; ALTER TABLE t ALTER COLUMN e TO e F32_BLOB(1)",
+    )
+    .await;
+    assert!(client.error_of("ALTER TABLE t ALTER COLUMN e TO e TEXT").await.contains("F32_BLOB"));
+    client.all_ok(&["INSERT INTO t (e) VALUES (NULL), (vector('[1]'))"]).await;
+}
+
+#[tokio::test]
+async fn a_text_that_a_search_table_has_indexed_is_not_changed_behind_its_back() {
+    let alter = "ALTER TABLE t ALTER COLUMN x TO x INTEGER";
+    for module in [
+        "fts5(x, content=t)",
+        "fts5(copy, cont = 'T')",
+        "fts5(x, content=v, content_rowid=id)",
+        "fts4(x, content=\"t\")",
+    ] {
+        for begin in ["", "BEGIN"] {
+            let mut client = client_after(&format!(
+                "CREATE TABLE t (id INTEGER PRIMARY KEY, x TEXT, copy AS (x));
+                CREATE VIEW v AS SELECT * FROM t; INSERT INTO t VALUES (1, '007');
+                CREATE VIEW broken AS SELECT * FROM absent;
+                CREATE VIRTUAL TABLE other USING fts5(x, content=broken);
+                CREATE VIRTUAL TABLE s USING {module}; {begin}; INSERT INTO s (s) VALUES ('rebuild')"
+            ))
+            .await;
+            assert!(client.error_of(alter).await.contains("search table s "), "{module}");
+            client.all_ok(&["UPDATE t SET x = 7", "INSERT INTO s (s) VALUES ('rebuild')"]).await;
+            let found =
+                "SELECT quote(x) FROM t WHERE id IN (SELECT rowid FROM s WHERE s MATCH '7')";
+            assert_eq!(client.all(&[found, alter, found]).await, ["'7'", "", "7"], "{module}");
+        }
     }
 }

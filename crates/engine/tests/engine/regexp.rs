@@ -24,6 +24,18 @@ async fn patterns_match_as_in_libsql() {
         ("é", r"\w", "0"),
         ("é", r"^[\W\d]$", "1"),
         ("é", r"\p{L}", "1"),
+        ("\u{17f}", r"(?i)\w", "0"),
+        ("\u{212a}", r"(?i)^\W$", "1"),
+        ("\u{17f}", r"(?i)[\w.-]", "0"),
+        ("\u{17f}", r"(?i:[^\w])", "1"),
+        ("É", r"(?i)[\wà-ü]", "1"),
+        ("É", r"((?i)x)?[\wé]", "0"),
+        ("É", r"(?i)(?-i:[\wé])", "0"),
+        ("A", r"(?i)[\w--a]", "0"),
+        ("A", r"(?i)[\W[:lower:]]", "1"),
+        ("aéb", r"\B", "0"),
+        ("aéb", r"\B|b", "1"),
+        ("a€€b", r"\B", "1"),
         ("un café noir", r"\bnoir\b", "1"),
         ("peignoir", r"\bnoir", "0"),
         ("a-b@example.com", r"^[\w.-]{1,64}@[\w-]{1,63}(\.[a-z]{2,63})+$", "1"),
@@ -31,7 +43,7 @@ async fn patterns_match_as_in_libsql() {
         let sql = format!("SELECT '{text}' REGEXP '{pattern}'");
         assert_eq!(client.sql(&sql).await, expected, "{sql}");
     }
-    let others = "SELECT 12 REGEXP 2, x'ff61' REGEXP 'a', 'a' NOT REGEXP 'b', \
+    let others = "SELECT 12 REGEXP 2, x'ff6180' REGEXP 'a', 'a' NOT REGEXP 'b', \
         (NULL REGEXP 'a') IS NULL, ('a' REGEXP NULL) IS NULL, char(97, 0, 98) REGEXP 'b$'";
     assert_eq!(client.sql(others).await, "1,1,1,1,1,1");
     let each_its_own = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 40) \

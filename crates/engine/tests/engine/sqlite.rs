@@ -1178,15 +1178,22 @@ async fn external_content_can_be_written_whatever_it_is_called() {
     }
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it passes for an inner table")]
 async fn a_table_can_be_written_beside_a_search_table_that_has_no_inner_one_of_its_name() {
-    let mut client = TestDatabase::new().client();
-    let search = "CREATE VIRTUAL TABLE docs USING fts5(body, columnsize=0)";
-    client.all_ok(&["CREATE TABLE docs_docsize(body)", search]).await;
-    let outcome = client.sql("INSERT INTO docs_docsize VALUES ('a')").await;
-    assert_eq!(outcome, "", "it passes for an inner table");
+    for (name, module) in [
+        ("docs_docsize", "fts5(body, columnsize=0)"),
+        ("docs_docsize", "fts5(body, columnsize=1, col = '0')"),
+        ("docs_docsize", "fts4(body, matchinfo=fts3)"),
+        ("docs_docsize", "fts3(body)"),
+        ("docs_content", "fts5(body, content='')"),
+        ("docs_content", "fts4(body, content=\"\")"),
+    ] {
+        let create = format!("CREATE TABLE {name}(body)");
+        let search = format!("CREATE VIRTUAL TABLE docs USING {module}");
+        let insert = format!("INSERT INTO {name} VALUES ('a')");
+        TestDatabase::new().client().all_ok(&[&create, &search, &insert]).await;
+        TestDatabase::new().client().all_ok(&[&search, &create, &insert]).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -1194,6 +1201,14 @@ async fn no_table_that_a_search_module_made_can_be_written_whatever_its_options_
     let options = [
         "content=t",
         "content = t",
+        "c=t",
+        "content='', contentless_u=1",
+        "content='', contentless_unindexed=0, contentless_un = '1'",
+        "content_rowid=x",
+        "columnsize=0",
+        "columnsize=0, col=1",
+        "columnsize=0, col\t=1",
+        "matchinfo=fts3",
         "content='t'",
         "content=[t]",
         "content=''",

@@ -196,3 +196,17 @@ async fn a_file_of_libsqls_is_imported_without_its_graphs() {
     assert_eq!(client.sql("SELECT count(*) FROM t INDEXED BY near").await, "2");
     assert_eq!(client.sql("SELECT group_concat(name) FROM sqlite_schema").await, "t,near");
 }
+
+#[tokio::test(start_paused = true)]
+async fn distances_are_right_at_any_scale() {
+    let mut client = TestDatabase::new().client();
+    for n in ["1e-320", "1e-160", "1e-100", "1", "1e100", "1e300"] {
+        let [a, b] = [format!("vector64('[{n}, 0]')"), format!("vector64('[{n}, {n}]')")];
+        let sql = format!(
+            "SELECT format('%.3f %.3f %.3f %.3f', vector_distance_cos({a}, {a}), \
+            vector_distance_cos({a}, {b}), vector_distance_cos(vector64('[1e150, 0]'), {b}), \
+            vector_distance_l2({a}, {b}) / {n})"
+        );
+        assert_eq!(client.sql(&sql).await, "0.000 0.293 0.293 1.000", "{n}");
+    }
+}
