@@ -8,6 +8,7 @@
 //! document of a search table. So the check has that time for each too, and is stopped only when it
 //! is stuck. It is slow SQL like any other: it has its tenant's share, and ends when its client goes.
 
+mod chunks;
 mod header;
 mod libsql;
 mod schema;
@@ -110,6 +111,7 @@ fn examine(
             sql::run_own(file, "PRAGMA check_by_index = ON")?;
         }
         check_integrity(file)?;
+        chunks::restore_rowids(file)?;
         let must_rewrite = header.page_bytes as usize != PAGE_BYTES;
         if must_rewrite {
             // Unlike a plain VACUUM, this keeps every rowid.
