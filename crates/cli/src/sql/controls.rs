@@ -44,11 +44,16 @@ pub enum Ending {
 pub fn rehearse(statements: &[&str]) -> Result<Ending> {
     let sqlite = dump::open(Path::new(":memory:")).map_err(Error::failed)?;
     for &sql in statements.iter().filter(|sql| is_control(sql)) {
-        if let Err(why) = sqlite.execute_batch(if begins_read_only(sql) { "BEGIN" } else { sql }) {
+        if let Err(why) = run(&sqlite, sql) {
             return Ok(Ending::Refused(why.to_string()));
         }
     }
     Ok(if sqlite.is_autocommit() { Ending::Whole } else { Ending::InsideTransaction })
+}
+
+/// For a control, which may be one that only a node knows.
+pub fn run(sqlite: &rusqlite::Connection, sql: &str) -> rusqlite::Result<()> {
+    sqlite.execute_batch(if begins_read_only(sql) { "BEGIN" } else { sql })
 }
 
 /// It has the code that a node gives to a write which a stream's close would roll back.

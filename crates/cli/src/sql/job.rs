@@ -11,8 +11,8 @@ use serde_json::Value;
 
 use super::controls::{self, BEGIN_READ_ONLY, Ending};
 use super::rows::Rows;
-use super::split;
 use super::stream::{Ran, Stream};
+use super::{foreign_keys, split};
 use crate::client::Client;
 use crate::error::{Error, Exit, Result};
 
@@ -22,6 +22,8 @@ const BEGIN_WRITING: &str = "BEGIN IMMEDIATE";
 pub struct Job<'a> {
     pub name: DatabaseName,
     statements: Vec<&'a str>,
+    /// The pragmas that begin each of its requests.
+    prelude: Vec<&'static str>,
     args: &'a [String],
     is_dry_run: bool,
     /// False if the script asks for a read-only transaction.
@@ -57,7 +59,15 @@ impl<'a> Job<'a> {
         }
         // The job's transaction takes the place of the script's own.
         let may_write = !statements.iter().any(|sql| controls::begins_read_only(sql));
-        statements.retain(|sql| !controls::is_boundary(sql));
+        let is_kept = |sql: &&str| !controls::is_boundary(sql);
+        let as_written = Vec::from_iter(statements.iter().copied().filter(is_kept));
+        let name = name.unwrap_or_else(|| name_for(&as_written, args));
+        let mut prelude = Vec::from_iter(foreign_keys::hoist(&mut statements)?);
+        statements.retain(is_kept);
+        // A script of nothing else is meant for the databases' other streams.
+        if is_dry_run || !statements.iter().all(|sql| foreign_keys::is_pragma(sql)) {
+            prelude.insert(0, foreign_keys::SELF_CONTAINED);
+        }
         let problem = match &statements[..] {
             [] => Some("there is nothing in that but BEGIN and COMMIT"),
             [_, _, ..] if statements.iter().any(is_vacuum) => {
@@ -68,9 +78,8 @@ impl<'a> Job<'a> {
         if let Some(problem) = problem {
             return Err(Error::new(Exit::Usage, problem));
         }
-        let name = name.unwrap_or_else(|| name_for(&statements, args));
         let writes = Cell::new(may_write && statements.iter().any(may_change_schema));
-        Ok(Self { name, statements, args, is_dry_run, may_write, writes })
+        Ok(Self { name, statements, prelude, args, is_dry_run, may_write, writes })
     }
 
     pub async fn run(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
@@ -110,7 +119,8 @@ impl<'a> Job<'a> {
     /// answer, or ends the transaction, and the write cannot bring the database back.
     async fn write_if_it_exists(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
         let mut stream = Stream::new(client, database);
-        stream.run(&[BEGIN_WRITING], &[]).await?.error.map_or(Ok(()), Err)?;
+        let opening = [&self.prelude[..], &[BEGIN_WRITING]].concat();
+        stream.run(&opening, &[]).await?.error.map_or(Ok(()), Err)?;
         let found = exists(client, database).await;
         if !matches!(found, Ok(true)) {
             stream.close().await;
@@ -194,10 +204,12 @@ impl<'a> Job<'a> {
         opening: &[&str],
         closing: &[&str],
     ) -> Result<Ran> {
-        let steps = (opening.iter().map(|sql| (*sql, &[][..])))
+        let steps = (self.prelude.iter().chain(opening).map(|sql| (*sql, &[][..])))
             .chain(self.statements.iter().map(|sql| (*sql, self.args)))
             .chain(closing.iter().map(|sql| (*sql, &[][..])));
-        stream.run_steps_and_close(steps).await
+        let mut ran = stream.run_steps_and_close(steps).await?;
+        ran.results.drain(..self.prelude.len().min(ran.results.len()));
+        Ok(ran)
     }
 
     /// The script's results, which follow those of so many `opening` statements.

@@ -3,6 +3,7 @@
 mod batch;
 mod controls;
 pub mod dump;
+mod foreign_keys;
 mod input;
 mod job;
 mod labelled;

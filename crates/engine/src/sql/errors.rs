@@ -42,10 +42,10 @@ fn explain_sqlite(connection: &Connection, mut error: SqliteError) -> Error {
         error.extended_code = codes::SQLITE_INTERRUPT;
     }
     if error.code() == codes::SQLITE_AUTH && context.sandbox.asked.key_action_refused {
-        let message = "not executed, since a foreign key's action would change rows after this \
-            caller's PRAGMA foreign_keys = OFF, which has no effect on another stream or inside a \
-            transaction; send PRAGMA foreign_keys = ON to allow the action, or to avoid it send \
-            OFF in one script with this statement, before any BEGIN";
+        let message = "not executed, since a foreign key would carry this change to the table's \
+            children after this caller's PRAGMA foreign_keys = OFF, which has no effect on another \
+            stream or inside a transaction; to allow that, send PRAGMA foreign_keys = ON outside a \
+            transaction, or to avoid it send OFF in one script with this statement, before any BEGIN";
         return Error::new(KEYS_ARE_ON, message);
     }
     let denial = context.sandbox.denial.take();

@@ -91,7 +91,7 @@ pub enum KeyActions {
     /// DROP TABLE ignores the table's children, as it would with foreign keys off.
     #[default]
     NotForDrop,
-    /// The same, and any other statement fails if an action changes a row.
+    /// The same, and any other statement fails if an action changes a row, or a legacy rename a reference.
     Refused,
 }
 
@@ -230,7 +230,8 @@ impl Sandbox {
         if self.key_actions == KeyActions::All { Verdict::Allow } else { Verdict::Ignore }
     }
 
-    /// For a foreign key's action that has just changed a row.
+    /// For a foreign key's action that has just changed a row, or a rename that only reaches the
+    /// table's children because foreign keys are on.
     pub fn judge_key_action(&mut self) -> Verdict {
         self.asked.key_action_refused = self.key_actions == KeyActions::Refused;
         if self.asked.key_action_refused { Verdict::Deny } else { Verdict::Allow }

@@ -84,9 +84,14 @@ impl Setting {
 }
 
 /// Of a flag's value. In a transaction SQLite ignores `foreign_keys`, and so cannot be asked what it was set to.
+///
+/// As in SQLite, a number counts as far as its digits go, and only if it fits a C `int`.
 pub fn is_on(value: &str) -> bool {
-    ["on", "yes", "true"].iter().any(|word| value.eq_ignore_ascii_case(word))
-        || value.parse::<u8>().is_ok_and(|number| number != 0)
+    let value = value.to_ascii_lowercase();
+    let (number, radix) = value.strip_prefix("0x").map_or((&*value, 10), |hex| (hex, 16));
+    let digits = number.split(|c: char| !c.is_digit(radix)).next().unwrap_or_default();
+    ["on", "yes", "true"].contains(&&*value)
+        || i32::from_str_radix(digits, radix).is_ok_and(|number| number != 0)
 }
 
 /// A bit for each of [`FLAGS`] that is not at its default.

@@ -212,15 +212,14 @@ pub fn parameter_name<'s>(
     Ok(statement.parameter_name(index))
 }
 
-/// An argument's name may leave out the parameter's first character, such as `:`. Arguments tend
-/// to come in the parameters' order, so the one at `hint` is tried first.
+/// An argument's name may leave out the parameter's first character, such as `:`, but one that has it
+/// wins. Arguments tend to come in the parameters' order, so the one at `hint` is tried first.
 fn find_named(named: &[NamedArg], parameter: &[u8], hint: usize) -> Option<usize> {
-    let find = |name: &[u8]| named.iter().position(|arg| arg.name.as_bytes() == name);
-    let bare = parameter.get(1..)?;
-    match named.get(hint).map(|arg| arg.name.as_bytes()) {
-        Some(name) if name == parameter || name == bare => Some(hint),
-        _ => find(parameter).or_else(|| find(bare)),
-    }
+    let find = |name: &[u8]| {
+        let is_it = |arg: &NamedArg| arg.name.as_bytes() == name;
+        if named.get(hint).is_some_and(is_it) { Some(hint) } else { named.iter().position(is_it) }
+    };
+    find(parameter).or_else(|| find(parameter.get(1..)?))
 }
 
 /// Runs a statement to its end. Its columns go to `out`, and its rows too if they are wanted.

@@ -26,6 +26,8 @@ pub struct Usage {
     pub sets: Option<Setting>,
     /// The value, if that setting is `foreign_keys`.
     pub foreign_keys: Option<bool>,
+    /// It is `PRAGMA roost_self_contained`, which SQLite does not know, and so ignores.
+    pub says_self_contained: bool,
     pub reads_a_table: bool,
     pub calls_like: bool,
     /// It creates a TEMP object, or inserts into one.
@@ -65,6 +67,9 @@ impl Usage {
             }
             // ALTER TABLE has a LIKE of its own.
             ffi::SQLITE_FUNCTION => self.calls_like |= second == b"like" && !self.alters_a_table,
+            ffi::SQLITE_PRAGMA => {
+                self.says_self_contained |= first.eq_ignore_ascii_case(b"roost_self_contained");
+            }
             ffi::SQLITE_ALTER_TABLE => self.alters_a_table = true,
             // `CREATE TRIGGER temp.name` is announced as a permanent one.
             ffi::SQLITE_CREATE_TRIGGER | ffi::SQLITE_CREATE_TEMP_TRIGGER => {
@@ -88,5 +93,7 @@ pub struct Ran {
     pub writes: bool,
     /// It returns rows, or could have.
     pub has_columns: bool,
+    /// It is part of a `sequence`, whose client gets no rows.
+    pub is_in_script: bool,
     pub usage: Usage,
 }

@@ -7,15 +7,19 @@
 //!   transaction. Migration tools rebuild a table by dropping it.
 //! - After an `OFF` whose stream has committed no change since, the caller presumably meant it for
 //!   other streams. Until it says `ON`, a statement of its fails if an action would change a row.
+//!
+//! A request with `PRAGMA roost_self_contained` says that it means its pragmas for no other stream, as
+//! `roost sql --prefix` does. It neither leaves an unused `OFF` nor ends one.
 
 use crate::sql::{KeyActions, KeysPragma, Ran};
+use crate::vfs::Connection;
 
 /// What a request has done to its caller's unused `OFF`s. The fields apply in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KeysNews {
     /// That ends them all.
     pub said_on: bool,
-    /// The stream came with an unused `OFF`, and has now committed a change.
+    /// The stream came with an unused `OFF`, and has now committed a change, or taken that `OFF` back.
     pub used_off: bool,
     /// The stream leaves with a new one.
     pub left_off: bool,
@@ -28,6 +32,7 @@ pub struct ForeignKeys {
     pragma: KeysPragma,
     /// See [`Request::expect_foreign_keys_off`](crate::Request::expect_foreign_keys_off).
     caller_expects_off: bool,
+    is_self_contained: bool,
     news: KeysNews,
 }
 
@@ -38,7 +43,7 @@ impl ForeignKeys {
             KeysPragma::UnusedOff if !caller_expects_off => KeysPragma::Off,
             other => other,
         };
-        Self { pragma, caller_expects_off, news: KeysNews::default() }
+        Self { pragma, caller_expects_off, is_self_contained: false, news: KeysNews::default() }
     }
 
     pub fn pragma(self) -> KeysPragma {
@@ -46,7 +51,7 @@ impl ForeignKeys {
     }
 
     pub fn news(self) -> Option<KeysNews> {
-        (self.news != KeysNews::default()).then_some(self.news)
+        (self.news != KeysNews::default() && !self.is_self_contained).then_some(self.news)
     }
 
     /// For the stream's next statement. After its own `OFF` this matters only if that was in a
@@ -70,24 +75,31 @@ impl ForeignKeys {
     }
 
     /// `has_committed` says whether the statement committed a change to the database.
-    pub fn handle_success(&mut self, ran: Ran, in_transaction: bool, has_committed: bool) {
+    pub fn handle_success(&mut self, connection: &Connection, ran: Ran, has_committed: bool) {
+        self.is_self_contained |= ran.usage.says_self_contained;
         match (ran.usage.foreign_keys, self.pragma) {
-            (Some(true), before) => {
-                // SQLite ignores it in a transaction. Drizzle's migrations rely on that: they say
-                // ON after their first rebuild of a table, and go on to the next.
-                let is_ignored = in_transaction && before != KeysPragma::On;
-                self.pragma = if is_ignored { KeysPragma::Unsaid } else { KeysPragma::On };
-                self.caller_expects_off = false;
+            (Some(true), _) if connection.is_autocommit() => {
+                (self.pragma, self.caller_expects_off) = (KeysPragma::On, false);
                 self.news = KeysNews { said_on: true, ..KeysNews::default() };
+            }
+            // SQLite ignores it in a transaction, so it takes back only an OFF that was ignored too.
+            // Drizzle's migrations say ON after their first rebuild of a table, and go on to the next.
+            (Some(true), KeysPragma::Off | KeysPragma::UnusedOff)
+                if connection.enforces_foreign_keys() =>
+            {
+                self.settle_own_off(KeysPragma::Unsaid);
             }
             (Some(false), KeysPragma::Unsaid | KeysPragma::On | KeysPragma::Off) => {
                 (self.pragma, self.news.left_off) = (KeysPragma::UnusedOff, true);
             }
-            (None, KeysPragma::UnusedOff) if has_committed => {
-                self.pragma = KeysPragma::Off;
-                self.news.used_off |= !std::mem::take(&mut self.news.left_off);
-            }
+            (None, KeysPragma::UnusedOff) if has_committed => self.settle_own_off(KeysPragma::Off),
             _ => {}
+        }
+    }
+
+    fn settle_own_off(&mut self, next: KeysPragma) {
+        if std::mem::replace(&mut self.pragma, next) == KeysPragma::UnusedOff {
+            self.news.used_off |= !std::mem::take(&mut self.news.left_off);
         }
     }
 }

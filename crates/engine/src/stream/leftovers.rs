@@ -139,7 +139,7 @@ impl Leftovers {
             _ if ran.writes || self.is_close_unasked && !self.began => {
                 self.add(Leftover::Uncommitted, origin);
             }
-            Kind::Other | Kind::Pragma if ran.has_columns => {
+            Kind::Other | Kind::Pragma if ran.has_columns && !ran.is_in_script => {
                 self.remove(|left, _| left == Leftover::Opening);
             }
             _ => {}
@@ -158,7 +158,7 @@ impl Leftovers {
         }
     }
 
-    fn follow_temp(&mut self, origin: Origin, Ran { kind, writes, usage, has_columns }: Ran) {
+    fn follow_temp(&mut self, origin: Origin, Ran { kind, writes, usage, has_columns, .. }: Ran) {
         let may_fire_trigger = usage.has_new_trigger && matches!(kind, Kind::Delete | Kind::Change);
         if may_fire_trigger {
             self.remove(|left, _| matches!(left, Leftover::TempTrigger | Leftover::TempContent));

@@ -199,6 +199,9 @@ impl<'a> Runner<'a> {
                 }
             }
         }
+        // A late copy of it could change its caller's unused `OFF`s, even if this one does not.
+        self.trace.tried_to_write |= self.trace.foreign_keys.news().is_some()
+            && !self.connection.context().view.caller_is_read_only;
         if self.trace.tried_to_write || self.may_write_later() {
             self.trace.overtaken |= self.connection.context().view.is_in_the_past();
         }
@@ -567,6 +570,7 @@ impl<'a> Runner<'a> {
         let mut writes = kind.may_write() || optimizes;
         let has_compiled = compiled.is_ok();
         let has_columns = compiled.as_ref().is_ok_and(|it| it.columns().next().is_some());
+        let is_in_script = out.is_none();
         let origin = Origin::now(connection, self.trace.place);
         let outcome = compiled.and_then(|mut statement| {
             let is_readonly = statement.is_readonly();
@@ -609,11 +613,11 @@ impl<'a> Runner<'a> {
             error
         });
         let usage = connection.context().sandbox.latest_usage();
-        let ran = Ran { kind, writes, has_columns, usage };
+        let ran = Ran { kind, writes, has_columns, is_in_script, usage };
         if outcome.is_ok() {
             self.leftovers.handle_success(connection, origin, ran);
             let has_committed = origin.has_committed(connection);
-            self.trace.foreign_keys.handle_success(ran, !connection.is_autocommit(), has_committed);
+            self.trace.foreign_keys.handle_success(connection, ran, has_committed);
         } else {
             self.leftovers.handle_failure(self.trace.place, ran);
         }

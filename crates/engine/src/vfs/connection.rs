@@ -126,6 +126,13 @@ impl Connection {
         unsafe { ffi::sqlite3_db_config(self.db, option, 0, ptr::null_mut::<c_int>()) };
     }
 
+    pub fn enforces_foreign_keys(&self) -> bool {
+        let (option, mut is_on) = (ffi::SQLITE_DBCONFIG_ENABLE_FKEY, 0 as c_int);
+        // SAFETY: the connection is open, and with -1 the option only writes its value to that integer.
+        unsafe { ffi::sqlite3_db_config(self.db, option, -1, &raw mut is_on) };
+        is_on != 0
+    }
+
     pub fn is_autocommit(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_get_autocommit(self.db) != 0 }

@@ -95,3 +95,53 @@ async fn a_caller_that_expects_them_off_is_refused_only_if_an_action_changes_a_r
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_settles_the_violations_of_its_own_rows_and_no_others() {
+    for reply in ["", "DEFERRABLE INITIALLY DEFERRED", "ON DELETE CASCADE", "ON DELETE RESTRICT"] {
+        for (mend, committed) in [("DELETE FROM child", ""), ("SELECT 1", "SQLITE_CONSTRAINT")] {
+            let mut client = family("DEFERRABLE INITIALLY DEFERRED").await.client();
+            let posts = format!(
+                "CREATE TABLE posts(id INTEGER PRIMARY KEY, \
+                author REFERENCES t(x) DEFERRABLE INITIALLY DEFERRED, up REFERENCES posts {reply})"
+            );
+            let likes = "CREATE TABLE likes(post REFERENCES posts ON DELETE CASCADE)";
+            let rows = "INSERT INTO posts VALUES (1, 1, 1), (2, 1, 1), (3, 1, 4), (4, 1, NULL)";
+            client.all_ok(&[&posts, likes, rows, "INSERT INTO likes VALUES (1)"]).await;
+            client.all_ok(&["BEGIN", "DELETE FROM t", "DROP TABLE posts", mend]).await;
+            let told = client.all(&["COMMIT", "SELECT * FROM likes"]).await;
+            assert_eq!(told, [committed, "1"], "{reply}, {mend}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rename_is_refused_if_it_would_take_children_along_against_an_off() {
+    let parent = "SELECT \"table\" FROM pragma_foreign_key_list('child')";
+    for (before, legacy, expected) in [
+        (["BEGIN", OFF], true, [REFUSED, "t"]),
+        ([OFF, "BEGIN"], true, ["", "t"]),
+        ([ON, "BEGIN"], true, ["", "old"]),
+        (["BEGIN", OFF], false, ["", "old"]),
+    ] {
+        let mut client = family("").await.client();
+        client.all_ok(&before).await;
+        client.all_ok(&[&format!("PRAGMA legacy_alter_table = {legacy}")]).await;
+        let told = client.all(&["ALTER TABLE t RENAME TO old", parent]).await;
+        assert_eq!(told, expected, "{before:?}, {legacy}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pragmas_value_is_read_as_sqlite_reads_it() {
+    let values = "1 1.0 0.5 .5 0x1 0x0 0xFFFFFFFF 256 -1 +1 '+1' 1e0 '1st' '0x' '0x1g' 2147483648 \
+        000000000001 TRUE full ''";
+    for value in values.split(' ') {
+        let mut client = family("ON DELETE CASCADE").await.client();
+        let pragma = format!("PRAGMA foreign_keys = {value}");
+        let told = client.all(&[&pragma, "PRAGMA foreign_keys", "DROP TABLE t", CHILDREN]).await;
+        assert_eq!(told[3], if told[1] == "1" { "0" } else { "1" }, "{value}");
+        let news = client.attempt(&[ON, &pragma], 99).await.unwrap().foreign_keys.unwrap();
+        assert_eq!(news.left_off, told[1] == "0", "{value}");
+    }
+}

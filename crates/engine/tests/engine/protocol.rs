@@ -177,3 +177,14 @@ async fn malformed_requests_are_refused() {
         assert_eq!(parsed.unwrap_err().code, "BAD_REQUEST");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_exact_name_wins_over_a_bare_one_in_any_order() {
+    let mut client = TestDatabase::new().client();
+    for names in [["a", ":a"], [":a", "a"]] {
+        let args = names.map(|it| json!({"name": it, "value": {"type": "text", "value": it}}));
+        let stmt = json!({"sql": "SELECT :a, @a", "named_args": args});
+        let results = client.send(&[json!({"type": "execute", "stmt": stmt})]).await;
+        assert_eq!(outcome(&results[0]), ":a,a", "{names:?}");
+    }
+}
