@@ -1,6 +1,6 @@
 //! Hrana over WebSocket.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
 use rustix::process::Signal;
