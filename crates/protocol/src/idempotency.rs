@@ -168,6 +168,10 @@ impl IdempotencyIndex {
         self.block_bytes + self.open_bytes
     }
 
+    pub fn key_count(&self) -> usize {
+        self.block_of.len()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let index_bytes = self.block_of.capacity() * size_of::<(u64, u32)>()
             + self.blocks.capacity() * size_of::<IdempotencyBlock>();

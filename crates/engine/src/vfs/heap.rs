@@ -90,7 +90,7 @@ impl Heap {
     /// owed is granted at once, since it is in use already.
     pub fn hold_stack(&self, real_bytes: usize) {
         self.take_or(Cost { asked_bytes: 0, real_bytes }, |_, refusal| match refusal.cause {
-            Cause::Owed(_) => Ok(()),
+            Cause::Owed(_) | Cause::Rivals { .. } => Ok(()),
             _ => Err(refusal),
         });
     }
@@ -130,7 +130,9 @@ type Appeal = fn(&Holder, OverShare) -> Result<(), OverShare>;
 /// Suspends the running request, if `refusal` was of memory that its tenant is owed.
 pub fn wait_if_owed(holder: &Holder, refusal: OverShare) -> Result<Charge, OverShare> {
     let engine = fiber::with_current(|fiber| fiber.engine.clone());
-    let (Cause::Owed(_), Some(engine)) = (refusal.cause, engine) else { return Err(refusal) };
+    let (Cause::Owed(_) | Cause::Rivals { .. }, Some(engine)) = (refusal.cause, engine) else {
+        return Err(refusal);
+    };
     let granted = holder.wait_if_owed(refusal, |time| engine.env.sleep(time));
     fiber::wait(granted).unwrap_or(Err(refusal))
 }

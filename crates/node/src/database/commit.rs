@@ -4,6 +4,8 @@
 //! caller is still allowed, its deadline has not passed, and there is memory for it. So a client that
 //! looks after its deadline sees every commit that its request can ever make.
 
+use std::time::Duration;
+
 use roost_engine::{Caller, Closed, ExecuteError};
 use roost_format::{Changes, Commit, IdempotencyRecord, TxId};
 use roost_protocol::scheduler::memory::{Charge, Holder, Use};
@@ -12,6 +14,9 @@ use super::Term;
 use super::open::OpenDatabase;
 use crate::request::Failure;
 use crate::world::Instant;
+
+/// About what the checkpoint that is in the way takes.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 /// What a commit needs, from whom, and by when.
 pub(super) struct Room {
@@ -39,6 +44,22 @@ impl OpenDatabase {
         let _not_asking = self.asking_quota.lock().await;
         let room = Room { caller, page_bytes: 0, memory: holder.charge(Use::Writes, 0), deadline };
         self.commit(term, idempotency_record, room, |log| self.engine.publish_nothing(log))
+    }
+
+    /// Waits for a commit of `bytes` to have room, but only `until` then.
+    ///
+    /// It waits with the writer's turn, so other writers pile up behind it, and would in the end leave reads
+    /// no room. So once one has waited in vain, the next are refused at once.
+    pub async fn until_room(&self, term: &Term, holder: &Holder, bytes: usize, until: Instant) {
+        while holder.check(Use::Writes, bytes).is_err()
+            && self.charges().stuck_writer.as_ref() != Some(holder)
+        {
+            if term.tasks.now() >= until {
+                self.charges().stuck_writer = Some(holder.clone());
+                return;
+            }
+            term.tasks.sleep(ASK_AGAIN).await;
+        }
     }
 
     /// Has the engine `publish` a transaction, and hands that to the log with its record.

@@ -15,7 +15,6 @@ use crate::cluster::messages::{Call, Sql};
 use crate::request::Failure;
 use crate::runtime::scheduler::Permit;
 use crate::tenants::SizeChange;
-use crate::tenants::memory::until_room;
 use crate::wal::PASSED_OVER_FOR;
 use crate::world::Instant;
 
@@ -75,7 +74,7 @@ impl OpenDatabase {
         let granted = memory.resize_or_wait(bytes, |time| term.tasks.sleep(time)).await;
         if granted.is_err() && bytes <= PATIENT_COMMIT_BYTES {
             let until = began + COMMIT_PATIENCE.min(patience);
-            Box::pin(until_room(&term.tasks, holder, bytes, until)).await;
+            Box::pin(self.until_room(term, holder, bytes, until)).await;
         }
         let change = SizeChange::of(&write);
         // A write that changes no page need not have the writer's turn, and another may be asking.

@@ -115,6 +115,7 @@ fn plan(
         moves_per_home: moves_per_home(term, view.peers.len()),
         is_short_of_memory: term.service.memory.is_short(),
     };
+    term.service.memory.handle_round();
     let due = maintenance::plan(&standings, &limits, term.tasks.random()).into_iter();
     // When memory is short, an early renewal is worth its write.
     let urgent = reclaim(&term.service.memory, &databases, &standings);

@@ -103,6 +103,10 @@ impl KeptReplies {
         self.index.stored_bytes()
     }
 
+    pub fn key_count(&self) -> usize {
+        self.index.key_count()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.index.memory_bytes()
     }

@@ -6,15 +6,14 @@ use roost_format::{Age, DatabaseRecord, LayerRef, MAX_INLINE_BYTES};
 use roost_protocol::idempotency::BLOCK_BYTES;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{
-    DATABASE_BYTES, MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES, MAX_STORED_REPLY_BYTES,
+    DATABASE_BYTES, KEY_BYTES, MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES,
+    MAX_STORED_REPLY_BYTES,
 };
 
 use super::split_charge::SplitCharge;
-use crate::runtime::tasks::Tasks;
 use crate::storage::image::Image;
 use crate::storage::layer::has_live_idempotency_records;
 use crate::timeline::Footprint;
-use crate::world::Instant;
 
 /// A page of a record has a place in a list, one in a table, and an allocation of its own.
 const BYTES_PER_INLINE_PAGE: usize = 96;
@@ -22,8 +21,6 @@ const BYTES_PER_INLINE_PAGE: usize = 96;
 const INDEX_GROWTH: usize = 3;
 /// As it is stored, at most.
 const INDEX_BYTES_PER_PAGE: usize = 10;
-/// About what the checkpoint or the replay that is in the way takes.
-const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 pub(crate) struct Charges {
     /// It is paid by whoever wrote last, or else by whoever woke the database.
@@ -32,13 +29,15 @@ pub(crate) struct Charges {
     commits: SplitCharge,
     /// Apart from those, since they go at another time, and may be mostly another tenant's.
     idempotency_records: SplitCharge,
+    /// A writer that has waited for room in vain, since the last commit.
+    pub stuck_writer: Option<Holder>,
 }
 
 impl Charges {
     pub fn new(holder: &Holder, image: &Image) -> Self {
         let image = holder.charge(Use::Databases, image_bytes(&image.record));
         let [commits, idempotency_records] = [Use::Writes; 2].map(SplitCharge::new);
-        Self { image, commits, idempotency_records }
+        Self { image, commits, idempotency_records, stuck_writer: None }
     }
 
     /// What a database that wakes from this record will hold. It is asked for before the claim is sent.
@@ -95,6 +94,7 @@ impl Charges {
     /// Says who pays for what is added from now on.
     pub fn set_writer(&mut self, holder: &Holder) {
         self.image.move_to(holder);
+        self.stuck_writer = None;
     }
 
     pub fn set_image(&mut self, image: &Image) {
@@ -110,6 +110,7 @@ impl Charges {
     pub fn set_writes(&mut self, held: Footprint) {
         self.commits.resize(held.commit_bytes(), self.image.holder());
         self.idempotency_records.resize(held.reply_bytes, self.image.holder());
+        self.idempotency_records.set_key_bytes(held.keys * KEY_BYTES);
     }
 
     /// A checkpoint holds its changes first as pages, and then as the new layer too.
@@ -154,13 +155,6 @@ impl WakeCharge {
     /// Only the layers' replies that are live at this age may be read.
     pub fn read_replies_at(&self) -> Age {
         self.replies_live_at.unwrap_or(Age(Duration::MAX))
-    }
-}
-
-/// Waits for a commit of `bytes` to have room, but only `until` then.
-pub(crate) async fn until_room(tasks: &Tasks, holder: &Holder, bytes: usize, until: Instant) {
-    while tasks.now() < until && holder.check(Use::Writes, bytes).is_err() {
-        tasks.sleep(ASK_AGAIN).await;
     }
 }
 

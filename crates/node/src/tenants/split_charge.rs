@@ -51,6 +51,14 @@ impl SplitCharge {
         }
     }
 
+    /// Says how much of it all is for keys. Each part is taken to have its share of those.
+    pub fn set_key_bytes(&mut self, bytes: usize) {
+        let share = bytes as f64 / self.bytes().max(1) as f64;
+        for part in self.parts.iter_mut().chain(&mut self.inherited) {
+            part.set_key_bytes((part.bytes() as f64 * share) as usize);
+        }
+    }
+
     /// Each part takes its share of what is still to be shared, so rounding loses nothing.
     fn shrink(&mut self, mut before: usize, mut after: usize) {
         let mut shrink = |part: &mut Charge| {

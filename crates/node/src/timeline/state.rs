@@ -113,6 +113,8 @@ pub(crate) struct Footprint {
     /// The history's list of those records.
     pub history_bytes: usize,
     pub reply_bytes: usize,
+    /// How many idempotency keys those bytes are for.
+    pub keys: usize,
     /// The live replies that take none, because they have been left in layers.
     pub stored_reply_bytes: u64,
 }
@@ -166,6 +168,7 @@ impl State {
             logged_bytes: self.backlog.logged_bytes as usize,
             history_bytes: self.unsaved.memory_bytes(),
             reply_bytes: self.replies.memory_bytes(),
+            keys: self.replies.key_count(),
             stored_reply_bytes: self.stored_reply_bytes,
         }
     }

@@ -135,6 +135,44 @@ fn a_small_commit_waits_for_its_databases_checkpoint_when_others_take_memory_sud
 }
 
 #[test]
+fn a_backlog_that_would_fill_its_databases_share_is_worked_off() {
+    play_seeds(1, 1, holding_replies(cramped()), async |stage| {
+        for key in 0..6 {
+            stage.unless_refused(NODE, hoard(key)).await.unwrap();
+            stage.sim.sleep(seconds(2)).await;
+        }
+        let end = stage.sim.now() + seconds(20);
+        let write = async |_| {
+            let small = || begin("t", 1, &["REPLACE INTO t(rowid, x) VALUES (1, random())"]);
+            while stage.unless_refused(NODE, small()).await.is_none() {
+                assert!(stage.sim.now() < end, "the database is jammed");
+                stage.sim.sleep(ROUND_TRIP).await;
+            }
+        };
+        join_all((0..800).map(write)).await;
+    });
+}
+
+#[test]
+fn a_large_commit_has_its_tenants_other_databases_checkpointed() {
+    let config = Config { memory_bytes: 1 << 30, cache_bytes: 1 << 30, ..config() };
+    play_seeds(1, 1, config, async |stage| {
+        let insert = |database, mib: usize| {
+            let insert = format!("INSERT INTO t VALUES (zeroblob({}))", mib * MIB);
+            stage.unless_refused(NODE, begin("t", database, &[CREATE, &insert]))
+        };
+        for database in 1..=20 {
+            insert(database, 4).await.unwrap();
+        }
+        let end = stage.sim.now() + seconds(10);
+        while insert(0, 12).await.is_none() {
+            assert!(stage.sim.now() < end, "nothing makes room for it");
+            stage.sim.sleep(seconds(1)).await;
+        }
+    });
+}
+
+#[test]
 fn a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes() {
     play(1, holding_replies(cramped()), async |stage| {
         let keyed = |key: usize| Request {

@@ -12,7 +12,9 @@
 //! A refusal cannot take back what an account got while there was plenty. [`Ledger::reclaim`] does,
 //! and a tenant that is within an equal share [waits](Holder::wait_if_owed) for that.
 
+mod arrivals;
 mod books;
+mod large;
 mod owed;
 mod reclaim;
 #[cfg(test)]
@@ -29,9 +31,9 @@ use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
 use super::Account;
 use super::tuning::memory::{
-    ALONE_OF_FREE, DATABASE_WEIGHT, LEFT_BY_LARGE_REQUESTS, LEFT_BY_WAKES, LITTLE, REQUEST_BYTES,
-    SMALL_REQUESTS, SMALL_TENANT, SPARED_OF_FREE, THRESHOLD_OF_FREE, largest_bytes,
-    overgrown_above_bytes, reserved_bytes, withheld_of_ledger,
+    DATABASE_WEIGHT, KEYS_WEIGHT, LEFT_BY_LARGE_REQUESTS, LEFT_BY_WAKES, REQUEST_BYTES,
+    SMALL_REQUESTS, SMALL_TENANT, THRESHOLD_OF_FREE, largest_bytes, overgrown_above_bytes,
+    reserved_bytes, withheld_of_ledger,
 };
 
 /// What memory is held for.
@@ -74,6 +76,10 @@ pub enum Cause {
     Threshold,
     /// Its tenant is within an equal share, and may wait until others have given memory back.
     Owed(Use),
+    /// It is part of a large request, which holds `own_bytes`, and may wait for other requests to end.
+    Rivals {
+        own_bytes: usize,
+    },
     /// It would be refused however idle the node was.
     TooLarge {
         most_bytes: usize,
@@ -102,6 +108,10 @@ pub struct Ledger {
     is_overgrown: AtomicBool,
     node: Balance,
     queue: owed::Queue,
+    /// The size of the large request that waits for its rivals, or 0.
+    waiting_rival_bytes: AtomicUsize,
+    /// Maintenance lets databases and writes hold this much less than usual, for charges that were refused.
+    plan_lowered_bytes: AtomicUsize,
     tenants: Arc<Directory<Tenant, ()>>,
     databases: Arc<Directory<Account, Above>>,
 }
@@ -110,6 +120,8 @@ pub struct Ledger {
 struct Above {
     tenant: Arc<Entry<Tenant, ()>>,
     ledger: Arc<Ledger>,
+    /// The part of the database's writes that is for idempotency keys.
+    key_bytes: AtomicUsize,
 }
 
 /// An account in a ledger. Cheap to clone.
@@ -123,25 +135,32 @@ pub struct Charge {
     bytes: usize,
     /// What the same request holds in other charges.
     beside_bytes: usize,
+    key_bytes: usize,
 }
 
 impl Ledger {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
         let (withheld_bytes, is_overgrown, node, queue, tenants, databases) = Default::default();
+        let (waiting_rival_bytes, plan_lowered_bytes) = Default::default();
         Arc::new(Self {
             capacity_bytes,
             withheld_bytes,
             is_overgrown,
             node,
             queue,
+            waiting_rival_bytes,
+            plan_lowered_bytes,
             tenants,
             databases,
         })
     }
 
     pub fn holder(self: &Arc<Self>, account: &Account) -> Holder {
-        let above =
-            || Above { tenant: self.tenants.entry(&account.tenant, || ()), ledger: self.clone() };
+        let above = || Above {
+            tenant: self.tenants.entry(&account.tenant, || ()),
+            ledger: self.clone(),
+            key_bytes: AtomicUsize::new(0),
+        };
         Holder(self.databases.entry(account, above))
     }
 
@@ -198,6 +217,19 @@ fn is_within_threshold(tenant_bytes: usize, database_bytes: usize, free_bytes: u
     tenant_bytes + DATABASE_WEIGHT * database_bytes <= free_bytes.saturating_mul(THRESHOLD_OF_FREE)
 }
 
+/// What a tenant and its database hold that counts against a new charge of that database's.
+///
+/// The database's requests wait for its wake, its commits and its checkpoints. If they counted against
+/// those, a backlog would keep itself from ever ending. And the node chooses when to checkpoint, which
+/// frees memory, so that gets nothing else refused.
+fn held_against(purpose: Use, tenant: &Totals, database: &Totals) -> [usize; 2] {
+    let unless_asked_for =
+        |other, totals: &Totals| if other == purpose { 0 } else { totals.of(other) };
+    let waiting = unless_asked_for(Use::Requests, database);
+    [tenant, database]
+        .map(|it| it.sum().saturating_sub(waiting + unless_asked_for(Use::Checkpoints, it)))
+}
+
 impl Holder {
     pub fn ledger_bytes(&self) -> usize {
         self.ledger().capacity_bytes
@@ -214,46 +246,14 @@ impl Holder {
 
     /// For memory that is in use already, and can no longer be refused. It holds back what comes next.
     pub fn charge(&self, purpose: Use, bytes: usize) -> Charge {
-        let mut charge = Charge { holder: self.clone(), purpose, bytes: 0, beside_bytes: 0 };
+        let mut charge =
+            Charge { holder: self.clone(), purpose, bytes: 0, beside_bytes: 0, key_bytes: 0 };
         charge.resize(bytes);
         charge
     }
 
     pub fn try_charge(&self, purpose: Use, bytes: usize) -> Result<Charge, OverShare> {
         self.check(purpose, bytes).map(|()| self.charge(purpose, bytes))
-    }
-
-    /// For a request that has just come. It holds `beside_bytes` already.
-    pub fn try_charge_arrival(
-        &self,
-        bytes: usize,
-        beside_bytes: usize,
-    ) -> Result<Charge, OverShare> {
-        self.check_backlog(bytes, beside_bytes)?;
-        let mut charge = self.charge(Use::Requests, 0).beside(beside_bytes);
-        charge.try_resize(bytes).map(|()| charge)
-    }
-
-    /// A backlog that went all the way to the threshold would leave no room to run any of it, so a
-    /// tenant's requests are let in only while they hold less than is free, or little. The one that
-    /// asks holds `own_bytes` already, which are no backlog.
-    pub fn check_backlog(&self, wanted_bytes: usize, own_bytes: usize) -> Result<(), OverShare> {
-        let [node, tenant, database] = self.balances().map(Balance::read);
-        let ledger = self.ledger();
-        let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
-        if tenant.of(Use::Requests).saturating_sub(own_bytes) <= most {
-            return Ok(());
-        }
-        let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
-        Err(OverShare { wanted_bytes, database_bytes, tenant_bytes, cause: Cause::Threshold })
-    }
-
-    /// Whether it can afford `bytes` for a request's buffer that only saves time. As much again must be
-    /// left, and its tenant must stay far from having [new requests](Self::try_charge_arrival) refused.
-    pub fn can_spare(&self, bytes: usize) -> bool {
-        let [node, tenant, _] = self.balances().map(Balance::read);
-        let most = self.ledger().free_for(Use::Requests, &node) / SPARED_OF_FREE;
-        tenant.of(Use::Requests) + bytes <= most && self.check(Use::Requests, 2 * bytes).is_ok()
     }
 
     /// For work that has to be done some time, however large it is. If it does not fit, it waits
@@ -303,17 +303,15 @@ impl Holder {
             _ => queued_bytes,
         };
         let left = self.ledger().free_for(purpose, &node).saturating_sub(bytes + left_to_others);
-        // The node chooses when to checkpoint, and it frees memory. So it gets no request refused.
-        let held = |totals: &Totals| match purpose {
-            Use::Checkpoints => totals.sum(),
-            _ => totals.sum() - totals.of(Use::Checkpoints),
-        };
-        let (tenant_bytes, database_bytes) = (held(&tenant), held(&database));
+        let [tenant_bytes, database_bytes] = held_against(purpose, &tenant, &database);
         let is_small = tenant_bytes + bytes <= capacity / SMALL_TENANT;
         // What has been granted may double before anyone is asked again, as a commit is logged.
-        let (weighed_bytes, spare) =
-            if is_small { (0, left.saturating_sub(bytes)) } else { (database_bytes + bytes, left) };
-        if is_within_threshold(tenant_bytes + bytes, weighed_bytes, spare)
+        let (weighed_bytes, spare) = if is_small {
+            (0, left.saturating_sub(bytes))
+        } else {
+            (self.weigh(database_bytes + bytes), left)
+        };
+        if is_within_threshold(tenant_bytes + bytes + weighed_bytes, 0, spare)
             || self.fits_in_reserve(purpose, bytes)
         {
             return Ok(());
@@ -324,6 +322,12 @@ impl Holder {
             false => Cause::Threshold,
         };
         Err(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes, cause })
+    }
+
+    /// What `bytes` of this database's, its keys among them, count for against the threshold.
+    fn weigh(&self, bytes: usize) -> usize {
+        let key_bytes = self.0.parent.key_bytes.load(Relaxed).min(bytes);
+        KEYS_WEIGHT * key_bytes + DATABASE_WEIGHT * (bytes - key_bytes)
     }
 
     /// Here only what is held for the same use counts.
@@ -338,7 +342,7 @@ impl Holder {
     }
 
     fn balances(&self) -> [&Balance; 3] {
-        let Above { tenant, ledger } = &self.0.parent;
+        let Above { tenant, ledger, .. } = &self.0.parent;
         [&ledger.node, &tenant.balance, &self.0.balance]
     }
 }
@@ -379,31 +383,31 @@ impl Charge {
             if self.beside_bytes + bytes > most_bytes {
                 return Err(OverShare { cause: Cause::TooLarge { most_bytes }, ..refusal });
             } else if !self.fits_alone(bytes - self.bytes) {
-                return Err(refusal);
+                // Small requests have their reserve, and a flood of them would only fill what was freed.
+                if self.purpose == Use::Writes || self.is_large_request(refusal.wanted_bytes) {
+                    self.holder.ask_for_checkpoints(self.purpose, bytes);
+                }
+                return Err(self.blame_rivals(refusal));
             }
         }
         self.resize(bytes);
         Ok(())
     }
 
-    /// A request holds several times its largest value, which on a small node is more than a database's
-    /// part. So while little else is held for the same use, and its database has left little else behind,
-    /// it may take most of what is free. Once one has, no second can.
-    fn fits_alone(&self, more_bytes: usize) -> bool {
-        let [node, tenant, database] = self.holder.balances().map(Balance::read);
-        let (ledger, own) = (self.holder.ledger(), self.beside_bytes + self.bytes);
-        let is_little = |bytes| bytes <= ledger.capacity_bytes / LITTLE;
-        let taken = more_bytes + ledger.queue.wanted_bytes();
-        let left = ledger.free_for(self.purpose, &node).saturating_sub(taken);
-        is_little(node.of(self.purpose).saturating_sub(own))
-            && (self.purpose == Use::Writes || is_little(database.of(Use::Writes)))
-            && tenant.of(self.purpose) + more_bytes <= ALONE_OF_FREE * left
+    /// Says how much of it is for idempotency keys, which [weigh less](KEYS_WEIGHT) against their database.
+    pub fn set_key_bytes(&mut self, bytes: usize) {
+        let bytes = bytes.min(self.bytes);
+        let before = std::mem::replace(&mut self.key_bytes, bytes);
+        if bytes != before {
+            self.holder.0.parent.key_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+        }
     }
 
     pub fn resize(&mut self, bytes: usize) {
         let (purpose, before) = (self.purpose, std::mem::replace(&mut self.bytes, bytes));
         if bytes != before {
             self.holder.balances().iter().for_each(|it| it.replace(purpose, before, bytes));
+            self.set_key_bytes(self.key_bytes);
         }
     }
 

@@ -138,12 +138,19 @@ impl Holder {
     }
 
     /// Follows up a `refusal`. If that was of memory which is owed, it waits some seconds for it.
+    /// The largest of some [rivals](Cause::Rivals) is owed its turn too.
     pub async fn wait_if_owed<F: Future<Output = ()>>(
         &self,
         mut refusal: OverShare,
         sleep: impl Fn(Duration) -> F,
     ) -> Result<Charge, OverShare> {
-        let Cause::Owed(purpose) = refusal.cause else { return Err(refusal) };
+        let purpose = match refusal.cause {
+            Cause::Owed(purpose) => purpose,
+            Cause::Rivals { own_bytes } => {
+                return self.outwait_rivals(refusal, own_bytes, sleep).await;
+            }
+            Cause::Threshold | Cause::TooLarge { .. } => return Err(refusal),
+        };
         let bytes = refusal.wanted_bytes;
         let claim = Claim::new(self, purpose, bytes).ok_or(refusal)?;
         for _ in 0..OWED_PATIENCE.as_millis() / LOOK_FOR_OWED_EVERY.as_millis() {

@@ -6,13 +6,16 @@
 //! may be asked. Either way the first to go is the holding with most bytes times idle time.
 
 use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{Above, Holder, Ledger, Use, is_within_threshold};
+use super::books::Balance;
+use super::{Above, Holder, Ledger, Use, held_against, is_within_threshold};
 use crate::scheduler::tuning::memory::{
-    CROWDED_WHEN_KEPT, FREE_AT_LEAST, RECLAIM_AT_OF_FREE, SMALL_TENANT, planned_bytes,
+    CROWDED_WHEN_KEPT, FREE_AT_LEAST, PLAN_RESTORED_PER_ROUND, RECLAIM_AT_OF_FREE, SMALL_TENANT,
+    THRESHOLD_OF_FREE, planned_bytes,
 };
 
 /// Memory that an open database could give back.
@@ -56,9 +59,17 @@ impl Ledger {
         outlook.is_crowded() || outlook.is_too_much(self.node.read().sum())
     }
 
-    /// What databases and writes hold beyond [`planned_bytes`].
+    /// What databases and writes hold beyond [`planned_bytes`], or in the way of charges that were refused.
     pub fn surplus_bytes(&self) -> usize {
-        self.outlook().kept.saturating_sub(planned_bytes(self.capacity_bytes))
+        let lowered = self.plan_lowered_bytes.load(Relaxed);
+        (self.outlook().kept + lowered).saturating_sub(planned_bytes(self.capacity_bytes))
+    }
+
+    /// Call it once in each round of maintenance. Room that was made for a refused charge is given up slowly,
+    /// so that it is still there when the request is sent again.
+    pub fn handle_round(&self) {
+        let restore = |bytes: usize| bytes - bytes.div_ceil(PLAN_RESTORED_PER_ROUND);
+        self.plan_lowered_bytes.update(Relaxed, Relaxed, restore);
     }
 
     /// Whether even small holders are being asked to give memory back.
@@ -108,6 +119,24 @@ impl Ledger {
 }
 
 impl Holder {
+    /// Has maintenance checkpoint until `bytes` more would be granted, or as near to that as it can get.
+    /// Commits stay in memory only to save writes, which is no reason to refuse anything.
+    pub(super) fn ask_for_checkpoints(&self, purpose: Use, bytes: usize) {
+        let ([node, tenant, database], ledger) =
+            (self.balances().map(Balance::read), self.ledger());
+        let [tenant_bytes, database_bytes] = held_against(purpose, &tenant, &database);
+        let weight = tenant_bytes + bytes + self.weigh(database_bytes + bytes);
+        let lacking = (bytes + weight.div_ceil(THRESHOLD_OF_FREE))
+            .saturating_sub(ledger.free_for(purpose, &node));
+        // What writes give back within their reserve is of no use to anything else.
+        let reserved = if purpose == Use::Writes { 0 } else { ledger.reserve(Use::Writes) };
+        if let freed @ 1.. = lacking.min(node.of(Use::Writes).saturating_sub(reserved)) {
+            let kept = node.of(Use::Databases) + node.of(Use::Writes) - freed;
+            let lowered = planned_bytes(ledger.capacity_bytes).saturating_sub(kept);
+            ledger.plan_lowered_bytes.fetch_max(lowered, Relaxed);
+        }
+    }
+
     /// Whether it may keep what only saves time, which would otherwise just be reclaimed.
     pub fn has_plenty(&self) -> bool {
         let outlook = self.ledger().outlook();
@@ -121,7 +150,7 @@ impl Holder {
     /// got while there was plenty, in a few databases, while one that holds less was refused.
     /// A tenant within its equal share is spared, unless the process itself is near its limit.
     pub fn is_hoarding(&self) -> bool {
-        let Above { tenant, ledger } = &self.0.parent;
+        let Above { tenant, ledger, .. } = &self.0.parent;
         if self.is_owed(&tenant.balance.read(), Use::Requests, 0) && !self.is_process_overgrown() {
             return false;
         }

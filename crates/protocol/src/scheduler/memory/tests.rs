@@ -298,3 +298,96 @@ fn buffers_that_only_save_time_do_not_get_their_tenants_requests_refused() {
     let _buffers = Vec::from_iter(transfers.iter().cycle().map_while(buffer));
     assert!(transfers.iter().all(|holder| holder.try_charge_arrival(MIB, 0).is_ok()));
 }
+
+/// The ledger of a node of 1,536 MiB, with as many commits of one tenant's as maintenance leaves it.
+fn full_of_commits() -> (Arc<Ledger>, Vec<Charge>) {
+    let ledger = Ledger::new(896 * MIB);
+    let each = crate::scheduler::tuning::memory::planned_bytes(896 * MIB) / 750;
+    let commits =
+        Vec::from_iter((0..750).map(|n| holder(&ledger, "t", n).charge(Use::Writes, each)));
+    (ledger, commits)
+}
+
+fn backlog(holder: &Holder) -> Vec<Charge> {
+    Vec::from_iter(std::iter::from_fn(|| holder.try_charge_arrival(12 << 10, 0).ok()))
+}
+
+#[test]
+fn one_databases_backlog_leaves_it_room_to_run_to_commit_and_to_checkpoint() {
+    let hot = holder(&Ledger::new(96 * MIB), "t", "hot");
+    let _held = (hot.charge(Use::Writes, 8 * MIB), backlog(&hot));
+    for purpose in Use::ALL {
+        assert_eq!(hot.check(purpose, 2 * MIB), Ok(()), "{purpose:?}");
+    }
+}
+
+#[test]
+fn a_hot_databases_keys_leave_it_room_beside_the_commits_of_its_tenants_others() {
+    let (ledger, _commits) = full_of_commits();
+    let hot = holder(&ledger, "t", "hot");
+    let mut keys = hot.charge(Use::Writes, 30 * MIB);
+    keys.set_key_bytes(30 * MIB);
+    let _waiting = backlog(&hot);
+    assert_eq!(hot.check(Use::Writes, 4 * MIB), Ok(()));
+}
+
+#[test]
+fn keys_that_run_away_are_stopped_before_the_other_databases_of_their_tenant() {
+    let ledger = Ledger::new(96 * MIB);
+    let mut keys = holder(&ledger, "t", "hot").charge(Use::Writes, 0);
+    while keys.try_resize(keys.bytes() + 4096).is_ok() {
+        keys.set_key_bytes(keys.bytes());
+    }
+    assert_eq!(holder(&ledger, "t", "calm").check(Use::Writes, MIB), Ok(()));
+}
+
+#[test]
+fn commits_that_are_in_the_way_of_a_large_one_are_checkpointed_and_later_gather_again() {
+    let (ledger, mut commits) = full_of_commits();
+    let mut large = holder(&ledger, "t", "large").charge(Use::Writes, 0);
+    assert!(ledger.surplus_bytes() == 0 && large.try_resize(50 * MIB).is_err());
+    let mut checkpointed = 0;
+    while ledger.surplus_bytes() > 0 {
+        checkpointed += commits.pop().unwrap().bytes();
+    }
+    assert_eq!(large.try_resize(50 * MIB), Ok(()));
+
+    large.resize(checkpointed);
+    (0..1000).for_each(|_| ledger.handle_round());
+    assert_eq!(ledger.surplus_bytes(), 0);
+}
+
+#[test]
+fn of_large_requests_that_grow_together_the_largest_waits_and_the_others_are_refused() {
+    let ledger = Ledger::new(576 * MIB);
+    let mut rivals =
+        [60, 61, 62, 63].map(|mib| holder(&ledger, mib, mib).charge(Use::Requests, mib * MIB));
+    let ask = async |charge: &mut Charge| {
+        let mut has_slept = false;
+        let once = std::future::poll_fn(move |_| match std::mem::replace(&mut has_slept, true) {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        });
+        let once = RefCell::new(Some(once));
+        let sleep = async |_| {
+            if let Some(once) = once.take() {
+                once.await
+            }
+        };
+        let answer = charge.resize_or_wait(charge.bytes() + 16 * MIB, &sleep).await;
+        answer.is_ok()
+    };
+    let [first, second, third, largest] = &mut rivals;
+    let context = &mut Context::from_waker(Waker::noop());
+    let mut largest = pin!(ask(largest));
+    {
+        let mut second = pin!(ask(second));
+        assert_eq!(second.as_mut().poll(context), Poll::Pending);
+        assert_eq!(pin!(ask(first)).poll(context), Poll::Ready(false));
+        assert_eq!(largest.as_mut().poll(context), Poll::Pending);
+        assert_eq!(pin!(ask(third)).poll(context), Poll::Ready(false));
+        assert_eq!(second.poll(context), Poll::Ready(false));
+    }
+    [first, second, third].into_iter().for_each(|refused| refused.resize(0));
+    assert_eq!(largest.poll(context), Poll::Ready(true));
+}

@@ -92,7 +92,13 @@ pub const DATABASE_WEIGHT: usize = 24;
 /// Except in a tenant that holds under one part in this many, which would otherwise be refused before
 /// larger ones that spread themselves thinly.
 pub const SMALL_TENANT: usize = 16;
-/// One request may pass its database's part while the others hold under one part in this many.
+/// Idempotency keys count only this many more times. A hot database needs tens of megabytes of them, which no
+/// checkpoint frees. They grow slowly, so a small weight is enough to stop it before its tenant's other databases.
+pub const KEYS_WEIGHT: usize = 2;
+/// What a key takes at most, with a reply of the usual kind. The rest of a larger reply has the full weight.
+pub const KEY_BYTES: usize = 128;
+/// One charge may pass its database's part while the others hold under one part in this many. A request
+/// that holds more than that is large.
 pub const LITTLE: usize = 32;
 /// It may then hold this many times what it leaves free.
 pub const ALONE_OF_FREE: usize = 4;
@@ -122,6 +128,12 @@ pub const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a tenant waits for memory within its equal share: for some rounds of maintenance and a checkpoint.
 pub const OWED_PATIENCE: Duration = Duration::from_secs(8);
 pub const LOOK_FOR_OWED_EVERY: Duration = Duration::from_millis(25);
+
+/// How long the largest of some rival requests waits for the others to be refused, or to finish.
+pub const RIVAL_PATIENCE: Duration = Duration::from_secs(2);
+/// Each round of maintenance gives up one part in this many of the room that it made for refused charges.
+/// Half is left after ten seconds, which outlasts a client's wait between two attempts.
+pub const PLAN_RESTORED_PER_ROUND: usize = 32;
 
 /// How often a client that keeps the node waiting is looked at, while it holds memory.
 pub const LOOK_AT_CLIENTS_EVERY: Duration = Duration::from_millis(250);

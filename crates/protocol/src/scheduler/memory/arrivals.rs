@@ -1,0 +1,49 @@
+//! Letting new requests in only while that leaves room to run those that are inside.
+//!
+//! A request that waits holds memory, and needs more to run. So a backlog that went all the way to the
+//! threshold could never be worked off.
+
+use super::books::Balance;
+use super::{Cause, Charge, Holder, OverShare, Use};
+use crate::scheduler::tuning::memory::{SMALL_TENANT, SPARED_OF_FREE};
+
+impl Holder {
+    /// For a request that has just come. It holds `beside_bytes` already.
+    pub fn try_charge_arrival(
+        &self,
+        bytes: usize,
+        beside_bytes: usize,
+    ) -> Result<Charge, OverShare> {
+        self.check_backlog(bytes, beside_bytes)?;
+        let mut charge = self.charge(Use::Requests, 0).beside(beside_bytes);
+        charge.try_resize(bytes).map(|()| charge)
+    }
+
+    /// A tenant's requests are let in only while they hold less than is free, or little. One database
+    /// meets the threshold well before that, so its own must also have room to grow. The request that
+    /// asks holds `own_bytes` already, which are no backlog.
+    pub fn check_backlog(&self, wanted_bytes: usize, own_bytes: usize) -> Result<(), OverShare> {
+        let [node, tenant, database] = self.balances().map(Balance::read);
+        let [of_tenant, of_database] =
+            [&tenant, &database].map(|it| it.of(Use::Requests).saturating_sub(own_bytes));
+        let (ledger, little) = (self.ledger(), self.ledger().little_bytes());
+        let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
+        // A large request may pass its database's threshold, by a rule of its own.
+        let leaves_room = own_bytes + wanted_bytes > little
+            || self.check(Use::Requests, of_database.min(little)).is_ok()
+            || of_database <= little && self.is_owed(&tenant, Use::Requests, wanted_bytes);
+        if of_tenant <= most && leaves_room {
+            return Ok(());
+        }
+        let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
+        Err(OverShare { wanted_bytes, database_bytes, tenant_bytes, cause: Cause::Threshold })
+    }
+
+    /// Whether it can afford `bytes` for a request's buffer that only saves time. As much again must be
+    /// left, and its tenant must stay far from having [new requests](Self::try_charge_arrival) refused.
+    pub fn can_spare(&self, bytes: usize) -> bool {
+        let [node, tenant, _] = self.balances().map(Balance::read);
+        let most = self.ledger().free_for(Use::Requests, &node) / SPARED_OF_FREE;
+        tenant.of(Use::Requests) + bytes <= most && self.check(Use::Requests, 2 * bytes).is_ok()
+    }
+}
