@@ -91,10 +91,13 @@ pub struct PackedCommit(Bytes);
 
 impl PackedCommit {
     pub fn unpack(&self) -> Result<(Commit, Option<Stamp>), Damage> {
-        let plain = decompress_either(&self.0, MAX_PLAIN_BYTES)?;
-        let taken = postcard::take_from_bytes::<Commit>(&plain).ok();
-        let (commit, rest) = taken.filter(|it| it.0.is_within_bounds()).ok_or(Damage::Malformed)?;
-        Ok((commit, postcard::from_bytes(rest).ok()))
+        let plain = Bytes::from(decompress_either(&self.0, MAX_PLAIN_BYTES)?);
+        // The fields of a `Commit`. Its changes can be tens of megabytes, so they are not copied.
+        let ((age, idempotency_record, changes), rest): ((_, _, &[u8]), _) =
+            postcard::take_from_bytes(&plain).or(Err(Damage::Malformed))?;
+        let commit = Commit { age, idempotency_record, changes: plain.slice_ref(changes) };
+        let stamp = postcard::from_bytes(rest).ok();
+        commit.is_within_bounds().then_some((commit, stamp)).ok_or(Damage::Malformed)
     }
 
     /// Whether it is known to change no page, as one that only binds a key to a refusal does.
@@ -160,6 +163,11 @@ pub struct Overflow {
 impl Overflow {
     /// The size of every object of a commit but its last.
     pub const OBJECT_BYTES: usize = 4 << 20;
+
+    /// Of all its objects together.
+    pub fn bytes(self) -> u64 {
+        self.bytes.into()
+    }
 
     /// The objects' numbers, in order.
     pub fn objects(self) -> Range<u64> {

@@ -427,7 +427,7 @@ impl History {
         let Some(open) = &mut self.open else { return assemble(sections).0 };
         let mut add = |run: Run, rest: Option<&Span>| {
             let section: &mut NewSection = sections.push_mut(NewSection::new(secret()));
-            run_bytes.push(section.push(&encoded(&run)).end);
+            run_bytes.push(section.push_encoded(&run).end);
             rest.map(|span| section.push(&encoded(span)));
         };
         // Even if it is empty, so that the spans that name this object reach to the open one.

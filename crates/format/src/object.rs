@@ -18,7 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::cipher::Cipher;
-use crate::{Damage, DatabaseName, LayerId, NewLayer, Secret};
+use crate::{Damage, DatabaseName, LayerId, NewLayer, Secret, TAG_BYTES};
 
 /// An upload shows no progress until it ends, so a larger one that is lost would be missed too late.
 pub const PART_BYTES: u32 = 4 << 20;
@@ -121,6 +121,16 @@ impl NewSection {
         self.cipher.encrypt(start, plain, &mut self.bytes);
         start..self.bytes.len() as u64
     }
+
+    /// The same for the encoding of a `value`, which may be too large to be copied.
+    pub(crate) fn push_encoded(&mut self, value: &impl Serialize) -> Range<u64> {
+        let start = self.bytes.len();
+        let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+        self.bytes.reserve_exact(size.expect("counting cannot fail") + TAG_BYTES);
+        postcard::to_io(value, &mut self.bytes).expect("writing to memory cannot fail");
+        self.cipher.encrypt_from(start as u64, start, &mut self.bytes);
+        start as u64..self.bytes.len() as u64
+    }
 }
 
 /// An object that is ready to be written.
@@ -155,15 +165,22 @@ impl NewObject {
         sections: Vec<NewSection>,
         cut: impl FnOnce(u64) -> ObjectRef,
     ) -> (Self, Vec<SectionRef>) {
-        let contents = [layer].into_iter().chain(sections.iter().map(|it| &it.bytes[..]));
-        let bytes = Bytes::from(Vec::from_iter(contents).concat());
-        let (object, mut end) = (cut(bytes.len() as u64), layer.len() as u64);
-        let refer = |NewSection { secret, bytes, .. }| {
-            let (start, bytes) = (end, bytes.len() as u64);
-            end += bytes;
-            SectionRef { object, start, bytes, secret }
-        };
-        (Self { reference: object, bytes }, sections.into_iter().map(refer).collect())
+        let all_bytes = layer.len() + sections.iter().map(|it| it.bytes.len()).sum::<usize>();
+        let (object, mut references) = (cut(all_bytes as u64), Vec::new());
+        let mut whole = Vec::with_capacity(if layer.is_empty() { 0 } else { all_bytes });
+        whole.extend_from_slice(layer);
+        for NewSection { secret, bytes, .. } in sections {
+            let start = whole.len() as u64;
+            references.push(SectionRef { object, start, bytes: bytes.len() as u64, secret });
+            // A section that comes first is not copied, since it may be very large.
+            if whole.is_empty() {
+                whole = bytes;
+            } else {
+                whole.reserve_exact(all_bytes - whole.len());
+                whole.extend_from_slice(&bytes);
+            }
+        }
+        (Self { reference: object, bytes: whole.into() }, references)
     }
 
     /// What to write.

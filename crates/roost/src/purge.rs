@@ -24,7 +24,14 @@ pub fn start(host: Handles, ledger: Arc<Ledger>, process_bytes: u64) -> io::Resu
         loop {
             thread::sleep(PERIOD);
             let mut resident_bytes = roost_host::resident_bytes();
-            let is_tight = resident_bytes > purge_above_bytes(process_bytes);
+            // Such work needs the whole margin, and can free and take as much again within one period.
+            let needs_the_margin = ledger.has_oversized_work();
+            if needs_the_margin {
+                Recycler::keep_no_freed_memory();
+            } else {
+                Recycler::keep_freed_memory_longer();
+            }
+            let is_tight = needs_the_margin || resident_bytes > purge_above_bytes(process_bytes);
             Recycler::purge(is_tight);
             if is_tight {
                 resident_bytes = roost_host::resident_bytes();

@@ -58,6 +58,11 @@ impl Recycler {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     }
 
+    /// Until [`Self::keep_freed_memory_longer`] is called again, memory goes back to the system as it is freed.
+    pub fn keep_no_freed_memory() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    }
+
     /// What a block of this size really takes. The end of a large one is never touched.
     pub(super) fn footprint(layout: Layout) -> usize {
         Class::of(layout).map_or(layout.size(), Class::bytes)

@@ -17,6 +17,7 @@ use super::target::Target;
 use super::{Stopped, WHY};
 use crate::request::Damaged;
 use crate::storage::record::replay;
+use crate::wal::recovery::Reading;
 use crate::wal::recovery::Unreadable;
 
 /// A database with more than this, in pages, replies and commits, waits for one of a few turns.
@@ -107,7 +108,12 @@ impl<'a> Converter<'a> {
         }
         check_losses(&self.losses, record)?;
         let (reader, packs) = (&self.original.inspector, keys::packs(owner));
-        let following = reader.recovery_logs.following(&reader.store, WHY, owner, record, logged);
+        let following = reader.recovery_logs.following(
+            Reading::of_a_command(&reader.store, WHY),
+            owner,
+            record,
+            logged,
+        );
         let stored = following.await.map_err(|unreadable| match unreadable {
             Unreadable::Damaged(damaged) => damaged,
             Unreadable::Stale => Damaged::at(&packs)(Damage::Changing),

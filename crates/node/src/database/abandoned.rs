@@ -72,11 +72,12 @@ pub(super) async fn release(
     when: Condition,
 ) -> Result<bool, Damaged> {
     let mut steps = Steps::begin(&service.tasks);
-    match inherit(&service.backend, Purpose::Cleanup, record.owner, record, &mut steps).await {
-        Ok(_) => {}
+    let inherited = inherit(&service.backend, Purpose::Cleanup, record.owner, record, &mut steps);
+    let _memory = match inherited.await {
+        Ok(replayed) => replayed,
         Err(Unreadable::Stale) => return Ok(false),
         Err(Unreadable::Damaged(damaged)) => return Err(damaged),
-    }
+    };
     if !Spill::is_needed(record, &service.config) {
         return Ok(swap_to_released(service, record, when).await);
     }

@@ -53,7 +53,7 @@ fn early_checkpoints(databases: &[Arc<OpenDatabase>], standings: &[Standing]) ->
         is_worthwhile
             && !is_in_maintenance
             && since_swap >= MIN_SWAP_GAP
-            && databases[index].charges().is_near_refusal()
+            && databases[index].charges().forestall_refusal()
     };
     (0..databases.len()).filter(is_due).map(|index| (index, Job::Checkpoint)).collect()
 }

@@ -29,6 +29,8 @@ use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
 use crate::storage::warm::Wanted;
 use crate::tenants::memory::Charges;
+use crate::wal::recovery::Reading;
+use crate::wal::replay_memory::ReplayMemory;
 use crate::world::Runtime;
 
 /// Enough to use a node's share of the bucket's reads, and few enough to be out of the way when the claims begin.
@@ -170,9 +172,14 @@ impl Heir<'_> {
         for run in index.runs().filter(|run| comes_here(&run.name)) {
             for share in index.of(&run.name) {
                 let account = Account::own(&run.name);
-                reads.push(
-                    async move { drop(backend.pieces.read(&account, pack.id, &share).await) },
-                );
+                let memory = ReplayMemory::to_read_ahead(&backend.memory.holder(&account));
+                reads.push(async move {
+                    let read = async {
+                        memory.add(share.place.end - share.place.start).await;
+                        drop(backend.pieces.read(&account, pack.id, &share).await);
+                    };
+                    unless(memory.until_refused(), read).await
+                });
             }
         }
         reads.count().await;
@@ -201,8 +208,11 @@ impl Heir<'_> {
             storage.prefetcher.make_way(tasks.now());
         }
         let (pieces, why) = (Some(&backend.pieces), Purpose::Recovery(&account));
-        let read = |pack| backend.recovery_logs.records(store, pieces, why, pack, &record);
+        let for_commits = ReplayMemory::to_read_ahead(&holder);
+        let how = Reading { store, why, pieces, memory: Some(&for_commits) };
+        let read = |pack| backend.recovery_logs.records(how, pack, &record);
+        let commits = unless(for_commits.until_refused(), join_all(self.packs.iter().map(read)));
         let layers = storage.warm(&wanted, memory, EXPECTED_WITHIN);
-        join(join_all(self.packs.iter().map(read)), layers).await;
+        join(commits, layers).await;
     }
 }

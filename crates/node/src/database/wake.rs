@@ -11,7 +11,9 @@ use roost_breaks::broken;
 use roost_format::{DatabaseRecord, Format, TermId, keys};
 use roost_protocol::ownership;
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{OverShare, Use};
 use roost_protocol::scheduler::tuning::bucket::LONGEST_WAIT_OF_PATIENCE;
+use roost_protocol::scheduler::tuning::memory::OWED_PATIENCE;
 
 use super::home::Home;
 use super::open::OpenDatabase;
@@ -27,9 +29,11 @@ use crate::tenants::DatabaseQuota;
 use crate::tenants::memory::WakeCharge;
 use crate::timeline::{Claim, Claimed, marker};
 use crate::wal::recovery::Unreadable;
-use crate::world::{Condition, Version};
+use crate::world::{Condition, Instant, Version};
 
 const SEAL_EXPECTED: Duration = Duration::from_secs(1);
+/// About a round of maintenance, which is what makes room for a wake.
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 
 /// What leads to a wake.
 pub(super) enum Lead {
@@ -48,7 +52,7 @@ pub(super) async fn wake(
         Lead::HandedOver(released) => (true, false, Some(released)),
     };
     let home = may_claim.then(|| Home::of(term, &account.database));
-    let wake = Wake { term, account, home };
+    let wake = Wake { term, account, home, began: term.tasks.now() };
     if term.service.config.format >= Format::V4 {
         term.service.backend.clock.is_set.cancelled().await;
     }
@@ -74,10 +78,19 @@ pub(super) async fn wake(
         if when == Condition::Absent {
             wake.prepare_creation(&mut record).await?;
         }
-        if let Some(database) = wake.open(record, when, steps).await? {
-            return Ok(database);
+        match wake.open(record, when, steps).await? {
+            Ok(database) => return Ok(database),
+            Err(Again::Changed) => {}
+            Err(Again::NoRoom(refusal)) => wake.until_room(refusal).await?,
         }
     }
+}
+
+/// Why a wake must begin again, by reading the record.
+enum Again {
+    /// The record has changed since it was read, or may have.
+    Changed,
+    NoRoom(OverShare),
 }
 
 struct Wake<'a> {
@@ -85,6 +98,7 @@ struct Wake<'a> {
     account: &'a Account,
     /// `None` unless this node was asked as the database's home. It may then only resume a claim of its own.
     home: Option<Home<'a>>,
+    began: Instant,
 }
 
 impl<'a> Wake<'a> {
@@ -141,16 +155,19 @@ impl<'a> Wake<'a> {
         self.term.databases.is_creation_wanted(&self.account.database, self.term.tasks.now())
     }
 
-    /// Claims the database while it reads the heads of its layers. `None` if the record must be read again.
+    /// Claims the database while it reads the heads of its layers.
     async fn open(
         &self,
         record: DatabaseRecord,
         when: Condition,
         mut steps: Steps<'_>,
-    ) -> Result<Option<OpenDatabase>, Absent> {
+    ) -> Result<Result<OpenDatabase, Again>, Absent> {
         let (service, account) = (&self.term.service, self.account);
         let holder = service.memory.holder(account);
-        let mut memory = WakeCharge::new(holder, &record).map_err(Failure::from)?;
+        let mut memory = match WakeCharge::new(holder, &record) {
+            Ok(memory) => memory,
+            Err(refusal) => return Ok(Err(Again::NoRoom(refusal))),
+        };
         let unread = record.layers.iter().filter(|_| !memory.covers_replies());
         let unread = unread.map(|layer| layer.id).collect();
         let (previous, is_new) = (record.owner, when == Condition::Absent);
@@ -165,15 +182,18 @@ impl<'a> Wake<'a> {
         }
         let heads = service.storage.open_layers(account, &record, memory.read_replies_at());
         let (claimed, heads) = join(self.claim(record, when, &mut memory, &mut steps), heads).await;
-        let Some(claimed) = claimed? else { return Ok(None) };
+        let claimed = match claimed? {
+            Ok(claimed) => claimed,
+            Err(again) => return Ok(Err(again)),
+        };
         if is_new && claimed.record.rests_on_marker() && !self.is_creation_wanted() {
             // Its clients may have looked since, and found no database. The next claim abandons it.
-            return Ok(None);
+            return Ok(Err(Again::Changed));
         }
         let layers = match heads {
             Ok(layers) => layers,
             // Unless the record is still ours, the next owner may have merged the layer away.
-            Err(_) if !self.is_current(&claimed.version).await? => return Ok(None),
+            Err(_) if !self.is_current(&claimed.version).await? => return Ok(Err(Again::Changed)),
             Err(damaged) => return Err(damaged.into()),
         };
         steps.end("layers");
@@ -185,29 +205,34 @@ impl<'a> Wake<'a> {
         let timeline = claimed.open(layers, unread);
         let quota = DatabaseQuota::new(service.quotas.clone(), &timeline, previous.is_some());
         let holder = service.memory.holder(account);
-        Ok(Some(OpenDatabase::new(&service.engine, timeline, quota, &holder, service.tasks.now())))
+        Ok(Ok(OpenDatabase::new(&service.engine, timeline, quota, &holder, service.tasks.now())))
     }
 
-    /// `None` if the record has changed since it was read.
     async fn claim(
         &self,
         record: DatabaseRecord,
         when: Condition,
         memory: &mut WakeCharge,
         steps: &mut Steps<'_>,
-    ) -> Result<Option<Claimed<'a>>, Absent> {
+    ) -> Result<Result<Claimed<'a>, Again>, Absent> {
         let dead = ownership::predecessor(&record, self.term.id);
         let mut claim = Claim::new(&self.term.writer, self.account, record, when);
-        let replay = claim.replay(steps);
+        let mut must_spill = Ok(false);
+        let replay = claim.replay(steps, |replayed| {
+            must_spill = memory.take_in(replayed);
+            must_spill == Ok(true)
+        });
         let replayed = match dead {
             None => Some(replay.await),
             Some(_) => unless(self.until_home(Home::has_moved_from_newcomer), replay).await,
         };
         match replayed.ok_or(Absent::HomeMoved)? {
-            Ok(0) => {}
-            Ok(_) => memory.resize(claim.record()).map_err(Failure::from)?,
-            Err(Unreadable::Stale) => return Ok(None),
+            Ok(()) => {}
+            Err(Unreadable::Stale) => return Ok(Err(Again::Changed)),
             Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),
+        }
+        if let Err(refusal) = must_spill {
+            return Ok(Err(Again::NoRoom(refusal)));
         }
         claim.settle_creation(self.is_creation_wanted()).await;
         claim.place_commits().await;
@@ -223,7 +248,21 @@ impl<'a> Wake<'a> {
         };
         let claimed = claim.swap().await;
         steps.end("swap");
-        Ok(claimed)
+        Ok(claimed.ok_or(Again::Changed))
+    }
+
+    /// Waits some seconds for checkpoints and sleeps to free the memory that was refused. The wake has let go
+    /// of all that it read, since nothing would pay for that meanwhile.
+    async fn until_room(&self, refusal: OverShare) -> Result<(), Absent> {
+        let (tasks, holder) = (&self.term.tasks, self.term.service.memory.holder(self.account));
+        while tasks.now() < self.began + OWED_PATIENCE {
+            let pause = tasks.sleep_about(LOOK_FOR_ROOM_EVERY);
+            unless(self.until_home(Home::has_moved), pause).await.ok_or(Absent::HomeMoved)?;
+            if holder.try_charge_again(Use::Databases, refusal.wanted_bytes).is_ok() {
+                return Ok(());
+            }
+        }
+        Err(Failure::from(refusal).into())
     }
 
     /// Returns once the database's home `has_moved`, and never if this node was not asked as its home.

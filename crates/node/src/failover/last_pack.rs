@@ -11,6 +11,8 @@ use futures::channel::oneshot;
 use futures::future::join;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, Epoch, LogRecord, PackRef, TermId, TxId, keys};
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{Charge, Use};
 
 use super::Failover;
 use crate::cluster::messages::Message;
@@ -27,6 +29,7 @@ pub(super) struct Draft {
     records: Arc<[LogRecord]>,
     packs: oneshot::Receiver<Vec<PackRef>>,
     keep: oneshot::Sender<()>,
+    _memory: Charge,
 }
 
 impl Draft {
@@ -42,7 +45,7 @@ impl Draft {
                 writer.store.delete(Purpose::Upkeep, &keys).await;
             }
         });
-        Self { records, packs, keep }
+        Self { _memory: charge(failover, &records, 1), records, packs, keep }
     }
 }
 
@@ -73,9 +76,18 @@ fn holds(records: &[LogRecord], record: &LogRecord) -> bool {
 }
 
 async fn write(failover: &Arc<Failover>, term: TermId, records: &[LogRecord]) -> Vec<PackRef> {
+    // The segments that they lie in, and the packs.
+    let _memory = charge(failover, records, 2);
     let packs = pack_for_another(&failover.cluster, term, records).await;
     packs.iter().for_each(|(pack, head)| foretell(failover, *pack, head));
     packs.into_iter().map(|(pack, _)| pack).collect()
+}
+
+/// A failover waits for its seal, so a seal never waits for memory. Its charge holds back what comes next.
+fn charge(failover: &Failover, records: &[LogRecord], copies: usize) -> Charge {
+    let account = Account::own(&"log-tails".parse().expect("a valid name"));
+    let bytes: usize = records.iter().map(LogRecord::stored_bytes).sum();
+    failover.service.memory.holder(&account).charge(Use::Checkpoints, copies * bytes)
 }
 
 /// Lets successors read a term's last pack while the seal that will name it is finished. With its head

@@ -12,7 +12,7 @@ use roost_protocol::seal::Tail;
 
 use super::{Inspector, WHY};
 use crate::request::Damaged;
-use crate::wal::recovery::{Unreadable, read_term};
+use crate::wal::recovery::{Reading, Unreadable, read_term};
 use crate::wal::{Survey, behind_fence, is_free, seal_for};
 use crate::world::{Condition, Instant};
 
@@ -64,13 +64,20 @@ impl Inspector {
         log: &Log,
         database: &DatabaseRecord,
     ) -> Result<Option<Vec<LogRecord>>, Damaged> {
-        match self.recovery_logs.packed(&self.store, None, WHY, &log.record, database).await {
+        match self
+            .recovery_logs
+            .packed(Reading::of_a_command(&self.store, WHY), &log.record, database)
+            .await
+        {
             Ok(mut records) => {
                 if let Some(tail) = &log.tail {
                     records.extend(tail.records_of(&database.name, database.epoch).cloned());
                 }
                 let term = log.record.member.term;
-                match self.recovery_logs.following(&self.store, WHY, term, database, records).await
+                match self
+                    .recovery_logs
+                    .following(Reading::of_a_command(&self.store, WHY), term, database, records)
+                    .await
                 {
                     Ok(commits) => Ok(Some(commits)),
                     Err(Unreadable::Stale) => Ok(None),

@@ -1,5 +1,6 @@
 //! Reading a database's record, and bringing a copy of it up to date with commits from a log.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -86,16 +87,18 @@ pub(crate) async fn record_or_mark(
 }
 
 /// The first change to a page after a checkpoint is logged whole, so this reads no layer.
-/// `log` begins with the commits that the record has borrowed.
+/// `log` begins with the commits that the record has borrowed. If they are given by value, each is freed once it is decrypted.
 pub(crate) async fn replay(
     tasks: &Tasks,
     record: &mut DatabaseRecord,
-    log: &[LogRecord],
+    log: impl IntoIterator<Item = impl Borrow<LogRecord>>,
 ) -> Result<(), Damage> {
     let (mut pages, mut idempotency_records) = (BTreeMap::new(), IdempotencyIndex::default());
     let (mut stamped, mut last) = (Vec::new(), (record.page_count, record.txid, record.age));
     for (count, logged) in (1..).zip(log) {
-        let packed = logged.packed_under(record.life_key())?;
+        let (txid, packed) =
+            (logged.borrow().txid, logged.borrow().packed_under(record.life_key())?);
+        drop(logged);
         let (commit, stamp) = packed.unpack()?;
         if record.life.is_some() && !broken!(AReplayKeepsNoHistory) {
             stamped.push((stamp.unwrap_or_default(), packed));
@@ -106,10 +109,9 @@ pub(crate) async fn replay(
             life.unused_offs = list;
         }
         let applied = Changes::from_bytes(commit.changes).apply(&mut pages);
-        last = (applied.map_err(|_| Damage::Malformed)?, logged.txid, commit.age);
+        last = (applied.map_err(|_| Damage::Malformed)?, txid, commit.age);
         if !broken!(KeysDroppedAtAFailover) {
-            idempotency_records
-                .insert(commit.idempotency_record.of_commit(logged.txid), commit.age);
+            idempotency_records.insert(commit.idempotency_record.of_commit(txid), commit.age);
         }
         if count % COMMITS_PER_TURN == 0 {
             tasks.yield_now().await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_format::{Age, DatabaseRecord, LayerRef, MAX_INLINE_BYTES};
+use roost_format::{Age, DatabaseRecord, History, LayerRef, MAX_INLINE_BYTES};
 use roost_protocol::idempotency::BLOCK_BYTES;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{
@@ -21,6 +21,8 @@ const BYTES_PER_INLINE_PAGE: usize = 96;
 const INDEX_GROWTH: usize = 3;
 /// As it is stored, at most.
 const INDEX_BYTES_PER_PAGE: usize = 10;
+/// A database keeps what it has replayed only if it has room for this many times as much, so that it can still commit.
+const HEADROOM: usize = 2;
 
 pub(crate) struct Charges {
     /// It is paid by whoever wrote last, or else by whoever woke the database.
@@ -72,10 +74,12 @@ impl Charges {
         self.image.bytes() + self.commits.bytes() + self.idempotency_records.bytes()
     }
 
-    /// Whether some writer would be refused before its uncheckpointed commits had doubled.
-    pub fn is_near_refusal(&self) -> bool {
-        let could_double = |part: &Charge| part.holder().check(Use::Writes, part.bytes()).is_ok();
-        !self.commits.parts().all(could_double)
+    /// Whether some writer would be refused before its uncheckpointed commits had doubled. If so it also
+    /// asks for other databases' checkpoints, since a hot one cannot be checkpointed often enough to do without.
+    pub fn forestall_refusal(&self) -> bool {
+        let is_cramped = |part: &&Charge| part.holder().check(Use::Writes, part.bytes()).is_err();
+        let cramped = self.commits.parts().find(is_cramped);
+        cramped.inspect(|it| it.holder().ask_for_checkpoints(Use::Writes, it.bytes())).is_some()
     }
 
     /// Whether `holder` may add to what the database's successor would have to read. The tenant that has
@@ -115,7 +119,9 @@ impl Charges {
 
     /// A checkpoint holds its changes first as pages, and then as the new layer too.
     pub fn to_checkpoint(&self, image: &Image, changed_bytes: u64) -> Result<Charge, OverShare> {
-        let bytes = image.record.inline_bytes() + changed_bytes as usize;
+        let record = &image.record;
+        let bytes =
+            record.inline_bytes() + record.history().inline_bytes() + changed_bytes as usize;
         self.holder().try_charge_oversized(Use::Checkpoints, 2 * bytes)
     }
 
@@ -141,8 +147,24 @@ impl WakeCharge {
         charge.resize(record).map(|()| charge)
     }
 
-    /// For when commits have been replayed onto the record.
-    pub fn resize(&mut self, record: &DatabaseRecord) -> Result<(), OverShare> {
+    /// For when commits have been replayed onto the record. True if they must be spilled, because they are
+    /// more than the database may hold. It is then charged for what a spill leaves.
+    pub fn take_in(&mut self, replayed: &DatabaseRecord) -> Result<bool, OverShare> {
+        self.charges = None;
+        let bytes = replayed.inline_bytes() + replayed.history().inline_bytes();
+        let has_room =
+            self.holder.has_plenty() && self.holder.check(Use::Databases, HEADROOM * bytes).is_ok();
+        // A spill may leave that much in the record anyway.
+        if has_room || bytes <= MAX_INLINE_BYTES {
+            return self.resize(replayed).map(|()| false);
+        }
+        let mut left = replayed.clone();
+        left.spill();
+        left.set_history(History::default());
+        self.resize(&left).map(|()| true)
+    }
+
+    fn resize(&mut self, record: &DatabaseRecord) -> Result<(), OverShare> {
         self.charges = None;
         self.charges = Some(Charges::to_wake_at(&self.holder, record, self.read_replies_at())?);
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! A claim from a sealed term first [replays](super::replay) that term's commits. It then has three
 //! places for them. Usually they go into the record that it writes. If they are too large for that,
-//! they are [spilled](super::spill) into a layer beneath it.
+//! or for the node's memory, they are [spilled](super::spill) into a layer beneath it.
 //!
 //! On a narrow or a full link either would take as long again as reading them did, and a busy database cannot wait for a spill.
 //! The claim then *borrows* them: it
@@ -24,7 +24,7 @@ use super::backend::Backend;
 use super::existence::settle_creation;
 use super::history::MAX_INLINE_HISTORY_BYTES;
 use super::marker;
-use super::replay::{Replayed, inherit};
+use super::replay::{Replayed, inherit_and};
 use super::spill::Spill;
 use super::state::Timeline;
 use super::writer::Writer;
@@ -61,6 +61,8 @@ pub(crate) struct Claim<'a> {
     borrower: Option<DatabaseRecord>,
     /// The same, if they are to be borrowed only when the link has no room for `record`.
     borrower_if_full: Option<DatabaseRecord>,
+    /// The database has no room for the commits in memory.
+    must_spill: bool,
     spill: Option<Spill>,
 }
 
@@ -99,23 +101,32 @@ impl<'a> Claim<'a> {
             replayed: Replayed::default(),
             borrower: None,
             borrower_if_full: None,
+            must_spill: false,
             spill: None,
         }
     }
 
-    pub fn record(&self) -> &DatabaseRecord {
-        &self.record
-    }
-
-    /// Takes in the commits that are only in dead terms' logs, and returns how many there were.
-    pub async fn replay(&mut self, steps: &mut Steps<'_>) -> Result<usize, Unreadable> {
-        let dead = ownership::predecessor(&self.record, self.writer.term);
+    /// Takes in the commits that are only in dead terms' logs. If there are any, it asks whether the database
+    /// `must_spill` them for want of memory. If not, the caller pays for them from then on.
+    pub async fn replay(
+        &mut self,
+        steps: &mut Steps<'_>,
+        must_spill: impl FnOnce(&DatabaseRecord) -> bool,
+    ) -> Result<(), Unreadable> {
+        let (dead, backend) =
+            (ownership::predecessor(&self.record, self.writer.term), &self.writer.backend);
+        let settle_memory = |record: &DatabaseRecord, replayed: &mut Replayed| {
+            self.must_spill = replayed.commits > 0 && must_spill(record);
+            if !self.must_spill && !Spill::is_needed(record, &backend.config) {
+                replayed.memory = None;
+            }
+        };
         self.replayed =
-            inherit(&self.writer.backend, self.why, dead, &mut self.record, steps).await?;
+            inherit_and(backend, self.why, dead, &mut self.record, steps, settle_memory).await?;
         if self.is_busy() {
             self.writer.backend.storage.prefetcher.hurry(&self.record.name);
         }
-        Ok(self.replayed.commits)
+        Ok(())
     }
 
     fn is_busy(&self) -> bool {
@@ -143,6 +154,10 @@ impl<'a> Claim<'a> {
         }
         let Backend { config, cluster, .. } = &*self.writer.backend;
         self.writer.backend.give_life(&mut self.record);
+        if self.must_spill {
+            self.spill = Box::pin(Spill::force(self.writer, self.why, &mut self.record)).await;
+            return;
+        }
         let is_busy = self.is_busy();
         let mut borrower = self.abandoned.take().and_then(|found| borrow(found, &self.record));
         let is_slow = |found: &DatabaseRecord| {
@@ -150,7 +165,7 @@ impl<'a> Claim<'a> {
         };
         if borrower.as_ref().is_some_and(is_slow) && Box::pin(is_upgraded(cluster, self.why)).await
         {
-            self.borrower = borrower.take();
+            (self.borrower, self.replayed.memory) = (borrower.take(), None);
         } else {
             self.spill = Box::pin(Spill::write(self.writer, self.why, &mut self.record)).await;
         }

@@ -16,20 +16,21 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Damage, DatabaseRecord, LogRecord, TermId, TermRecord, TermState, keys};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Holder, Use};
+use roost_protocol::scheduler::memory::{Charge, Use};
 
 use super::backend::Backend;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
-use crate::runtime::tasks::{Tasks, unless, until};
+use crate::runtime::tasks::{unless, until};
 use crate::storage::record::{read_record, replay};
 use crate::storage::store::Store;
-use crate::wal::recovery::Unreadable;
+use crate::wal::recovery::{Reading, Unreadable};
+use crate::wal::replay_memory::ReplayMemory;
 use crate::world::{BoxFuture, Runtime};
 
-/// About what the checkpoint or the replay that holds the memory takes.
-const ASK_FOR_MEMORY_AGAIN: Duration = Duration::from_millis(100);
+/// At most, commits are held twice as pages and twice as history, while the object of a spill is built.
+const COPIES: usize = 4;
 
 /// The commits that a claim expects, and a copy of its record once they have been replayed.
 type EarlyReplay = (Arc<[LogRecord]>, BoxFuture<'static, Option<DatabaseRecord>>);
@@ -40,12 +41,12 @@ pub(crate) struct Replayed {
     pub(super) commits: usize,
     /// How long it took to read them.
     pub(super) reading: Duration,
+    /// It pays for them in the record, and for writing them out. Keep it until something else does.
+    pub(super) memory: Option<Charge>,
 }
 
 /// Takes into `record` what it has borrowed, brings it up to the end of the log of `dead`, and waits for
 /// that to be sealed.
-///
-/// All the work is done while the sealer waits out the last read lease, so only the swap is left after that.
 pub(crate) async fn inherit(
     backend: &Backend,
     why: Purpose<'_>,
@@ -53,35 +54,61 @@ pub(crate) async fn inherit(
     record: &mut DatabaseRecord,
     steps: &mut Steps<'_>,
 ) -> Result<Replayed, Unreadable> {
+    inherit_and(backend, why, dead, record, steps, |_, _| ()).await
+}
+
+/// The same, and calls `before_the_seal` with the result.
+///
+/// All the work is done while the sealer waits out the last read lease, so only the swap is left after that.
+pub(super) async fn inherit_and(
+    backend: &Backend,
+    why: Purpose<'_>,
+    dead: Option<TermId>,
+    record: &mut DatabaseRecord,
+    steps: &mut Steps<'_>,
+    before_the_seal: impl FnOnce(&DatabaseRecord, &mut Replayed),
+) -> Result<Replayed, Unreadable> {
     let Some(owner) = dead.or(record.owner.filter(|_| !record.borrowed.is_empty())) else {
         return Ok(Replayed::default());
     };
-    let foresight = Foresight::default();
-    let (commits, reading) = if dead.is_some() {
-        read_log(backend, why, owner, record, &foresight, steps).await?
-    } else {
-        // An earlier claim of this term's, which served nothing.
-        let borrowed = backend.recovery_logs.following(&backend.store, why, owner, record, vec![]);
-        (Box::pin(borrowed).await?, Duration::ZERO)
+    let Backend { recovery_logs, store, tasks, .. } = backend;
+    let payer = why.account().cloned().unwrap_or_else(|| Account::own(&record.name));
+    let (holder, mut needed_bytes) = (backend.memory.holder(&payer), 0);
+    // A sweep wants a few databases from all over the pack, and no client should queue behind it.
+    let pieces = matches!(why, Purpose::Recovery(_)).then_some(&backend.pieces);
+    let ((commits, reading), foresight, memory) = loop {
+        let charge = Box::pin(recovery_logs.line.admit(tasks, &holder, why, needed_bytes)).await;
+        let (memory, foresight) = (ReplayMemory::new(charge, COPIES), Foresight::default());
+        let how = Reading { store, why, pieces, memory: Some(&memory) };
+        let read = async {
+            if dead.is_some() {
+                return read_log(backend, how, owner, record, &foresight, steps).await;
+            }
+            // An earlier claim of this term's, which served nothing.
+            let borrowed = recovery_logs.following(how, owner, record, vec![]);
+            Ok((Box::pin(borrowed).await?, Duration::ZERO))
+        };
+        if let Some(read) = unless(memory.until_refused(), read).await {
+            break (read?, foresight, memory.into_charge());
+        }
+        needed_bytes = memory.needed_bytes().max(2 * needed_bytes);
     };
     steps.end("packs");
+    let count = commits.len();
     let foreseen = foresight.into_inner().filter(|(expected, _)| **expected == *commits);
-    let replayed = match OptionFuture::from(foreseen.map(|(_, copy)| copy)).await.flatten() {
-        Some(copy) => {
-            *record = copy;
-            Ok(())
-        }
-        None => {
-            let payer = why.account().cloned().unwrap_or_else(|| Account::own(&record.name));
-            let holder = backend.memory.holder(&payer);
-            let _memory = memory_to_replay(&backend.tasks, &holder, &commits).await;
-            replay(&backend.tasks, record, &commits).await
-        }
-    };
+    if let Some(copy) = OptionFuture::from(foreseen.map(|(_, copy)| copy)).await.flatten() {
+        *record = copy;
+        drop(commits);
+    } else {
+        // Only commits that were compressed well need more.
+        let more_bytes = bytes_to_replay(&commits).saturating_sub(memory.bytes());
+        let _unpacking = recovery_logs.line.to_unpack(&holder, more_bytes).await;
+        let damaged = |damage| Unreadable::Damaged(Damaged { key: keys::packs(owner), damage });
+        replay(tasks, record, commits).await.map_err(damaged)?;
+    }
     steps.end("replay");
-    replayed.map_err(|damage| Unreadable::Damaged(Damaged { key: keys::packs(owner), damage }))?;
-    let replayed = Replayed { commits: commits.len(), reading };
-    drop(commits);
+    let mut replayed = Replayed { commits: count, reading, memory: Some(memory) };
+    before_the_seal(record, &mut replayed);
     if let Some(dead) = dead {
         reached(backend, dead, TermState::Sealed).await?;
         steps.end("seal");
@@ -89,9 +116,9 @@ pub(crate) async fn inherit(
     Ok(replayed)
 }
 
-/// Commits are held unpacked and as pages.
+/// Commits are held as they were stored, unpacked, and as pages.
 fn bytes_to_replay(commits: &[LogRecord]) -> usize {
-    2 * commits.iter().map(LogRecord::plain_bytes).sum::<usize>()
+    commits.iter().map(|commit| commit.stored_bytes() + 2 * commit.plain_bytes()).sum()
 }
 
 /// Unless memory is scarce. The replay ends when the result is dropped.
@@ -106,25 +133,15 @@ fn replay_early(
     let memory = holder.try_charge(Use::Checkpoints, bytes_to_replay(&commits)).ok()?;
     let (tasks, mut copy, log) = (backend.tasks.clone(), record.clone(), commits.clone());
     let replayed = backend.tasks.start(Runtime::Requests, async move {
-        replay(&tasks, &mut copy, &log).await.ok().map(|()| (copy, memory))
+        replay(&tasks, &mut copy, &*log).await.ok().map(|()| (copy, memory))
     });
     Some((commits, replayed.map(|replayed| Some(replayed??.0)).boxed()))
-}
-
-async fn memory_to_replay(tasks: &Tasks, holder: &Holder, commits: &[LogRecord]) -> Charge {
-    let bytes = bytes_to_replay(commits);
-    loop {
-        match holder.try_charge_oversized(Use::Checkpoints, bytes) {
-            Ok(charge) => return charge,
-            Err(_) => tasks.sleep_about(ASK_FOR_MEMORY_AGAIN).await,
-        }
-    }
 }
 
 /// The commits that follow `record`, and how long it took to read them once `dead` was fenced.
 async fn read_log(
     backend: &Backend,
-    why: Purpose<'_>,
+    how @ Reading { why, .. }: Reading<'_>,
     dead: TermId,
     record: &DatabaseRecord,
     foresight: &Foresight,
@@ -141,15 +158,16 @@ async fn read_log(
     // It goes on beside the read that counts, which would otherwise begin its fetches anew.
     let read_ahead = async {
         if let (TermState::Sealing, Purpose::Recovery(account)) = (known.state, why) {
-            let Backend { recovery_logs, cluster, pieces, .. } = backend;
+            let Backend { recovery_logs, tasks, .. } = backend;
+            let memory = ReplayMemory::to_read_ahead(&backend.memory.holder(account));
+            let how = Reading { memory: Some(&memory), ..how };
             let foresee = async {
-                let likely =
-                    recovery_logs.likely_commits(cluster, pieces, why, &known, record).await;
+                let likely = recovery_logs.likely_commits(tasks, how, &known, record).await;
                 *foresight.lock() =
                     likely.and_then(|it| replay_early(backend, account, record, it.into()));
             };
-            let read = recovery_logs.read_ahead(cluster, pieces, why, &known, record);
-            Box::pin(join(read, foresee)).await;
+            let read = recovery_logs.read_ahead(tasks, how, &known, record);
+            Box::pin(unless(memory.until_refused(), join(read, foresee))).await;
         }
         std::future::pending::<()>().await;
     };
@@ -164,9 +182,9 @@ async fn read_log(
         if fenced.superseded.includes(record) {
             return Err(Box::pin(why_superseded(&backend.store, why, record)).await);
         }
-        let Backend { recovery_logs, cluster, pieces, tasks, .. } = backend;
+        let Backend { recovery_logs, cluster, tasks, .. } = backend;
         let began = tasks.now();
-        let commits = recovery_logs.commits(cluster, pieces, why, &fenced, record).await?;
+        let commits = recovery_logs.commits(cluster, how, &fenced, record).await?;
         Ok((commits, tasks.now() - began))
     };
     unless(read_ahead, read).await.expect("reading ahead never ends")

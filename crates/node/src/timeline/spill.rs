@@ -25,6 +25,10 @@ use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::LATE_WRITES;
 
+/// A history of more parts than this is written before the layer is built. One object for both would save a
+/// round trip, but needs a second copy of each in memory.
+const MOST_PARTS_BEHIND: usize = 2;
+
 /// A layer that is in the bucket, and that a swap is about to name.
 pub(crate) struct Spill {
     layer: NewLayer,
@@ -59,16 +63,29 @@ impl Spill {
         why: Purpose<'_>,
         record: &mut DatabaseRecord,
     ) -> Option<Self> {
-        let Writer { backend, tasks, gc, .. } = writer;
-        if !Self::is_needed(record, &backend.config) {
+        if !Self::is_needed(record, &writer.backend.config) {
             return None;
         }
+        Self::force(writer, why, record).await
+    }
+
+    /// The same for a record of any size.
+    pub(super) async fn force(
+        writer: &Writer,
+        why: Purpose<'_>,
+        record: &mut DatabaseRecord,
+    ) -> Option<Self> {
+        let Writer { backend, tasks, gc, .. } = writer;
         let (pages, idempotency_records) = (
             record.spill().or_else(|| record.life.as_ref().map(|_| Vec::new()))?,
             std::mem::take(&mut record.idempotency_records),
         );
         let gc_intent = gc.begin(&record.name).await;
         let unnamed = Unnamed { gc_intent: Some(gc_intent.clone()), tasks: tasks.clone() };
+        if record.history().inline_bytes() > MOST_PARTS_BEHIND * backend.config.part_bytes as usize
+        {
+            Self::write_history(writer, why, &gc_intent, record).await;
+        }
         let (id, secret) = (LayerId::drawn(record.epoch, 0), backend.secret_for_layer(record));
         let mut layer = NewLayer::new(id, secret, pages, idempotency_records.clone())
             .in_parts_of(backend.config.part_bytes);
@@ -83,6 +100,23 @@ impl Spill {
         }
         record.layers.insert(0, layer.reference);
         Some(Self { layer, idempotency_records, unnamed })
+    }
+
+    /// Moves the record's inline history to an object of its own, which is named as the layer is.
+    async fn write_history(
+        writer: &Writer,
+        why: Purpose<'_>,
+        gc_intent: &GcIntent,
+        record: &mut DatabaseRecord,
+    ) {
+        loop {
+            let mut history = record.history().clone();
+            let id = LayerId::drawn(record.epoch, writer.tasks.random());
+            let object = writer.backend.flush_alone(&mut history, id);
+            if writer.write_object(gc_intent, why, &object).await {
+                return record.set_history(history);
+            }
+        }
     }
 
     /// The swap has won. Returns the layer, and the idempotency records in it.

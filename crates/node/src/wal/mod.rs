@@ -15,6 +15,7 @@ mod overflow;
 mod pack;
 pub(crate) mod pieces;
 pub(crate) mod recovery;
+pub(crate) mod replay_memory;
 mod shelf;
 mod shipper;
 mod survey;

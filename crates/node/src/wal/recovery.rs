@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{join, try_join, try_join_all};
+use futures::future::{OptionFuture, join, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use quick_cache::{UnitWeighter, Weighter};
 use roost_format::bundle::{Index, Label, Run};
@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 
 use super::mend::Attempts;
 use super::pieces::Pieces;
+use super::replay_memory::{ReplayLine, ReplayMemory};
 use crate::cluster::Cluster;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
@@ -44,6 +45,28 @@ pub(crate) struct RecoveryLogs {
     expected: cache::Memory<TermId, Vec<(PackRef, Instant)>, UnitWeighter>,
     foretold: Notify,
     pub mending: Attempts,
+    pub line: ReplayLine,
+}
+
+/// How a database's commits are read, and at whose cost.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading<'a> {
+    pub store: &'a Store,
+    pub why: Purpose<'a>,
+    /// With these, neighbours share reads.
+    pub pieces: Option<&'a Pieces>,
+    /// `None` for a command, which has no ledger.
+    pub memory: Option<&'a ReplayMemory>,
+}
+
+impl<'a> Reading<'a> {
+    pub fn of_a_command(store: &'a Store, why: Purpose<'a>) -> Self {
+        Self { store, why, pieces: None, memory: None }
+    }
+
+    async fn charge(self, bytes: u64) {
+        OptionFuture::from(self.memory.map(|memory| memory.add(bytes))).await;
+    }
 }
 
 #[derive(Clone)]
@@ -68,6 +91,7 @@ impl Default for RecoveryLogs {
             expected: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
             foretold: Notify::new(),
             mending: Attempts::default(),
+            line: ReplayLine::default(),
         }
     }
 }
@@ -117,57 +141,48 @@ impl RecoveryLogs {
     /// Brings into the cache what [`Self::commits`] will want once `sealing` is fenced. It never ends.
     pub async fn read_ahead(
         &self,
-        cluster: &Cluster,
-        pieces: &Pieces,
-        why: Purpose<'_>,
+        tasks: &Tasks,
+        how: Reading<'_>,
         sealing: &TermRecord,
         database: &DatabaseRecord,
     ) {
-        let (store, pieces) = (&cluster.store, Some(pieces));
-        let frozen = self.packed(store, pieces, why, sealing, database);
-        let read =
-            |pack| async move { drop(self.records(store, pieces, why, &pack, database).await) };
-        let last = self.read_each_foretold(&cluster.tasks, sealing.member.term, read);
+        let frozen = async { drop(self.packed(how, sealing, database).await) };
+        let read = |pack| async move { drop(self.records(how, &pack, database).await) };
+        let last = self.read_each_foretold(tasks, sealing.member.term, read);
         let _ = join(frozen, last).await;
     }
 
     /// What [`Self::commits`] will probably give, once a sealer has told of the last packs. It is only a guess.
     pub async fn likely_commits(
         &self,
-        Cluster { store, tasks, .. }: &Cluster,
-        pieces: &Pieces,
-        why: Purpose<'_>,
+        tasks: &Tasks,
+        how: Reading<'_>,
         sealing: &TermRecord,
         database: &DatabaseRecord,
     ) -> Option<Vec<LogRecord>> {
         let term = sealing.member.term;
         let told = || Some(self.expected_of(term, tasks.now())).filter(|packs| !packs.is_empty());
         let last = until(&self.foretold, told).await;
-        let read = |pack| self.records(store, Some(pieces), why, pack, database);
+        let read = |pack| self.records(how, pack, database);
         let reads = Vec::from_iter(last.iter().chain(&sealing.packs).map(read));
         let records = try_join_all(reads).await.ok()?.concat();
         // No cache holds those, so they would be read twice.
         let takes_reads =
             !database.borrowed.is_empty() || records.iter().any(|it| it.overflow().is_some());
         (!takes_reads).then_some(())?;
-        self.run_after(store, why, term, database.last_txid(), records).await.ok()
+        self.run_after(how, term, database.last_txid(), records).await.ok()
     }
 
     /// The commits that follow `database` in `dead`'s packs.
     pub async fn commits(
         &self,
         cluster: &Cluster,
-        pieces: &Pieces,
-        why: Purpose<'_>,
+        how: Reading<'_>,
         dead: &TermRecord,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Unreadable> {
-        // A sweep wants a few databases from all over the pack, and no client should queue behind it.
-        let pieces = matches!(why, Purpose::Recovery(_)).then_some(pieces);
-        match self.packed(&cluster.store, pieces, why, dead, database).await {
-            Ok(records) => {
-                self.following(&cluster.store, why, dead.member.term, database, records).await
-            }
+        match self.packed(how, dead, database).await {
+            Ok(records) => self.following(how, dead.member.term, database, records).await,
             Err(damaged) if is_dropped(cluster, dead, &damaged).await => Err(Unreadable::Stale),
             Err(damaged) => Err(Unreadable::Damaged(damaged)),
         }
@@ -177,20 +192,19 @@ impl RecoveryLogs {
     /// their overflow read back.
     pub async fn following(
         &self,
-        store: &Store,
-        why: Purpose<'_>,
+        how: Reading<'_>,
         term: TermId,
         database: &DatabaseRecord,
         records: Vec<LogRecord>,
     ) -> Result<Vec<LogRecord>, Unreadable> {
-        let borrowed = Box::pin(self.borrowed(store, why, database));
-        let own = self.run_after(store, why, term, database.last_txid(), records);
+        let borrowed = Box::pin(self.borrowed(Reading { pieces: None, ..how }, database));
+        let own = self.run_after(how, term, database.last_txid(), records);
         match try_join(borrowed, own).await {
             Ok((borrowed, own)) => Ok(borrowed.into_iter().chain(own).collect()),
             // Commits are erased or deleted only after a swap of the database's record.
             Err(damaged) => {
                 let key = keys::database(&database.name);
-                let now = store.read::<DatabaseRecord>(why, &key).await.ok().flatten();
+                let now = how.store.read::<DatabaseRecord>(how.why, &key).await.ok().flatten();
                 let is_stale = now.is_some_and(|(now, _)| {
                     (now.epoch, now.revision) > (database.epoch, database.revision)
                 });
@@ -202,18 +216,17 @@ impl RecoveryLogs {
     /// The record says where each run ends, so one that ends sooner is damage.
     async fn borrowed(
         &self,
-        store: &Store,
-        why: Purpose<'_>,
+        how: Reading<'_>,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
         let (mut commits, mut txid) = (Vec::new(), database.txid);
         for &Borrowed { term, epoch, last } in &database.borrowed {
-            let lender = read_term(store, why, term).await?;
+            let lender = read_term(how.store, how.why, term).await?;
             let before =
                 DatabaseRecord { epoch, txid, ..DatabaseRecord::unused(database.name.clone()) };
-            let mut records = self.packed(store, None, why, &lender, &before).await?;
+            let mut records = self.packed(how, &lender, &before).await?;
             records.retain(|record| record.txid <= last);
-            commits.extend(self.run_after(store, why, term, txid, records).await?);
+            commits.extend(self.run_after(how, term, txid, records).await?);
             if commits.last().is_none_or(|commit| commit.txid != last) {
                 return Err(Damaged::at(&keys::packs(term))(Damage::Missing));
             }
@@ -225,8 +238,7 @@ impl RecoveryLogs {
     /// It stops at the first commit that is missing, since nothing after a gap was ever durable.
     async fn run_after(
         &self,
-        store: &Store,
-        why: Purpose<'_>,
+        how: Reading<'_>,
         term: TermId,
         txid: TxId,
         records: Vec<LogRecord>,
@@ -237,8 +249,9 @@ impl RecoveryLogs {
         if commits.iter().any(LogRecord::is_blank) {
             return Err(Damaged::at(&keys::packs(term))(Damage::Missing));
         }
+        how.charge(commits.iter().filter_map(LogRecord::overflow).map(Overflow::bytes).sum()).await;
         let follow = async |pointer: &mut LogRecord| {
-            *pointer = self.follow(store, why, term, pointer).await?;
+            *pointer = self.follow(how.store, how.why, term, pointer).await?;
             Ok::<_, Damaged>(())
         };
         let pointers = commits.iter_mut().filter(|commit| commit.overflow().is_some());
@@ -273,19 +286,17 @@ impl RecoveryLogs {
         }
     }
 
-    /// The runs in `term`'s packs that `database` may need. With `pieces`, neighbours share reads.
+    /// The runs in `term`'s packs that `database` may need.
     pub async fn packed(
         &self,
-        store: &Store,
-        pieces: Option<&Pieces>,
-        why: Purpose<'_>,
+        how: Reading<'_>,
         term: &TermRecord,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
         if let Some(loss) = term.loss_of(&database.name) {
             return Err(Damaged::at(&term.key_of(loss.slot))(Damage::Checksum));
         }
-        let reads = term.packs.iter().map(|pack| self.records(store, pieces, why, pack, database));
+        let reads = term.packs.iter().map(|pack| self.records(how, pack, database));
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
@@ -302,9 +313,7 @@ impl RecoveryLogs {
     /// Those of one pack.
     pub async fn records(
         &self,
-        store: &Store,
-        pieces: Option<&Pieces>,
-        why: Purpose<'_>,
+        how @ Reading { store, why, pieces, .. }: Reading<'_>,
         pack: &PackRef,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
@@ -315,6 +324,7 @@ impl RecoveryLogs {
             if !is_needed(run) {
                 continue;
             }
+            how.charge(place.end - place.start).await;
             let check = |bytes: &Bytes| run.records(bytes.clone());
             let shared = match pieces.zip(why.account()) {
                 Some((pieces, account)) => Some(pieces.read(account, pack.id, &share).await?),

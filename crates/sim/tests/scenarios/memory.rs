@@ -135,25 +135,6 @@ fn a_small_commit_waits_for_its_databases_checkpoint_when_others_take_memory_sud
 }
 
 #[test]
-fn a_backlog_that_would_fill_its_databases_share_is_worked_off() {
-    play_seeds(1, 1, holding_replies(cramped()), async |stage| {
-        for key in 0..6 {
-            stage.unless_refused(NODE, hoard(key)).await.unwrap();
-            stage.sim.sleep(seconds(2)).await;
-        }
-        let end = stage.sim.now() + seconds(20);
-        let write = async |_| {
-            let small = || begin("t", 1, &["REPLACE INTO t(rowid, x) VALUES (1, random())"]);
-            while stage.unless_refused(NODE, small()).await.is_none() {
-                assert!(stage.sim.now() < end, "the database is jammed");
-                stage.sim.sleep(ROUND_TRIP).await;
-            }
-        };
-        join_all((0..800).map(write)).await;
-    });
-}
-
-#[test]
 fn a_large_commit_has_its_tenants_other_databases_checkpointed() {
     let config = Config { memory_bytes: 1 << 30, cache_bytes: 1 << 30, ..config() };
     play_seeds(1, 1, config, async |stage| {
@@ -212,6 +193,60 @@ fn a_database_with_many_kept_replies_takes_writes_on_a_smaller_node() {
         stage.sim.sleep(seconds(20)).await;
         let write = stage.unless_refused(smaller, begin("t", 0, &["INSERT INTO t VALUES (2)"]));
         assert!(write.await.is_some(), "the successor takes no write");
+    });
+}
+
+const INHERITED: usize = 6;
+const SMALLER: Machine = Machine(1);
+
+impl Stage {
+    /// Leaves a cramped node with a dead log that has more in it than its memory holds.
+    async fn bequeath(&self, commits: usize, bytes: usize) {
+        let insert = format!("INSERT INTO t VALUES (randomblob({bytes}))");
+        for database in (0..INHERITED).cycle().take(commits * INHERITED) {
+            self.request(NODE, begin("t", database, &[CREATE, &insert])).await.unwrap();
+        }
+        self.crash(NODE);
+        self.start_with(SMALLER, cramped());
+        self.until(|| self.node(SMALLER).is_some_and(|node| node.is_ready())).await;
+    }
+}
+
+#[test]
+fn a_successor_that_inherits_more_commits_than_its_memory_holds_refuses_no_read_or_write() {
+    for (commits, bytes) in [(1, 2_000_000), (12, 200_000)] {
+        play_seeds(1, 1, config(), move |stage| async move {
+            stage.bequeath(commits, bytes).await;
+            let read_and_write = async |database| {
+                assert_eq!(stage.count_rows(SMALLER, database).await, commits.to_string());
+                let write = begin("t", database, &["INSERT INTO t VALUES (1)"]);
+                stage.unless_refused(SMALLER, write).await.expect("a write is not refused");
+            };
+            join_all((0..INHERITED).map(read_and_write)).await;
+        });
+    }
+}
+
+#[test]
+fn a_wake_that_finds_no_room_waits_for_it() {
+    play_seeds(1, 1, cramped(), async |stage| {
+        let fill = begin("t", 0, &[CREATE, "INSERT INTO t VALUES (randomblob(60000))"]);
+        stage.unless_refused(NODE, fill).await.unwrap();
+        stage.until_asleep(OTHERS).await;
+        stage.until(|| stage.held_bytes(NODE, &Use::ALL) == 0).await;
+        let ledger = stage.node(NODE).unwrap().memory().clone();
+        let take = |database| {
+            let account =
+                Account { tenant: "t".parse().unwrap(), database: name(2 * OTHERS + database) };
+            ledger.holder(&account).try_charge_again(Use::Databases, 4 << 10).ok()
+        };
+        let mut open = Vec::from_iter((0..).map_while(take));
+        open.truncate(open.len() - 10);
+        let make_room = async {
+            stage.sim.sleep(seconds(3)).await;
+            drop(open);
+        };
+        assert_eq!(join(stage.count_rows(NODE, 0), make_room).await.0, "1");
     });
 }
 

@@ -3,6 +3,8 @@
 //! A request that waits holds memory, and needs more to run. So a backlog that went all the way to the
 //! threshold could never be worked off.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::books::Balance;
 use super::{Cause, Charge, Holder, OverShare, Use};
 use crate::scheduler::tuning::memory::{SMALL_TENANT, SPARED_OF_FREE};
@@ -16,7 +18,10 @@ impl Holder {
     ) -> Result<Charge, OverShare> {
         self.check_backlog(bytes, beside_bytes)?;
         let mut charge = self.charge(Use::Requests, 0).beside(beside_bytes);
-        charge.try_resize(bytes).map(|()| charge)
+        charge.try_resize(bytes)?;
+        charge.arrived_bytes = bytes + beside_bytes;
+        self.0.parent.arrived_bytes.fetch_add(charge.arrived_bytes, Relaxed);
+        Ok(charge)
     }
 
     /// A tenant's requests are let in only while they hold less than is free, or little. One database
@@ -24,13 +29,17 @@ impl Holder {
     /// asks holds `own_bytes` already, which are no backlog.
     pub fn check_backlog(&self, wanted_bytes: usize, own_bytes: usize) -> Result<(), OverShare> {
         let [node, tenant, database] = self.balances().map(Balance::read);
-        let [of_tenant, of_database] =
-            [&tenant, &database].map(|it| it.of(Use::Requests).saturating_sub(own_bytes));
+        let of_tenant = tenant.of(Use::Requests).saturating_sub(own_bytes);
+        let of_database = self.0.parent.arrived_bytes.load(Relaxed);
         let (ledger, little) = (self.ledger(), self.ledger().little_bytes());
         let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
+        // A request holds at most as much again outside its arrival's charge. The rest is running, and is room.
+        let running = database.of(Use::Requests).saturating_sub(own_bytes + 2 * of_database);
+        let to_run = of_database.min(little).saturating_sub(running);
         // A large request may pass its database's threshold, by a rule of its own.
-        let leaves_room = own_bytes + wanted_bytes > little
-            || self.check(Use::Requests, of_database.min(little)).is_ok()
+        let leaves_room = to_run == 0
+            || own_bytes + wanted_bytes > little
+            || self.check(Use::Requests, to_run).is_ok()
             || of_database <= little && self.is_owed(&tenant, Use::Requests, wanted_bytes);
         if of_tenant <= most && leaves_room {
             return Ok(());

@@ -23,13 +23,16 @@ impl Ledger {
 
 impl Charge {
     /// Whether it may grow past the threshold. Little else may be held for the same use, and its database
-    /// must have left little else behind. Only a large request may have more beside it, if that could still double.
+    /// must have left little else behind. Only a large request may have more beside it, if that could still
+    /// double, and if it is not just one of a crowd on its database.
     pub(super) fn fits_alone(&self, more_bytes: usize) -> bool {
         let [node, tenant, database] = self.holder.balances().map(Balance::read);
         let (ledger, rival_bytes) = (self.holder.ledger(), self.rival_bytes());
         let taken = more_bytes + rival_bytes + ledger.queue.wanted_bytes();
         let left = ledger.free_for(self.purpose, &node).saturating_sub(taken);
-        (rival_bytes == 0 || self.is_large_request(more_bytes))
+        let is_in_a_crowd =
+            database.of(self.purpose) > 2 * self.own_bytes() + more_bytes + ledger.little_bytes();
+        (rival_bytes == 0 || self.is_large_request(more_bytes) && !is_in_a_crowd)
             && (self.purpose == Use::Writes || database.of(Use::Writes) <= ledger.little_bytes())
             && tenant.of(self.purpose) + more_bytes <= ALONE_OF_FREE * left
     }

@@ -112,6 +112,8 @@ pub struct Ledger {
     waiting_rival_bytes: AtomicUsize,
     /// Maintenance lets databases and writes hold this much less than usual, for charges that were refused.
     plan_lowered_bytes: AtomicUsize,
+    /// Each [oversized](Holder::try_charge_oversized) charge holds a copy of this.
+    oversized: Arc<()>,
     tenants: Arc<Directory<Tenant, ()>>,
     databases: Arc<Directory<Account, Above>>,
 }
@@ -122,6 +124,8 @@ struct Above {
     ledger: Arc<Ledger>,
     /// The part of the database's writes that is for idempotency keys.
     key_bytes: AtomicUsize,
+    /// What its requests held when they were let in, before they began to run.
+    arrived_bytes: AtomicUsize,
 }
 
 /// An account in a ledger. Cheap to clone.
@@ -135,13 +139,16 @@ pub struct Charge {
     bytes: usize,
     /// What the same request holds in other charges.
     beside_bytes: usize,
+    /// Its parts of the two counts in [`Above`].
+    arrived_bytes: usize,
     key_bytes: usize,
+    oversized: Option<Arc<()>>,
 }
 
 impl Ledger {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
         let (withheld_bytes, is_overgrown, node, queue, tenants, databases) = Default::default();
-        let (waiting_rival_bytes, plan_lowered_bytes) = Default::default();
+        let (waiting_rival_bytes, plan_lowered_bytes, oversized) = Default::default();
         Arc::new(Self {
             capacity_bytes,
             withheld_bytes,
@@ -150,6 +157,7 @@ impl Ledger {
             queue,
             waiting_rival_bytes,
             plan_lowered_bytes,
+            oversized,
             tenants,
             databases,
         })
@@ -160,6 +168,7 @@ impl Ledger {
             tenant: self.tenants.entry(&account.tenant, || ()),
             ledger: self.clone(),
             key_bytes: AtomicUsize::new(0),
+            arrived_bytes: AtomicUsize::new(0),
         };
         Holder(self.databases.entry(account, above))
     }
@@ -169,6 +178,11 @@ impl Ledger {
         let bytes = self.capacity_bytes as f64 * withheld_of_ledger(resident_bytes, process_bytes);
         self.withheld_bytes.store(bytes as usize, Relaxed);
         self.is_overgrown.store(resident_bytes > overgrown_above_bytes(process_bytes), Relaxed);
+    }
+
+    /// Whether some work is taking memory out of the process's margin.
+    pub fn has_oversized_work(&self) -> bool {
+        Arc::strong_count(&self.oversized) > 1
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -246,14 +260,27 @@ impl Holder {
 
     /// For memory that is in use already, and can no longer be refused. It holds back what comes next.
     pub fn charge(&self, purpose: Use, bytes: usize) -> Charge {
-        let mut charge =
-            Charge { holder: self.clone(), purpose, bytes: 0, beside_bytes: 0, key_bytes: 0 };
+        let mut charge = Charge {
+            holder: self.clone(),
+            purpose,
+            bytes: 0,
+            beside_bytes: 0,
+            arrived_bytes: 0,
+            key_bytes: 0,
+            oversized: None,
+        };
         charge.resize(bytes);
         charge
     }
 
     pub fn try_charge(&self, purpose: Use, bytes: usize) -> Result<Charge, OverShare> {
-        self.check(purpose, bytes).map(|()| self.charge(purpose, bytes))
+        self.check(purpose, bytes)?;
+        // A commit grows a charge that it has. Other writes can be done without, and so must leave their
+        // database room for more requests like those that it has now.
+        if purpose == Use::Writes {
+            self.check(purpose, bytes + self.0.balance.read().of(Use::Requests))?;
+        }
+        Ok(self.charge(purpose, bytes))
     }
 
     /// For work that has to be done some time, however large it is. If it does not fit, it waits
@@ -263,7 +290,9 @@ impl Holder {
         self.try_charge(purpose, bytes).or_else(|refusal| {
             let part = bytes.min(self.ledger().reserve(purpose) / 5);
             let fits = self.fits_in_reserve(purpose, part);
-            fits.then(|| self.charge(purpose, part)).ok_or(refusal)
+            let mut charge = fits.then(|| self.charge(purpose, part)).ok_or(refusal)?;
+            charge.oversized = (part < bytes).then(|| self.ledger().oversized.clone());
+            Ok(charge)
         })
     }
 
@@ -368,6 +397,11 @@ impl Charge {
         self.bytes
     }
 
+    /// Whether it stands for more memory than it counts, which comes out of the process's margin.
+    pub fn is_oversized(&self) -> bool {
+        self.oversized.is_some()
+    }
+
     /// Says that it is part of a request which holds `bytes` more.
     pub fn beside(mut self, bytes: usize) -> Self {
         self.beside_bytes = bytes;
@@ -432,5 +466,8 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.resize(0);
+        if self.arrived_bytes > 0 {
+            self.holder.0.parent.arrived_bytes.fetch_sub(self.arrived_bytes, Relaxed);
+        }
     }
 }

@@ -121,7 +121,7 @@ impl Ledger {
 impl Holder {
     /// Has maintenance checkpoint until `bytes` more would be granted, or as near to that as it can get.
     /// Commits stay in memory only to save writes, which is no reason to refuse anything.
-    pub(super) fn ask_for_checkpoints(&self, purpose: Use, bytes: usize) {
+    pub fn ask_for_checkpoints(&self, purpose: Use, bytes: usize) {
         let ([node, tenant, database], ledger) =
             (self.balances().map(Balance::read), self.ledger());
         let [tenant_bytes, database_bytes] = held_against(purpose, &tenant, &database);

@@ -4,6 +4,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use super::*;
+use crate::scheduler::tuning::memory::planned_bytes;
 
 const MIB: usize = 1 << 20;
 const CAPACITY: usize = 2048 * MIB;
@@ -299,13 +300,13 @@ fn buffers_that_only_save_time_do_not_get_their_tenants_requests_refused() {
     assert!(transfers.iter().all(|holder| holder.try_charge_arrival(MIB, 0).is_ok()));
 }
 
-/// The ledger of a node of 1,536 MiB, with as many commits of one tenant's as maintenance leaves it.
+/// The ledger of a node of 1,536 MiB, with as many records and commits of one tenant's as maintenance leaves it.
 fn full_of_commits() -> (Arc<Ledger>, Vec<Charge>) {
     let ledger = Ledger::new(896 * MIB);
-    let each = crate::scheduler::tuning::memory::planned_bytes(896 * MIB) / 750;
-    let commits =
-        Vec::from_iter((0..750).map(|n| holder(&ledger, "t", n).charge(Use::Writes, each)));
-    (ledger, commits)
+    let each = planned_bytes(896 * MIB) / 750;
+    let purpose = |n| if n < 190 { Use::Databases } else { Use::Writes };
+    let kept = Vec::from_iter((0..750).map(|n| holder(&ledger, "t", n).charge(purpose(n), each)));
+    (ledger, kept)
 }
 
 fn backlog(holder: &Holder) -> Vec<Charge> {

@@ -111,6 +111,8 @@ pub const RECLAIM_AT_OF_FREE: usize = 6;
 pub const FREE_AT_LEAST: usize = 16;
 /// Wakes stop while one part in this many is still free, so that the databases which are open can commit.
 pub const LEFT_BY_WAKES: usize = 32;
+/// Replays leave room for a checkpoint that takes one part in this many of the reserve for both.
+pub const LEFT_BY_REPLAYS: usize = 16;
 /// Requests leave one part in this many to small ones. The threshold alone leaves next to nothing when
 /// hundreds of tenants' requests grow together.
 pub const LEFT_BY_LARGE_REQUESTS: usize = 32;
