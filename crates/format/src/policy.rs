@@ -38,6 +38,10 @@ pub struct Quota {
 }
 
 impl Quota {
+    pub fn has_limit(&self) -> bool {
+        self.limits_storage() || self.requests_per_s.is_some()
+    }
+
     pub fn limits_storage(&self) -> bool {
         self.databases.is_some() || self.bytes.is_some()
     }

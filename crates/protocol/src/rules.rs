@@ -39,17 +39,23 @@ pub struct QuotaChange {
 
 impl QuotaChange {
     pub fn applied_to(self, tenant: &Tenant, old: Option<&Quota>) -> Quota {
-        // Without a separator, `acme` would also count the databases of `acme2`.
-        let separator = if tenant.as_str().ends_with(['.', '-', '_']) { "" } else { "." };
-        // No name is long enough to be under a prefix that has no room for the separator.
-        let usual = format!("{tenant}{separator}").parse().unwrap_or(tenant.as_name().clone());
         Quota {
             requests_per_s: self.requests_per_s.unwrap_or(old.and_then(|it| it.requests_per_s)),
             databases: self.databases.unwrap_or(old.and_then(|it| it.databases)),
             bytes: self.bytes.unwrap_or(old.and_then(|it| it.bytes)),
-            prefix: self.prefix.or(old.map(|it| it.prefix.clone())).unwrap_or(usual),
+            prefix: self
+                .prefix
+                .or(old.map(|it| it.prefix.clone()))
+                .unwrap_or_else(|| usual_prefix(tenant)),
         }
     }
+}
+
+fn usual_prefix(tenant: &Tenant) -> DatabaseName {
+    // Without a separator, `acme` would also count the databases of `acme2`.
+    let separator = if tenant.as_str().ends_with(['.', '-', '_']) { "" } else { "." };
+    // No name is long enough to be under a prefix that has no room for the separator.
+    format!("{tenant}{separator}").parse().unwrap_or(tenant.as_name().clone())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,8 +67,8 @@ pub enum BadEdit {
 }
 
 /// The next revision. Making an edit twice is the same as making it once, so it can be retried.
-pub fn edited(rules: &Rules, edit: &Edit, wall_clock: Duration) -> Result<Rules, BadEdit> {
-    edited_up_to(MAX_RULES, rules, edit, wall_clock)
+pub fn edited(rules: &Rules, edit: &Edit, now: Duration) -> Result<Rules, BadEdit> {
+    edited_up_to(MAX_RULES, rules, edit, now)
 }
 
 /// The same, with one more place for a token that revokes itself. Its operator may have no other, and
@@ -71,25 +77,20 @@ pub fn edited_by(
     sender: Sender,
     rules: &Rules,
     edit: &Edit,
-    wall_clock: Duration,
+    now: Duration,
 ) -> Result<Rules, BadEdit> {
     let is_own = matches!(*edit, Edit::Revoke(token, _) if sender == Sender::Token(token));
-    edited_up_to(MAX_RULES + usize::from(is_own), rules, edit, wall_clock)
+    edited_up_to(MAX_RULES + usize::from(is_own), rules, edit, now)
 }
 
 /// Whether an edit that is made `now` drops the revocation of a token with this expiry.
-pub fn is_forgotten(expires: Option<u64>, now: Duration) -> bool {
+fn is_forgotten(expires: Option<u64>, now: Duration) -> bool {
     expires.is_some_and(|expires| expires < now.saturating_sub(KEPT_AFTER_EXPIRY).as_secs())
 }
 
-fn edited_up_to(
-    most: usize,
-    rules: &Rules,
-    edit: &Edit,
-    wall_clock: Duration,
-) -> Result<Rules, BadEdit> {
+fn edited_up_to(most: usize, rules: &Rules, edit: &Edit, now: Duration) -> Result<Rules, BadEdit> {
     let mut next = Rules { revision: rules.revision.saturating_add(1), ..rules.clone() };
-    next.revoked.retain(|_, expires| !is_forgotten(*expires, wall_clock));
+    next.revoked.retain(|_, expires| !is_forgotten(*expires, now));
     match edit.clone() {
         Edit::Revoke(token, expires) => {
             // A second revocation never shortens the first. One with no expiry lasts for ever.
@@ -102,10 +103,14 @@ fn edited_up_to(
         Edit::RemoveQuota(tenant) => _ = next.quotas.remove(&tenant),
         Edit::ChangeQuota(tenant, change) => {
             let quota = change.applied_to(&tenant, rules.quotas.get(&tenant));
-            let has_limit = quota.limits_storage() || quota.requests_per_s.is_some();
-            let edit =
-                if has_limit { Edit::SetQuota(tenant, quota) } else { Edit::RemoveQuota(tenant) };
-            return edited(rules, &edit, wall_clock);
+            // A chosen prefix is kept without a limit, for the limit that may be set next.
+            let says_something = quota.has_limit() || quota.prefix != usual_prefix(&tenant);
+            let edit = if says_something {
+                Edit::SetQuota(tenant, quota)
+            } else {
+                Edit::RemoveQuota(tenant)
+            };
+            return edited(rules, &edit, now);
         }
         Edit::SetQuota(tenant, quota) => {
             next.quotas.remove(&tenant);
@@ -234,6 +239,20 @@ mod tests {
         let edit = |edit| edited(&full, &edit, Duration::ZERO).map(drop);
         assert_eq!(edit(Edit::Revoke(token(MAX_RULES), None)), Err(BadEdit::TooMany));
         assert_eq!(edit(Edit::Reinstate(token(0))), Ok(()));
+    }
+
+    #[test]
+    fn a_chosen_prefix_is_kept_while_there_is_no_limit() {
+        let change = |databases, prefix: Option<&str>| {
+            let prefix = prefix.map(|prefix| prefix.parse().unwrap());
+            let change = QuotaChange { requests_per_s: None, databases, bytes: None, prefix };
+            Edit::ChangeQuota("acme".parse().unwrap(), change)
+        };
+        let (choose, limit, lift) =
+            (change(None, Some("agent-")), change(Some(Some(2)), None), change(Some(None), None));
+        let rules = after([choose.clone(), limit.clone(), lift, limit]).unwrap();
+        assert!(rules.quotas.values().map(|it| it.prefix.as_str()).eq(["agent-"]));
+        assert!(after([choose, change(None, Some("acme."))]).unwrap().quotas.is_empty());
     }
 
     #[test]

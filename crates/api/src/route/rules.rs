@@ -122,7 +122,8 @@ fn quota_change(body: QuotaBody) -> Result<QuotaChange, Problem> {
 }
 
 fn tenants(rules: &Rules) -> Reply {
-    let names: BTreeSet<_> = rules.suspended.iter().chain(rules.quotas.keys()).collect();
+    let limited = rules.quotas.iter().filter(|(_, quota)| quota.has_limit()).map(|(name, _)| name);
+    let names: BTreeSet<_> = rules.suspended.iter().chain(limited).collect();
     let tenants: Vec<_> = names.into_iter().map(|name| tenant(rules, name)).collect();
     json_reply(&json!({ "tenants": tenants }))
 }

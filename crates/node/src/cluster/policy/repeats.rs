@@ -6,13 +6,16 @@
 //! request can always be told, though its node died between the two writes. Refusals are recorded by
 //! the same compare-and-swap as intents, so no copy applies beside one that is refused.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use futures::future::join;
 use roost_engine::Caller;
 use roost_format::{EditIntent, OperatorReplies, OperatorReply, Rules, Stored, Tenant, keys};
 use roost_protocol::rules::MAX_RULES;
 use serde::Serialize;
 
-use super::Policy;
+use super::{ANSWER_LIMIT, Policy};
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
@@ -45,7 +48,11 @@ fn hash(what: &impl Serialize) -> [u8; 16] {
 pub(super) struct Records {
     stored: OperatorReplies,
     when: Condition,
+    /// For new records: the later of this node's time and the bucket's. A date that is late only keeps one longer.
     now_s: u64,
+    /// A time that both clocks say has passed. Records and revocations expire by this, or a node whose clock
+    /// is ahead would drop live ones for the whole fleet.
+    pub passed: Duration,
 }
 
 impl Records {
@@ -57,7 +64,7 @@ impl Records {
     pub fn add(&mut self, request: Request, outcome: Outcome) {
         let (Request(Some(request)), None) = (request, self.outcome(request)) else { return };
         let (replies, at_s) = (&mut self.stored.replies, self.now_s);
-        replies.retain(|it| at_s.saturating_sub(it.at_s) < KEPT_S);
+        replies.retain(|it| self.passed.as_secs().saturating_sub(it.at_s) < KEPT_S);
         replies.truncate(MAX_RULES - 1);
         replies.insert(0, OperatorReply { request, at_s, outcome });
     }
@@ -122,14 +129,26 @@ impl Policy {
     pub(super) async fn read_records(&self) -> Records {
         let (store, key) = (&self.cluster.store, keys::OPERATOR_REPLIES);
         let check = |bytes: &Bytes| OperatorReplies::decode(bytes);
-        let (object, decoded) = store.get_checked(Purpose::Lease, key, None, check).await.unzip();
+        let read = store.get_checked(Purpose::Lease, key, None, check);
+        let (found, buckets_time) = join(read, self.time_at_the_bucket()).await;
+        let (object, decoded) = found.unzip();
         let stored = decoded.transpose().unwrap_or_else(|damage| {
             let consequence = "a repeat of an operator's earlier request would apply again";
             store.report_damage(&Damaged::at(key)(damage), consequence);
             None
         });
-        let now_s = self.cluster.tasks.wall_clock().as_secs();
-        Records { stored: stored.unwrap_or_default(), when: Condition::of(object), now_s }
+        let (ours, theirs) = (self.cluster.tasks.wall_clock(), buckets_time.unwrap_or_default());
+        let (now_s, passed) = (ours.max(theirs).as_secs(), ours.min(theirs));
+        Records { stored: stored.unwrap_or_default(), when: Condition::of(object), now_s, passed }
+    }
+
+    /// The date on this node's term's record, which it renews every few seconds. `None` if that cannot be had
+    /// soon. A store that dates no object leaves only this node's clock.
+    async fn time_at_the_bucket(&self) -> Option<Duration> {
+        let (cluster, tasks) = (&self.cluster, &self.cluster.tasks);
+        let key = keys::term(cluster.identities.own()?);
+        let record = tasks.within(ANSWER_LIMIT, cluster.store.get(Purpose::Lease, &key, None));
+        Some(record.await??.date.unwrap_or_else(|| tasks.wall_clock()))
     }
 }
 

@@ -1,12 +1,11 @@
 //! Changing the operators' rules, and learning of changes. [`roost_protocol::rules`] says what they mean.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join;
 use roost_engine::Caller;
 use roost_format::{Damage, PolicyRecord, Rules, Sender, Stored, Tenant, keys};
-use roost_protocol::rules::{Edit, InForce, edited_by, is_forgotten};
+use roost_protocol::rules::{Edit, InForce, edited_by};
 use tokio::sync::watch;
 
 use super::repeats::Request;
@@ -131,7 +130,6 @@ impl Policy {
     ) -> Result<Rules, Failure> {
         let mut may_have_landed = false;
         let Cluster { tasks, store, .. } = &*self.cluster;
-        let passed = self.time_to_forget_by().await;
         let mut has_lost = false;
         loop {
             if std::mem::replace(&mut has_lost, true) {
@@ -163,7 +161,7 @@ impl Policy {
                 true => return Err(Failure::retry(BEING_REVOKED)),
                 false => {}
             }
-            let next = edited_by(by.sender, &rules, edit, passed);
+            let next = edited_by(by.sender, &rules, edit, records.passed);
             let next = next.map_err(|why| format!("{why}."));
             match &next {
                 Ok(next) => records.intend(request, next),
@@ -234,19 +232,6 @@ impl Policy {
         };
         self.learn_rules(newer.unwrap_or_default());
         true
-    }
-
-    /// The time by which an edit drops the revocations of expired tokens. The bucket's clock must agree that it
-    /// has passed, or a node whose clock is ahead would let live tokens back in, on every node.
-    async fn time_to_forget_by(&self) -> Duration {
-        let Cluster { tasks, store, identities, .. } = &*self.cluster;
-        let own_time = tasks.wall_clock();
-        let is_any_due =
-            self.in_force().rules.revoked.values().any(|&it| is_forgotten(it, own_time));
-        let Some(term) = identities.own().filter(|_| is_any_due) else { return Duration::ZERO };
-        // This node has renewed the record within the last few seconds. Some stores date no object.
-        let record = store.get(Purpose::Lease, &keys::term(term), None).await;
-        record.map_or(Duration::ZERO, |record| own_time.min(record.date.unwrap_or(own_time)))
     }
 }
 
