@@ -47,3 +47,28 @@ impl Stored for SettingsRecord {
         unwrap(Self::KIND, VERSION, bytes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_keeps_its_bytes() {
+        let settings = SettingsRecord {
+            edition: 2,
+            retain: Duration::from_secs(3),
+            is_retain_chosen: false,
+            requires_tokens: true,
+            max_token_life: Some(Duration::from_secs(4)),
+            tokens_from_s: 5,
+            fingerprint_seed: 6,
+            lineage: [7; 32],
+            backup_of: Some([8; 32]),
+        };
+        let fields = [2, 3, 0, 0, 1, 1, 4, 0, 5, 6];
+        let mut bytes = [&b"stng\x01"[..], &fields, &[7; 32], &[1], &[8; 32]].concat();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        assert_eq!(settings.encode(), bytes);
+        assert_eq!(SettingsRecord::decode(&bytes), Ok(settings));
+    }
+}
