@@ -334,7 +334,7 @@ async def test_closing_a_stream_of_events_waits_for_a_save_that_a_subclass_holds
     for _ in range(200):
         await asyncio.sleep(0.001)
     closing = asyncio.ensure_future(events.aclose())
-    has_closed_early, _ = await asyncio.wait([closing], timeout=2)
+    has_closed_early, _ = await asyncio.wait([closing], timeout=30)
     may_pass.set()
     await closing
     assert not has_closed_early

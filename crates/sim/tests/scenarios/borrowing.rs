@@ -226,7 +226,6 @@ fn an_export_has_what_was_borrowed_and_a_deletion_gives_it_up() {
     }
 }
 
-/// Unless it would add much history to its record.
 #[test]
 fn a_claim_on_a_fast_link_borrows_nothing() {
     play(2, forgetful(config()), async |stage| {
@@ -293,5 +292,20 @@ fn always_borrowing_against_replaying_into_the_record() {
                 );
             });
         }
+    }
+}
+
+#[test]
+fn with_a_history_it_borrows_only_what_would_add_much_to_its_record() {
+    for (bytes, borrowed) in [(1_000, 0), (2_000_000, 1)] {
+        play(2, of_format_4(config()), move |stage| async move {
+            stage.write(0, Effect::Blob { bytes }).await;
+            stage.crash(stage.owner(0));
+            stage.write(0, ROW).await;
+            let times = [Moment::Inherited, Moment::Borrowed].map(|it| stage.times(it));
+            assert_eq!(times, [1, borrowed], "{bytes} bytes");
+            stage.until(|| lenders(&stage) == 0).await;
+            stage.read_back(1).await;
+        });
     }
 }

@@ -14,7 +14,9 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Cut, Machine, Requests, Verb};
 
-use crate::stage::{ROW, Stage, config, forgetful, name, pipeline, play, seconds, sleepy};
+use crate::stage::{
+    ROW, Stage, config, name, pipeline, play, seconds, sleepy, with_and_without_history,
+};
 
 pub type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
 
@@ -127,18 +129,21 @@ fn an_owner_writes_again_a_record_that_was_removed_or_set_back() {
 
 #[test]
 fn an_older_record_whose_layer_has_been_merged_away_stops_only_its_database() {
-    play(1, forgetful(sleepy()), async |stage| {
-        let record = keys::database(&name(0));
-        stage.write(0, Effect::Blob { bytes: 500_000 }).await;
-        stage.until_asleep(0).await;
-        let (older, layer) =
-            (stage.bucket.bytes(&record), stage.bucket.keys(layout::LAYERS).remove(0));
-        stage.write(0, Effect::Blob { bytes: 2_000_000 }).await;
-        stage.until(|| !stage.bucket.keys(layout::LAYERS).contains(&layer)).await;
-        stage.until_asleep(0).await;
-        stage.bucket.tamper(&record, |_| Some(older));
-        expect_only_the_first_to_stop(&stage, &layer).await;
-    });
+    for config in with_and_without_history(sleepy()) {
+        play(1, config, async |stage| {
+            let record = keys::database(&name(0));
+            stage.write(0, Effect::Blob { bytes: 500_000 }).await;
+            stage.until_asleep(0).await;
+            let (older, layer) =
+                (stage.bucket.bytes(&record), stage.bucket.keys(layout::LAYERS).remove(0));
+            stage.write(0, Effect::Blob { bytes: 2_000_000 }).await;
+            stage.outlast_history().await;
+            stage.until(|| !stage.bucket.keys(layout::LAYERS).contains(&layer)).await;
+            stage.until_asleep(0).await;
+            stage.bucket.tamper(&record, |_| Some(older));
+            expect_only_the_first_to_stop(&stage, &layer).await;
+        });
+    }
 }
 
 #[test]
@@ -550,26 +555,32 @@ fn a_node_does_not_start_without_its_fleets_secret() {
 fn a_replaced_owner_does_not_report_a_layer_that_its_successor_has_merged_away() {
     const SPILLS: Effect = Effect::Row { bytes: 3_000_000 };
     // With a disk its merge would read nothing from the bucket.
-    play(3, forgetful(Config { disk_bytes: 0, ..sleepy() }), async |stage| {
-        stage.write(0, SPILLS).await;
-        stage.until_asleep(0).await;
-        stage.write(0, SPILLS).await;
-        let (owner, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
-        let stall = |prefix| stage.bucket.inject(Some(owner), BucketFault::StallUnder(prefix));
-        // Its release has to merge the first layer, and is left waiting for that.
-        let merge_waits = stall(layout::LAYERS);
-        let reads = stage.bucket.requests_during(stage.sim.sleep(seconds(5))).await;
-        assert!(
-            reads.iter().any(|it| it.verb == Verb::Get && layout::selects(layout::LAYERS, &it.key))
-        );
+    for config in with_and_without_history(Config { disk_bytes: 0, ..sleepy() }) {
+        play(3, config, async |stage| {
+            stage.write(0, SPILLS).await;
+            stage.until_asleep(0).await;
+            stage.write(0, SPILLS).await;
+            let (owner, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
+            let stall = |prefix| stage.bucket.inject(Some(owner), BucketFault::StallUnder(prefix));
+            // Its release has to merge the first layer, and is left waiting for that.
+            let merge_waits = stall(layout::LAYERS);
+            let reads = stage.bucket.requests_during(stage.sim.sleep(seconds(5))).await;
+            assert!(
+                reads
+                    .iter()
+                    .any(|it| it.verb == Verb::Get && layout::selects(layout::LAYERS, &it.key))
+            );
 
-        let _unaware = [layout::LOG, layout::TERMS, layout::MEMBERS, layout::RECORDS].map(stall);
-        let _cut = stage.network.split(&[owner], &others, Cut::Refused);
-        let via_successor = Manner { via: Some(others[0]), ..Manner::DOGGED };
-        stage.clients.write(&name(0), SPILLS, via_successor).await;
-        stage.until(|| stage.times(Moment::LayerDeleted) > 0).await;
-        drop(merge_waits);
-        stage.sim.sleep(seconds(5)).await;
-        assert!(stage.sim.times_reached("bucket: a read of layers found nothing") > 0);
-    });
+            let _unaware =
+                [layout::LOG, layout::TERMS, layout::MEMBERS, layout::RECORDS].map(stall);
+            let _cut = stage.network.split(&[owner], &others, Cut::Refused);
+            let via_successor = Manner { via: Some(others[0]), ..Manner::DOGGED };
+            stage.clients.write(&name(0), SPILLS, via_successor).await;
+            stage.outlast_history().await;
+            stage.until(|| stage.times(Moment::LayerDeleted) > 0).await;
+            drop(merge_waits);
+            stage.sim.sleep(seconds(5)).await;
+            assert!(stage.sim.times_reached("bucket: a read of layers found nothing") > 0);
+        });
+    }
 }

@@ -11,7 +11,9 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Climate, Cut, Dropped, InForce, Machine};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, seconds};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, with_and_without_history,
+};
 
 const DATABASES: usize = 20;
 
@@ -147,30 +149,32 @@ fn an_owner_that_wakes_after_its_term_was_swept_changes_nothing() {
 
 #[test]
 fn a_claimant_that_is_replaced_while_it_opens_a_layer_does_not_call_the_layer_damaged() {
-    play(3, forgetful(Config { sleep_after: seconds(2), ..config() }), async |stage| {
-        let blob = Effect::Blob { bytes: 200_000 };
-        stage.write(0, blob).await;
-        let (home, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
-        stage.until_asleep(0).await;
-        let stall = |prefix| stage.bucket.inject(Some(home), BucketFault::StallUnder(prefix));
-        let slow_layer = stall(layout::LAYERS);
-        let replace = async {
-            stage.audit.next(Moment::Claimed).await;
-            let cut_off = (
-                stall(layout::LOG),
-                stall(layout::TERMS),
-                stage.network.split(&[home], &others, Cut::Refused),
-            );
-            let successor = Manner::once_via(others[0]);
-            stage.clients.write(&name(0), blob, successor).await.unwrap();
-            stage.audit.next(Moment::LayerDeleted).await;
-            drop(slow_layer);
-            stage.sim.sleep(seconds(2)).await;
-            drop(cut_off);
-        };
-        join(replace, stage.write_all(1, Manner { via: Some(home), ..Manner::DOGGED })).await;
-        stage.read_back(1).await;
-    });
+    for config in with_and_without_history(Config { sleep_after: seconds(2), ..config() }) {
+        play(3, config, async |stage| {
+            let blob = Effect::Blob { bytes: 200_000 };
+            stage.write(0, blob).await;
+            let (home, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
+            stage.until_asleep(0).await;
+            let stall = |prefix| stage.bucket.inject(Some(home), BucketFault::StallUnder(prefix));
+            let slow_layer = stall(layout::LAYERS);
+            let replace = async {
+                stage.audit.next(Moment::Claimed).await;
+                let cut_off = (
+                    stall(layout::LOG),
+                    stall(layout::TERMS),
+                    stage.network.split(&[home], &others, Cut::Refused),
+                );
+                let successor = Manner::once_via(others[0]);
+                stage.clients.write(&name(0), blob, successor).await.unwrap();
+                stage.audit.next(Moment::LayerDeleted).await;
+                drop(slow_layer);
+                stage.sim.sleep(seconds(2)).await;
+                drop(cut_off);
+            };
+            join(replace, stage.write_all(1, Manner { via: Some(home), ..Manner::DOGGED })).await;
+            stage.read_back(1).await;
+        });
+    }
 }
 
 #[test]

@@ -12,8 +12,7 @@ use roost_sim::world::{BucketFault, Requests};
 
 use crate::damage::replace_the_node;
 use crate::stage::{
-    ROW, Stage, config, forgetful, name, pipeline, play, play_seeds, seconds, sleepy,
-    with_and_without_history,
+    ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy, with_and_without_history,
 };
 
 const SMALL: Effect = Effect::Blob { bytes: 300_000 };
@@ -159,8 +158,8 @@ fn copies(stage: &Stage, prefixes: &[&str]) -> Vec<(String, Vec<u8>)> {
 
 #[test]
 fn the_scrubber_finds_a_late_layer_that_nothing_leads_to() {
-    let wakeful = forgetful(Config { sleep_after: Duration::MAX, ..config() });
-    for config in with_and_without_history(sleepy()).into_iter().chain([wakeful]) {
+    let wakeful = Config { sleep_after: Duration::MAX, ..config() };
+    for config in [sleepy(), wakeful].into_iter().flat_map(with_and_without_history) {
         play(2, config, async |stage| {
             stage.write(0, SMALL).await;
             stage.export(0).await.unwrap();
@@ -168,6 +167,14 @@ fn the_scrubber_finds_a_late_layer_that_nothing_leads_to() {
             stage.write(0, LARGE).await;
             stage.export(0).await.unwrap();
             stage.sim.sleep(ROUNDS).await;
+            // The history of a database that never sleeps expires with its next checkpoint.
+            if stage.audit.record(&name(0)).unwrap().names_key(&key) {
+                assert_eq!(stage.config.sleep_after, Duration::MAX);
+                stage.write(0, ROW).await;
+                stage.export(0).await.unwrap();
+                stage.sim.sleep(ROUNDS).await;
+            }
+            assert!(!has_orphans(&stage));
             stage.bucket.land_late(&key, bytes);
             assert!(has_orphans(&stage));
             assert!(stage.sim.eventually(ROUNDS, || !has_orphans(&stage)).await);

@@ -179,6 +179,35 @@ fn a_fleet_recovers_from_three_times_capacity_with_attempts_of_a_second() {
     });
 }
 
+/// Overloads the fleet and then offers half of its capacity. Returns the goodput of that second
+/// part over the capacity, and the longest wait of the commits that were begun in its last 2 s.
+async fn work_behind_a_backlog(stage: &Stage) -> (f64, Duration) {
+    let agents = Agents::new(stage, ATTEMPT_TIMEOUT).await;
+    let capacity = agents.capacity_per_s().await;
+    agents.offer(3.0 * capacity, seconds(6)).await;
+    let goodput = agents.offer(0.5 * capacity, seconds(10)).await;
+    assert!(agents.longest_recent_wait(seconds(16)) > seconds(15), "there is no backlog");
+    (goodput / capacity, agents.longest_recent_wait(seconds(2)))
+}
+
+#[test]
+fn retries_take_the_time_that_new_commits_leave() {
+    play_seeds(1, 2, fixed(), async |stage| {
+        let (goodput, _) = work_behind_a_backlog(&stage).await;
+        assert!(goodput > 0.7, "goodput fell to {goodput:.2} of capacity");
+    });
+}
+
+/// See journal/bugs/new_commits_wait_behind_retries.md.
+#[test]
+#[should_panic(expected = "a new commit waited")]
+fn new_commits_are_served_as_usual_while_retries_take_the_rest_of_the_fleets_time() {
+    play_seeds(1, 2, fixed(), async |stage| {
+        let (_, wait) = work_behind_a_backlog(&stage).await;
+        assert!(wait < ROUND_TRIP * 6, "a new commit waited {wait:?}");
+    });
+}
+
 #[test]
 fn a_host_that_is_behind_sheds_retries_then_their_accounts_new_requests_and_nobody_elses() {
     play(1, fixed(), async |stage| {

@@ -2,14 +2,16 @@
 
 use futures::future::join;
 use futures::stream;
-use roost_format::keys;
+use roost_format::{Format, keys};
 use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Failure, Node, Request};
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
-use roost_sim::world::{BucketFault, Climate};
+use roost_sim::world::{BucketFault, Climate, Refuser, Requests};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, seconds};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, with_and_without_history,
+};
 use crate::upgrade::of_format_4;
 
 /// It is stored twice, and so is more than the bucket takes as one object.
@@ -30,6 +32,22 @@ async fn die_in_debt(stage: &Stage) {
     stage.write(0, LARGE).await;
     stage.crash(stage.owner(0));
     assert_eq!(stage.times(Moment::LayerWritten), 0);
+}
+
+/// With a history a claim borrows such a commit, and spills it only once five owners have died in a row.
+async fn leave_a_debt_to_spill(stage: &Stage) {
+    die_in_debt(stage).await;
+    if stage.history_lasts().is_zero() || stage.config.format < Format::V4 {
+        return;
+    }
+    let refusal = BucketFault::Errors(Requests::Under(layout::LAYERS), Refuser::Policy);
+    let _no_checkpoints = stage.bucket.inject(None, refusal);
+    for _ in 0..4 {
+        stage.grow(1).await;
+        stage.write(0, ROW).await;
+        stage.crash(stage.owner(0));
+    }
+    assert_eq!(stage.audit.record(&name(0)).unwrap().borrowed.len(), 4);
 }
 
 fn has_orphans(stage: &Stage) -> bool {
@@ -53,13 +71,15 @@ fn checkpoints_and_merges_write_a_large_layer_in_parts_and_delete_them_all() {
 
 #[test]
 fn a_claim_spills_a_replay_that_is_too_large_for_a_record() {
-    play(2, forgetful(small_parts()), async |stage| {
-        die_in_debt(&stage).await;
-        let ((), waited) = stage.timed(stage.write(0, ROW)).await;
-        assert!(waited < seconds(8), "{waited:?}");
-        assert_eq!(stage.times(Moment::Spilled), 1);
-        stage.read_back(1).await;
-    });
+    for config in with_and_without_history(small_parts()) {
+        play(2, config, async |stage| {
+            leave_a_debt_to_spill(&stage).await;
+            let ((), waited) = stage.timed(stage.write(0, ROW)).await;
+            assert!(waited < seconds(8), "{waited:?}");
+            assert_eq!(stage.times(Moment::Spilled), 1);
+            stage.read_back(1).await;
+        });
+    }
 }
 
 #[test]
@@ -115,21 +135,23 @@ fn a_spill_goes_whose_writer_died_before_naming_it() {
 
 #[test]
 fn a_spill_goes_that_lost_its_race_with_another() {
-    play(3, forgetful(small_parts()), async |stage| {
-        die_in_debt(&stage).await;
-        // The claim is still uploading when the sweep begins.
-        let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::LAYERS));
-        let heal = async {
-            stage.sim.sleep(seconds(45)).await;
-            drop(stall);
-        };
-        join(heal, stage.write(0, ROW)).await;
-        stage.until(|| has_orphans(&stage)).await;
-        stage.sim.sleep(seconds(400)).await;
-        assert_eq!(stage.times(Moment::Spilled), 1);
-        assert!(!has_orphans(&stage));
-        stage.read_back(1).await;
-    });
+    for config in with_and_without_history(small_parts()) {
+        play(3, config, async |stage| {
+            leave_a_debt_to_spill(&stage).await;
+            // The claim is still uploading when the sweep begins.
+            let stall = stage.bucket.inject(None, BucketFault::StallUnder(layout::LAYERS));
+            let heal = async {
+                stage.sim.sleep(seconds(45)).await;
+                drop(stall);
+            };
+            join(heal, stage.write(0, ROW)).await;
+            stage.until(|| has_orphans(&stage)).await;
+            stage.sim.sleep(seconds(400)).await;
+            assert_eq!(stage.times(Moment::Spilled), 1);
+            assert!(!has_orphans(&stage));
+            stage.read_back(1).await;
+        });
+    }
 }
 
 #[test]

@@ -178,15 +178,13 @@ fn a_node_that_lands_nothing_is_replaced_though_the_bucket_troubles_everyone() {
     }
 }
 
-/// P5 is not asked for on the slower bucket: finding such a fault takes several round trips before the failover's own.
 #[test]
 fn a_node_that_lands_nothing_of_one_kind_hands_over_though_the_bucket_troubles_everyone() {
     for weather in MILD {
         for failure in PARTIAL_FAILURES {
             play(NODES, config(), move |stage| async move {
                 let wait = wait_after(&stage, failure, weather).await;
-                let limit = if let Weather::Slower(_) = weather { 25 } else { 20 };
-                assert!(wait < seconds(limit), "{failure:?} in {weather:?}: {wait:?}");
+                assert!(wait < seconds(20), "{failure:?} in {weather:?}: {wait:?}");
             });
         }
     }
@@ -207,17 +205,29 @@ fn a_node_that_is_only_a_little_slower_than_its_peers_keeps_its_term() {
     });
 }
 
-/// Its small writes land, and no node's request is on time.
-#[test]
-fn a_slow_bucket_does_not_hide_a_node_whose_large_writes_hang() {
-    play(3, config(), async |stage| {
+/// The owner's small writes land, and no node's request is on time.
+fn hang_large_writes_on_a_slow_bucket(seeds: u64, limit: Duration) {
+    play_seeds(seeds, 3, config(), move |stage| async move {
         stage.write(0, ROW).await;
         let hang = BucketFault::Hang(Requests::WritesOver { bytes: 20_000 });
         let _fault = stage.bucket.inject(Some(stage.owner(0)), hang);
-        let commit = stage.sim.within(seconds(25), stage.write(0, Effect::Blob { bytes: 30_000 }));
-        assert!(Weather::Slower(1.0).during(&stage, commit).await.is_some());
+        let commit = stage.sim.within(seconds(60), stage.write(0, Effect::Blob { bytes: 30_000 }));
+        let (_, wait) = stage.timed(Weather::Slower(1.0).during(&stage, commit)).await;
+        assert!(wait < limit, "too late for P5: {wait:?}");
         assert_eq!(stage.times(Moment::SealBegun), 1);
     });
+}
+
+#[test]
+fn a_slow_bucket_does_not_hide_a_node_whose_large_writes_hang() {
+    hang_large_writes_on_a_slow_bucket(3, seconds(25));
+}
+
+/// Only some seeds are late. See journal/bugs/large_writes_hang_on_a_slow_bucket.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_node_whose_large_writes_hang_on_a_slow_bucket_is_replaced_in_time() {
+    hang_large_writes_on_a_slow_bucket(20, seconds(20));
 }
 
 #[test]

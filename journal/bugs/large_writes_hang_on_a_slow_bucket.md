@@ -1,0 +1,12 @@
+# large_writes_hang_on_a_slow_bucket: on a slow bucket, a node whose large writes hang is replaced too late
+
+**Status:** open. **Kind:** broken promise (P5). **Found by** a review of the tests.
+
+**How it showed.** A scenario allowed 25 s where P5 allows 20. Every request to the bucket takes 1 s longer, and the owner's writes of over 20 KB hang. Over 30 seeds its commit waited 17.7 to 21.5 s, and eight of them were late.
+
+**Cause.** The owner needs about 8 s to lose enough races to a peer, since each race is a second slower too. Its seal then takes 7 to 9 s, and the claim and the commit take the rest.
+The round trips are those of [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md).
+
+**Fix.** None was tried.
+
+**Test.** `a_node_whose_large_writes_hang_on_a_slow_bucket_is_replaced_in_time`, in the simulator's `progress.rs`, is expected to fail. Its twin keeps the 25 s, so that the wait cannot grow unnoticed.
