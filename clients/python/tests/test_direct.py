@@ -1,6 +1,7 @@
 """A direct client finds each database's owner, and does without it when it must."""
 
 import contextlib
+import dataclasses
 import logging
 import threading
 import time
@@ -24,8 +25,10 @@ def asked_for(db: roost.Database, caplog: pytest.LogCaptureFixture) -> list[str]
 
 
 def test_requests_come_to_go_straight_to_the_owner(
-    fleet: LocalFleet, caplog: pytest.LogCaptureFixture
+    fleet: LocalFleet, caplog: pytest.LogCaptureFixture, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    # One late reply on a busy machine would keep the client from that node for a whole minute.
+    monkeypatch.setattr("roost._routes.SHUNNED_S", 0.0)
     with roost.Client(fleet.urls, direct=True) as client:
         for db in map(client.database, NAMES):
             db.execute("CREATE TABLE t (n)")
@@ -33,6 +36,16 @@ def test_requests_come_to_go_straight_to_the_owner(
             deadline = time.monotonic() + 30
             while any(asked_for(db, caplog) != [fleet.owner(db).url] for _ in range(2)):
                 assert time.monotonic() < deadline
+
+
+def test_a_local_fleet_finds_the_owner_of_a_database_that_was_between_two(
+    fleet: LocalFleet, db: roost.Database, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    description = db.describe()
+    assert description is not None
+    released = dataclasses.replace(description, owner=None)
+    monkeypatch.setattr(db, "describe", lambda: released)
+    assert fleet.owner(db) in fleet.nodes
 
 
 @pytest.mark.parametrize("route", ["{0} {0}", "here {0}", "{0}", "here elsewhere"])

@@ -128,7 +128,8 @@ test.for(["SIGKILL", "SIGSTOP"])(
     const fleet = await localFleet();
     const db = new roost.Client(fleet.urls).database("a");
     await db.execute("CREATE TABLE t (n)");
-    const owner = (await db.describe())?.owner;
+    // A description names no owner during a handover, and a new fleet may still be making those.
+    const owner = (await db.execute("SELECT roost_owner()")).rows[0]?.[0];
     const pid = fleet.nodes.find((node) => node.name === owner)?.pid as number;
     onTestFinished(async () => {
       if (signal === "SIGSTOP") process.kill(pid, "SIGKILL");

@@ -37,10 +37,12 @@ class LocalFleet:
         return [node.url for node in self.nodes]
 
     def owner(self, database: Database) -> Process:
-        description = database.describe()
-        for node in self.nodes:
-            if description is not None and node.name == description.owner:
-                return node
+        """The node that owns the database. It wakes a sleeper, and waits out a handover."""
+        if description := database.describe():
+            owner = description.owner or database.execute("SELECT roost_owner()").rows[0][0]
+            for node in self.nodes:
+                if node.name == owner:
+                    return node
         raise LookupError(f"{database.name} has no owner")
 
 
