@@ -21,7 +21,10 @@ export class Client {
     return new Database(this.#fleet, name, strict);
   }
 
-  /** The names that begin with `prefix`, in no useful order. It needs an admin's token. */
+  /**
+   * The names that begin with `prefix`. It needs an admin's token.
+   * They come in order of name, unless the fleet was created before format 4.
+   */
   async *listDatabases(prefix = ""): AsyncGenerator<string> {
     for await (const page of pages(this.#fleet, { prefix })) yield* page.databases;
   }

@@ -20,7 +20,8 @@ use crate::output::{Output, count};
 use crate::setbacks::Setbacks;
 use crate::{list, unless_interrupted};
 
-const EXAMPLES: &str = "It cannot be undone. The data leaves the bucket within 15 minutes.
+const EXAMPLES: &str = "It cannot be undone. The data leaves the bucket within 15 minutes, apart from
+pages that a fork still shares, and unreadable bytes in archives of history until those expire.
 
 With --idle it only shows what it would delete, unless given --yes. Reads do not keep a database from
 being idle. One that is written to while the command runs is kept. It takes an admin token.

@@ -53,7 +53,10 @@ class AsyncClient:
         return AsyncDatabase(self, Operations(self._fleet, name, strict))
 
     async def list_databases(self, prefix: str = "") -> AsyncIterator[str]:
-        """The names that begin with `prefix`, in no useful order. It needs an admin's token."""
+        """The names that begin with `prefix`. It needs an admin's token.
+
+        They come in order of name, unless the fleet was created before format 4.
+        """
         listing = Listing(self._fleet, prefix)
         while listing.has_more:
             for name in await self._run(listing.next_names()):

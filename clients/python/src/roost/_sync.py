@@ -51,7 +51,10 @@ class Client:
         return Database(self, Operations(self._fleet, name, strict))
 
     def list_databases(self, prefix: str = "") -> Iterator[str]:
-        """The names that begin with `prefix`, in no useful order. It needs an admin's token."""
+        """The names that begin with `prefix`. It needs an admin's token.
+
+        They come in order of name, unless the fleet was created before format 4.
+        """
         listing = Listing(self._fleet, prefix)
         while listing.has_more:
             yield from self._run(listing.next_names())

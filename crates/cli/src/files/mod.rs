@@ -21,7 +21,8 @@ use crate::output::Output;
 const TRANSFER: &str = "[{bar:30}] {bytes} of {total_bytes}, {bytes_per_sec} {msg}";
 
 #[derive(clap::Args)]
-#[command(after_help = "The copy is of one moment, and the two share nothing afterwards.
+#[command(after_help = "The copy is of one moment, and neither sees the other's later writes.
+They may share stored pages, and can be deleted in either order.
 
 Example:
   roost fork agent-7 agent-7-retry")]
