@@ -19,3 +19,6 @@ The simulator's `a_failed_write_does_not_take_the_number_that_the_ledger_is_bein
 No fix was tried. Closing the connection is how such a request is undone, and what it had committed to a TEMP table cannot be undone in any other way.
 
 **What failed.** Nothing else was tried.
+
+**Looked at again,** by reading only. A request is stopped in the middle of SQLite, by a failed allocation or a jump out of its loop. After the first, stock SQLite may roll the transaction back too. After the second, the connection may never be used again.
+To keep the stream would take a copy of its TEMP database and open transaction before every request, on a node that is short of memory. The loss is never silent, so that was not built.

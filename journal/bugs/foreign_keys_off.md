@@ -49,3 +49,11 @@ The proof above stands: this breaks D24, which gives way because a refusal is be
 
 **What is left.** A `DELETE` on a later stream still cascades if the `OFF`'s own stream wrote, which is what a dump does; after an `ON` from another client with the same subject;
 and if the owner [cannot renew the record](../dropped-state.md#how-long-an-unused-off-lasts) for eight minutes. The last needs a place in the database's record, and so a new format.
+
+## Trying for the rest
+
+Counting every `OFF` as unused until an `ON` is a change of one line. With it `a_delete_after_a_script_that_left_foreign_keys_off_keeps_children` passed, and three other tests of the simulator failed.
+After a dump, or any script that the manual allows, every cascade of that caller was refused for good, and default tokens are all one caller. A database's 401st caller could not run such a script at all.
+So a fix exists, but it stops working applications, as [dry_run_blocks_cascades](dry_run_blocks_cascades.md) did. It was not kept, and that test is expected to fail.
+
+An `ON` from another client of the same subject has the same bytes and token as one from the client that said `OFF`. No server can honour one and not the other.

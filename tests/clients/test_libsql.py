@@ -132,6 +132,12 @@ def test_the_client_itself_refuses_to_set_them_as_the_docs_warn(clients):
     assert notes(db) == []
 
 
+@pytest.mark.xfail(strict=True, reason="the client discards whatever a node answers")
+def test_executescript_raises_a_scripts_error(clients):
+    with pytest.raises(ValueError, match="nowhere"):
+        clients[0].executescript("SELECT * FROM nowhere;")
+
+
 def test_executescript_swallows_errors_as_the_readme_warns(clients):
     clients[0].executescript("INSERT INTO notes (body) VALUES ('a'); SELECT * FROM nowhere;")
     assert notes(clients[1]) == ["a"]

@@ -274,3 +274,26 @@ fn no_copy_of_a_refused_delete_applies() {
         }
     });
 }
+
+/// SQLite ignores that `ON`, so on one connection the keys would still be off.
+#[test]
+fn an_on_inside_a_transaction_ends_no_earlier_off() {
+    play(1, config(), async |stage| {
+        stage.make_family("CASCADE").await;
+        stage.must(&[OFF]).await;
+        stage.must(&["SELECT 1", "BEGIN", OFF, NEW_PARENT, ON, "COMMIT"]).await;
+        assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the children were deleted")]
+fn a_delete_after_a_script_that_left_foreign_keys_off_keeps_children() {
+    play(1, config(), async |stage| {
+        stage.make_family("CASCADE").await;
+        stage.must(&[OFF, NEW_PARENT]).await;
+        stage.is_told(&[DELETE]).await;
+        assert_eq!(stage.rows().await, "1", "the children were deleted");
+    });
+}
