@@ -13,7 +13,8 @@ use roost_sim::world::{Climate, Cut, Machine};
 use serde_json::{Value, json};
 
 use crate::stage::{
-    ROUND_TRIP, ROW, Stage, config, forgetful, name, pipeline, play, play_seeds, seconds,
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds,
+    with_and_without_history,
 };
 
 const MIB: usize = 1 << 20;
@@ -462,24 +463,27 @@ fn a_database_whose_unread_replies_are_damaged_can_be_deleted() {
 
 #[test]
 fn replies_that_expire_unread_do_not_keep_layers_from_being_merged() {
-    play(1, forgetful(holding_replies(cramped())), async |stage| {
-        let pages = begin("t", 1, &["CREATE TABLE u AS SELECT randomblob(300000)"]);
-        stage.unless_refused(NODE, pages).await.unwrap();
-        stage.wake_without_replies(|| ()).await;
-        let (requests_per_s, databases, prefix) = (None, None, "e".parse().unwrap());
-        let quota = Quota { requests_per_s, databases, bytes: Some(10_000_000), prefix };
-        let edit = Edit::SetQuota("t".parse().unwrap(), quota);
-        let set = stage.call(NODE, async move |node| {
-            node.edit_rules(&edit, Caller::ANY_WRITER, None, None).await
+    for config in with_and_without_history(holding_replies(cramped())) {
+        play(1, config, async |stage| {
+            let pages = begin("t", 1, &["CREATE TABLE u AS SELECT randomblob(300000)"]);
+            stage.unless_refused(NODE, pages).await.unwrap();
+            stage.wake_without_replies(|| ()).await;
+            let (requests_per_s, databases, prefix) = (None, None, "e".parse().unwrap());
+            let quota = Quota { requests_per_s, databases, bytes: Some(10_000_000), prefix };
+            let edit = Edit::SetQuota("t".parse().unwrap(), quota);
+            let set = stage.call(NODE, async move |node| {
+                node.edit_rules(&edit, Caller::ANY_WRITER, None, None).await
+            });
+            assert!(set.await.is_ok());
+            stage.sim.sleep(seconds(640)).await;
+            stage.until_asleep(OTHERS + 1).await;
+            stage.sim.sleep(seconds(30)).await;
+            stage.outlast_history().await;
+            let layers = stage.bucket.keys(layout::LAYERS).into_iter();
+            let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+            assert!(stored_bytes < 500_000, "{stored_bytes}");
         });
-        assert!(set.await.is_ok());
-        stage.sim.sleep(seconds(640)).await;
-        stage.until_asleep(OTHERS + 1).await;
-        stage.sim.sleep(seconds(30)).await;
-        let layers = stage.bucket.keys(layout::LAYERS).into_iter();
-        let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
-        assert!(stored_bytes < 500_000, "{stored_bytes}");
-    });
+    }
 }
 
 #[test]
