@@ -80,6 +80,8 @@ When you add a file, add its line here.
 - [clients](clients.md): The Python client's transports, and making LangGraph.js wait.
 - [checkpointer](checkpointer.md): What a LangGraph save sends.
 - [langgraph-waits](langgraph-waits.md): No node runs before the state that it follows is saved.
+- [one-stamp](one-stamp.md): Every save of a LangGraph run checks one stamp for its thread.
+- [langgraph-js-loop](langgraph-js-loop.md): LangGraph.js waits for saves in its own loop, and streams show only what is durable.
 - [unseen-items](unseen-items.md): A session removes nothing that it has not seen.
 - [session-compaction](session-compaction.md): An agent's history is replaced by its summary in one transaction.
 
@@ -93,6 +95,7 @@ When you add a file, add its line here.
 - [own-http2](own-http2.md): HTTP/2 on the `h2` library alone, and a server of our own that was measured and not taken.
 - [placement-by-load](placement-by-load.md): Busy nodes assign homes in one record, and hand databases over warm.
 - [memory](memory.md): One ledger of memory by tenant, what it replaced, and the margin that it needs.
+- [rules-on-memory](rules-on-memory.md): Work that has begun can finish, and nothing is read before it is charged.
 - [bucket-queues](bucket-queues.md): One fair queue each for the bucket's writes, reads and bytes.
 - [ranges-of-keys](ranges-of-keys.md): A node infers which ranges of keys are throttled, and a new fleet of format 4 puts the hash first.
 - [listings](listings.md): Up to 64 listings at once, and deleting by idleness on the condition of a `txid`.
@@ -107,6 +110,8 @@ When you add a file, add its line here.
 
 - [tenants](tenants.md): Revoking tokens and enforcing quotas across a fleet that has no coordinator.
 - [security](security.md): Tokens, and encryption between nodes.
+- [fleet-settings](fleet-settings.md): The retention and the need for tokens belong to the fleet, and not to each node's flags.
+- [peer-keys](peer-keys.md): Each node has a key of its own, so that a reader of the bucket cannot pass for one.
 - [hostile-audit](hostile-audit.md): An independent check of containment, with a hostile tenant beside checked bystanders.
 - [security-audit](security-audit.md): What an attacker with one token could do, and the fixes.
 - [attack-on-keys-tokens-and-clients](attack-on-keys-tokens-and-clients.md): A later attack on late copies, revocation, our own clients and what a stranger can do.
@@ -141,8 +146,11 @@ When you add a file, add its line here.
 - [audit-of-fixes](audit-of-fixes.md): Layers in parts, mended losses and counted loops, tried on real processes.
 - [fault-tests-after-the-fixes](fault-tests-after-the-fixes.md): The lab's faults, the gray scenes and the check of the promises on `6eb8f3a`, and a fleet with too few cores.
 - [checking-the-faster-paths](checking-the-faster-paths.md): The promises on `2da61881`, rolling deploys from `d96828e8`, and whether the checks can see a stale read.
+- [checking-backups-waits-and-history](checking-backups-waits-and-history.md): Seven more checks of the promises, and their first runs under faults.
+- [checking-format-4](checking-format-4.md): History, shared forks, expiry and restored backups, checked on real nodes.
 - [main-job-measured](main-job-measured.md): `steady`, `express`, `small` and `wake`, on `d96828e8` and `ad758021` alternately; then the whole workloads, and two that collapsed.
 - [testers](testers.md): What five testers of `c121529a` ran and found, and the leads that nobody has followed.
+- [round-of-correctness](round-of-correctness.md): The bugs that were found or worked on after `f8073616`, who found each, and its state.
 - [bugs](bugs.md): The early bugs that tests found, and why earlier tests missed them.
 - [bugs/](bugs/README.md): One file for each bug since `b536d18`, mended or open, and [what the fixes cost together](cost-of-the-fixes.md).
 - [earlier-runs](earlier-runs.md): The workloads, 80 machines and the baseline, on builds before `d96828e8`.

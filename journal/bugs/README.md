@@ -5,85 +5,131 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 
 ## Open
 
+[Known issues](../../docs/known-issues.md) says what is left of each, and also has the open bugs that have no file.
+
 | bug | kind | what went wrong |
 |---|---|---|
+| [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed in part) |
+| [backup_revives_revoked_tokens](backup_revives_revoked_tokens.md) | security | A restored fleet accepted tokens that had been revoked (fixed in part) |
+| [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) |
 | [binding_takes_the_turn](binding_takes_the_turn.md) | broken promise (D3, D16) | A TEMP table or a failed pragma ended another stream's transaction (fixed for the writer's turn; open for a request that is refused after it has begun to run) |
-| [content_taken_for_inner](content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | A search table's external content could not be written if it was called `NAME_content` (fixed for external content; open for other tables that have an inner table's name) |
+| [bucket_reader_becomes_a_node](bucket_reader_becomes_a_node.md) | security | Reading the bucket was enough to pass for a node (fixed in part) |
+| [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes (fixed in part) |
+| [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
+| [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) |
+| [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
+| [dump_shifts_search_rows](dump_shifts_search_rows.md) | wrong answer | After a dump and an import, a search found rows that did not match (fixed in part) |
+| [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy |
-| [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
-| [one_slow_begin_marks_all](one_slow_begin_marks_all.md) | false refusal (D12) | On a starved machine, a busy database's transactions get 429 as slow requests |
+| [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed by the last fix, which names what is left. The sections before it describe mechanisms that have been removed) |
+| [forgotten_state](forgotten_state.md) | lost data | A BEGIN, a TEMP table or a setting succeeded although the same pipeline's close dropped it (fixed in part) |
 | [history_begins_late](history_begins_late.md) | refusal | after an upgrade, a busy database lacked a state that was within the retention |
-| [borrowers_fill_memory](borrowers_fill_memory.md) | refusal | a small successor refuses wakes while it holds borrowed commits |
+| [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) |
+| [import_without_its_wal](import_without_its_wal.md) | lost data (the source file keeps it) | An import of a file that is open in WAL mode leaves out its latest commits (open for `PUT` and the TypeScript client, which are given bytes and no path) |
+| [job_recreates_or_skips](job_recreates_or_skips.md) | wrong answer | A job brought a deleted database back (fixed, apart from the skip) |
+| [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) |
+| [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
+| [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
+| [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
 | [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed in the command; open for a node on a narrow link) |
 | [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed for the lost data; open in that such a table refuses writes) |
+| [look_does_not_settle_a_504](look_does_not_settle_a_504.md) | wrong answer | A look missed a change that landed after its 504 (fixed for damaged layers; open for the rest) |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
+| [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) |
+| [new_commits_wait_behind_retries](new_commits_wait_behind_retries.md) | broken promise (D70) | While a fleet works off a backlog, a new commit can wait for seconds |
+| [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens (fixed in part) |
+| [one_keyless_node_opens_the_fleet](one_keyless_node_opens_the_fleet.md) | security | One node without `--keys` made anyone an admin (fixed in part) |
+| [operators_share_one_account](operators_share_one_account.md) | security | A thief's unfinished bodies got its revocation refused (fixed in part) |
 | [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused) |
 | [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet got little done, and did not recover (the collapse is fixed, and the mark on the time to recover is still missed) |
 | [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) |
 | [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) |
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) |
+| [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance moved busy databases into the bucket's queues (fixed in part) |
+| [refill_from_another_task](refill_from_another_task.md) | lost data | A wrapper that works in tasks of its own let the SDK clear a session and refill it (fixed; the last section has what a store of the application's must still do itself) |
 | [refused_segment_keeps_rows](refused_segment_keeps_rows.md) | deleted data that stays | Deleted rows stayed in a living node's log, after two refused heartbeats (fixed for short refusals; open for those of half a minute in each round, or that a burst of commits follows) |
+| [replay_exceeds_small_node](replay_exceeds_small_node.md) | other | A replay needs three times its size, whatever the node has |
+| [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed in part) |
 | [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s (made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin) |
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed for a backlog of up to about ten seconds of load, and open beyond that, and for clients that give an attempt about a second) |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) |
+| [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice | A deletion of a damaged database once ended with its outcome unknown |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) |
+| [shortest_retention_wins](shortest_retention_wins.md) | lost data | One node's `--retain` destroyed the fleet's history (fixed in part) |
+| [silent_fleet_replaced_late](silent_fleet_replaced_late.md) | broken promise | A fleet that fell silent, and was replaced at new addresses, was back after 21 s (fixed in part) |
+| [slow_pong_tells_another_task](slow_pong_tells_another_task.md) | lost data | On a slow socket a lone `BEGIN` succeeded, and another task got its refusal (fixed, but for a socket's very first pong) |
 | [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota) |
+| [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor (fixed in part) |
+| [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed in part) |
 | [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault |
+| [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation (fixed in part) |
+| [token_ids_foreseen](token_ids_foreseen.md) | security | A thief revoked the operator's tokens before they were made (fixed in part) |
+| [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
+| [tool_runs_twice](tool_runs_twice.md) | wrong answer | A worker that resumes runs the node that another is still in (open; no saver can fix it) |
 | [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches (fixed; open for a database whose commits take over about 6 s to read) |
+| [unlisted_owner](unlisted_owner.md) | lost data | An owner whose entry in `members/` was removed acknowledged writes to a deleted database (fixed; open if its term's record is removed too) |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
+| [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
-
-## Closed as limits
-
-What is left of each lies outside [the assumptions](../../docs/guarantees.md#what-everything-assumes). Their tests stay, and nothing more is planned for them.
-
-| bug | kind | what went wrong |
-|---|---|---|
-| [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; a limit for a cache that ignores both what a request tells it and the query of its URL) |
-| [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; a limit for requests that bear no date) |
-| [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; a limit if the store hides the record from listings too) |
-| [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; a limit for a record that is removed with its marker) |
-| [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; a limit if the hole ends the ring's first round, and nothing can be read of any segment after it) |
-| [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; a reply that the damage destroyed cannot be given again) |
-| [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; a limit until a log has gone round once) |
-| [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; a limit after a crash, where only an export saves them) |
-| [unlisted_owner](unlisted_owner.md) | lost data | An owner whose entry in `members/` was removed acknowledged writes to a deleted database (fixed; a limit if its term's record is removed too) |
 
 ## Fixed
 
 | bug | kind | what went wrong |
 |---|---|---|
+| [alter_breaks_vector_index](alter_breaks_vector_index.md) | broken promise | `ALTER COLUMN` left an empty table that took no row |
+| [alter_leaves_search_stale](alter_leaves_search_stale.md) | wrong answer | `ALTER COLUMN` changed a search table's content behind its index |
+| [alter_real_column](alter_real_column.md) | wrong answer | `ALTER COLUMN` turned 3.0 into 3 |
+| [alter_refuses_qualified_check](alter_refuses_qualified_check.md) | broken promise | `ALTER COLUMN` refused `CHECK (t.age > 0)` |
 | [applied_command_unexecuted](applied_command_unexecuted.md) | wrong answer | `roost upgrade` and a piped script exited 5, "not executed", after they had applied |
 | [applied_import_refused](applied_import_refused.md) | wrong answer | The repeat of an import that had been applied was told that it was not executed |
+| [async_client_takes_all_descriptors](async_client_takes_all_descriptors.md) | broken promise (N61) | `AsyncClient` took all of a process's file descriptors |
 | [authorizer_off](authorizer_off.md) | security, lost data, crash | A read-only token switched the sandbox off and wrote a file on the node |
 | [automerge_after_rename](automerge_after_rename.md) | wrong answer | A COMMIT failed after a search table was written to and renamed |
 | [b_tree_never_stops](b_tree_never_stops.md) | hang | A statement with thousands of cursors held its thread for seconds after it was stopped |
-| [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported |
+| [backlog_jams_hot_database](backlog_jams_hot_database.md) | hang | Waiting requests held the memory that the first of them needed |
+| [backup_called_unexecuted](backup_called_unexecuted.md) | wrong answer | `roost backup` exited 5, "not executed", after it had changed the backup |
+| [backup_keeps_other_timeline](backup_keeps_other_timeline.md) | lost data | A backup exited 0 with abandoned rows in the place of acknowledged ones |
+| [backup_overwrites_sound_layer](backup_overwrites_sound_layer.md) | lost data | A backup replaced its sound copy of a layer with the original's damaged one |
+| [backup_voids_quarantine](backup_voids_quarantine.md) | other broken promise | A restored fleet ran SQL that it showed as held |
+| [bad_keys_file_keeps_old_keys](bad_keys_file_keeps_old_keys.md) | security | A removed key stayed in force |
+| [bare_name_wins](bare_name_wins.md) | wrong error | The order of named arguments decided whether they were refused |
 | [begin_readonly](begin_readonly.md) | broken promise (stock clients work unchanged) | The stock Rust client's read-only transaction always failed |
 | [body_charge](body_charge.md) | refusal, memory | A body was charged for the braces in its values, and not for its arrays |
 | [borrowed_connection_memory](borrowed_connection_memory.md) | crash | Connections that waiting requests had borrowed were charged to nobody |
+| [borrowers_fill_memory](borrowers_fill_memory.md) | refusal | A small successor refused wakes while it held borrowed commits |
 | [bucket_listing_never_ends](bucket_listing_never_ends.md) | hang | `roost list --bucket` asked for the same objects for ever |
+| [bytearray_fails_run](bytearray_fails_run.md) | broken promise (D92) | A `bytearray` in the state failed every run |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
+| [check_all_spreads_damage](check_all_spreads_damage.md) | lost data | `backup --check-all` destroyed the only sound copy of a part |
 | [check_holds_too_much](check_holds_too_much.md) | wrong answer | An import held at once what SQL had needed only one at a time, and ran out of memory |
 | [checkpoint_refuses_writer](checkpoint_refuses_writer.md) | broken promise (P6) | A calm tenant's writes got 429 while its database was checkpointed |
 | [checkpoint_with_holes](checkpoint_with_holes.md) | lost data | A run that went on through a prune or a deletion saved checkpoints that lacked channels |
 | [clear_finished_twice](clear_finished_twice.md) | lost data | Two callers that both finish one clear of a session could erase a turn between them |
 | [closed_events_drop_saves](closed_events_drop_saves.md) | lost data | Closing a stream of LangGraph events neither waited for its last saves nor raised their failure |
-| [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes |
 | [command_forgets_doubt](command_forgets_doubt.md) | wrong answer | A command said that it was refused, though its first copy had applied |
 | [commit_repeated_late](commit_repeated_late.md) | wrong answer | A COMMIT that was repeated after ten minutes was told that it had not committed |
 | [commit_starves](commit_starves.md) | hang | A commit of just under 256 KB never entered a busy log |
 | [commit_told_lost](commit_told_lost.md) | wrong answer | A COMMIT that was sent again under another key was told that it had not committed |
 | [compaction_deletes_unasked](compaction_deletes_unasked.md) | lost data | A compaction deleted every item, though the subclass had passed on no clear |
 | [compaction_hides_its_changes](compaction_hides_its_changes.md) | lost data | A compaction erased the user's messages if a subclass's `add_items` read the session |
+| [compaction_revives_removed_turns](compaction_revives_removed_turns.md) | lost data (an acknowledged removal) | A summary brought back turns that had been removed |
 | [compaction_window](compaction_window.md) | lost data | `run_compaction` erased another worker's turn that lay before its own last one |
 | [compile_never_stops](compile_never_stops.md) | hang | One query was compiled for minutes and could not be stopped |
 | [compile_takes_snapshot](compile_takes_snapshot.md) | false refusal | A transaction that had read nothing was told that another had written since it read |
 | [connections_taken](connections_taken.md) | security, hang | A stranger took all of a node's connections |
-| [console_applies_twice](console_applies_twice.md) | wrong answer | The console's SQL ran twice when a connection broke |
+| [console_acts_on_another](console_acts_on_another.md) | lost data | The console changed one database under the name of another |
+| [console_alters_values](console_alters_values.md) | wrong answer | The console showed other values than were stored |
+| [console_applies_twice](console_applies_twice.md) | wrong answer | A double click ran a write twice |
+| [console_drops_outcome](console_drops_outcome.md) | wrong answer | Leaving the page lost the outcome of a change |
+| [console_hides_what_was_saved](console_hides_what_was_saved.md) | wrong answer | A failed script did not say what stayed |
+| [console_small_faults](console_small_faults.md) | wrong answer | A false database, rows shown twice, and tables that could not be browsed |
+| [console_time_names_earlier](console_time_names_earlier.md) | wrong answer | A transaction's time named the one before |
+| [content_taken_for_inner](content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | A search table's external content could not be written if it was called `NAME_content` |
+| [copied_checkpoints_conflict](copied_checkpoints_conflict.md) | broken promise (D92) | Checkpoints could not be copied in newest first |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
 | [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
+| [damaged_fleet_hides_backup](damaged_fleet_hides_backup.md) | wrong answer | One bad bit in a backup's `fleet` made it look empty |
 | [damaged_ledger](damaged_ledger.md) | hang | A tenant whose ledger was damaged could never grow or restore a database again |
 | [damaged_not_confirmed](damaged_not_confirmed.md) | broken promise, lost data | On a terminal, `import` and `delete` refused a damaged database, and with `--json` asked nothing |
 | [data_version_misses_import](data_version_misses_import.md) | wrong answer | Data_version stayed the same across an import that changed every row |
@@ -91,7 +137,9 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [deferral_outlives_transaction](deferral_outlives_transaction.md) | wrong answer | Foreign keys stayed deferred after a lost transaction |
 | [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
 | [drizzle_column](drizzle_column.md) | lost data | `drizzle-kit push` deleted every child row, and printed that all was well |
+| [drop_keeps_violations](drop_keeps_violations.md) | wrong error | The `DROP` of a parent left its own rows' deferred violations counted |
 | [drop_misses_its_row](drop_misses_its_row.md) | security, lost data | An imported file let SQL write any bytes to a search table's inner tables |
+| [dry_run_blocks_cascades](dry_run_blocks_cascades.md) | broken promise | A dry run left an unused `OFF` in every database |
 | [empty_temp_expires](empty_temp_expires.md) | broken promise (D17) | A stream with no TEMP object left was told that it had lost some |
 | [epoch_goes_back](epoch_goes_back.md) | wrong answer | A database that was restored twice could get a lower epoch and txid |
 | [error_echo](error_echo.md) | security, crash | Unread errors that quoted their requests filled a node |
@@ -102,13 +150,13 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
 | [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
 | [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
+| [fast_clock_drops_revocations](fast_clock_drops_revocations.md) | security | An edit through a node with a fast clock revived tokens |
 | [fleet_version_not_raised](fleet_version_not_raised.md) | availability, in a mixed fleet or after a rollback | An earlier build started on a bucket that held objects which it could not read |
 | [follower_stalls](follower_stalls.md) | security | While listings hung, a node stopped reading the rules |
 | [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet got a sender held in another |
-| [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, with no pragma or after one that had been forgotten |
 | [foreign_object](foreign_object.md) | hang | A stray key stopped a first start, or made `verify` loop |
 | [forged_internal_tables](forged_internal_tables.md) | wrong answer | An import took any table that had one of SQLite's own names |
-| [forgotten_state](forgotten_state.md) | lost data | A `BEGIN`, a TEMP table or a setting succeeded although the same pipeline's close dropped it |
+| [fork_inherits_held_lock](fork_inherits_held_lock.md) | hang | A forked child could wait for ever |
 | [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
 | [format_version](format_version.md) | wrong answer | A node on an older build's bucket was ready, and called every database damaged |
 | [frozen_socket](frozen_socket.md) | lost data | A keyed request that waited in a frozen node was applied again |
@@ -120,36 +168,66 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [garbled_chunks_cached](garbled_chunks_cached.md) | false alarm | A garbled reply was kept on the disk, and the disk was blamed |
 | [gc_intents_full](gc_intents_full.md) | hang | Refused imports stopped every tenant's checkpoints on their node |
 | [given_up_database](given_up_database.md) | lost data | A failover replayed the old commits of a name that had been given up |
+| [google_rule_passes_doctor](google_rule_passes_doctor.md) | other broken promise | `doctor` passed a rule that left old versions for good |
 | [grown_object_refused](grown_object_refused.md) | wrong answer | An export was refused for an object that ALTER TABLE had made long |
 | [guest_takes_the_streams](guest_takes_the_streams.md) | broken promise | A guest's idle streams got other tenants' transactions refused |
 | [h2_resets](h2_resets.md) | security, crash | One connection with no token filled a node with unread resets |
 | [half_failing_route](half_failing_route.md) | hang | A node that lost six reads in ten kept its databases, and they waited for a minute |
 | [half_parsed_schema_kept](half_parsed_schema_kept.md) | wrong answer | A sound database was called corrupt for the rest of a transaction |
 | [half_transaction](half_transaction.md) | lost data | After `ON CONFLICT ROLLBACK`, the rest of a Python transaction committed statement by statement |
+| [handled_cert_error_denies_write](handled_cert_error_denies_write.md) | wrong answer | The caller's own certificate error made a write pass for unsent |
 | [heads_refused_at_once](heads_refused_at_once.md) | wasted work under overload | A request with no memory for its head got 429 without the usual delay |
 | [heap_disclosure](heap_disclosure.md) | security | `concat()` in a UTF-16 database returned other tenants' rows |
+| [history_names_an_expired_state](history_names_an_expired_state.md) | wrong answer | `roost history` could name as the oldest a state that then got 410 |
 | [hoarder_cannot_be_read](hoarder_cannot_be_read.md) | broken promise | A sleeping database with large kept replies was refused even a read |
+| [hot_database_starved](hot_database_starved.md) | hang | A hot database took no write beside its tenant's other databases |
 | [idle_at_the_gate](idle_at_the_gate.md) | broken promise (D16) | A stall of the bucket ended a transaction as idle while the node held its reply |
 | [idle_drop_applies](idle_drop_applies.md) | lost data | A DROP ... IF EXISTS that found nothing bound no key, and a late copy dropped what was made since |
-| [idle_sockets_fill_the_node](idle_sockets_fill_the_node.md) | broken promise (P6) | The idle WebSockets of twenty tenants got another refused |
 | [idle_sockets_are_a_backlog](idle_sockets_are_a_backlog.md) | availability, of that tenant alone | A node took more of a tenant's WebSockets than it would run requests for |
+| [idle_sockets_fill_the_node](idle_sockets_fill_the_node.md) | broken promise (P6) | The idle WebSockets of twenty tenants got another refused |
 | [import_applies_after_its_504](import_applies_after_its_504.md) | lost data | An import that was told 504 applied afterwards, and erased an acknowledged write |
 | [import_drops_objects](import_drops_objects.md) | lost data | An import left out a table, or renumbered its rows, and said nothing |
 | [import_outlasts_key](import_outlasts_key.md) | lost data | A slow copy of an import applied again, and erased later writes |
+| [import_over_damage_drops_history](import_over_damage_drops_history.md) | lost history | An import over a damaged database dropped its sound earlier states |
 | [import_schema_memory](import_schema_memory.md) | crash | An import of 1 MB took a node far past its memory |
 | [import_undecodable_row](import_undecodable_row.md) | wrong answer | A file with a row that cannot be decoded was imported |
 | [imports_starve](imports_starve.md) | broken promise (a transfer's buffers "only save time") | Many imports at once took half a minute, and got each other refused |
 | [inner_table_as_parent](inner_table_as_parent.md) | lost data, wrong answer | A foreign key to an inner table corrupted a full-text index, and made exports that were refused |
+| [job_applies_again](job_applies_again.md) | lost data | A second run of a job dropped a table that a later job had made |
+| [job_cannot_free_full_tenant](job_cannot_free_full_tenant.md) | needless refusal | A job could not delete the rows of a tenant at its quota |
+| [job_commits_cut_script](job_commits_cut_script.md) | lost data | `roost sql --prefix` committed a script that was cut short |
+| [job_drops_statement](job_drops_statement.md) | lost data | A job dropped the statement behind a `BEGIN` with no semicolon |
+| [job_failed_but_applied](job_failed_but_applied.md) | wrong answer | A job printed FAILED for a database that it had changed |
+| [job_ignores_foreign_keys_off](job_ignores_foreign_keys_off.md) | wrong answer | A job ignored its script's `PRAGMA foreign_keys` |
+| [job_vacuum_revives_deleted](job_vacuum_revives_deleted.md) | wrong answer | A `VACUUM` of many databases brought a deleted one back |
 | [joiner_misses_edit](joiner_misses_edit.md) | security | A node that was starting during a revocation admitted the token for 5 s |
+| [js_agent_acts_on_unsaved_result](js_agent_acts_on_unsaved_result.md) | lost data | Task results and streamed state came before their saves |
+| [js_answer_by_id_lost](js_answer_by_id_lost.md) | broken promise (N68) | An approval by interrupt id did not outlive its worker |
+| [js_bulk_update_hides_run](js_bulk_update_hides_run.md) | lost data | A step of `bulkUpdateState` hid another worker's turn |
+| [js_bytes_edit_lost](js_bytes_edit_lost.md) | lost data | An edit to a `Uint8Array` was never saved |
+| [js_command_rewrites_past](js_command_rewrites_past.md) | wrong answer | A `Command` to an earlier checkpoint changed a finished run's state |
+| [js_commonjs_has_no_gate](js_commonjs_has_no_gate.md) | wrong answer | In CommonJS, no run waited for its saves |
+| [js_failure_spreads_to_threads](js_failure_spreads_to_threads.md) | wrong answer | One run's `Conflict` failed every later run of the process |
+| [js_import_cut_while_moving](js_import_cut_while_moving.md) | broken promise | A slow import was cut off while it made progress |
+| [js_parallel_subgraphs_conflict](js_parallel_subgraphs_conflict.md) | broken promise (N69) | Two subgraphs of one run conflicted |
+| [js_queued_subgraph_conflict](js_queued_subgraph_conflict.md) | wrong answer | A subgraph that waited in a queue conflicted with its parent |
+| [js_refused_update_applies](js_refused_update_applies.md) | wrong answer | A refused `updateState` left its writes |
+| [js_restore_in_run](js_restore_in_run.md) | lost data | A restore in a LangGraph.js run left its thread unreadable |
+| [js_slow_clock_branch_hidden](js_slow_clock_branch_hidden.md) | wrong answer | A slow clock's branch was acknowledged and never shown |
+| [js_stall_multiplies_node](js_stall_multiplies_node.md) | wrong answer | A stall made a node with a timeout run three times |
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
+| [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
 | [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
 | [large_messages_hang](large_messages_hang.md) | hang | A node that only large messages did not reach kept its databases |
 | [largest_requests](largest_requests.md) | broken promise | On a small node, a value of 15 MiB got 429 however often it was sent |
 | [late_answer_empties_thread](late_answer_empties_thread.md) | lost data | After a prune, a repeated answer to a subgraph emptied its LangGraph thread |
 | [late_import_misses_its_key](late_import_misses_its_key.md) | lost data | A slow copy of an import that arrived just in time applied again |
 | [late_rule_change](late_rule_change.md) | security | A late copy of `roost tenant resume` undid a later suspension |
+| [libsql_function_edges](libsql_function_edges.md) | wrong answer | Three small wrong answers of the functions from libSQL |
 | [like_poison](like_poison.md) | security, wrong answer, lost data | One tenant's pragma changed what LIKE matched in every database of the node |
 | [like_poison_by_memory](like_poison_by_memory.md) | security, wrong answer, lost data | A failed allocation changed what LIKE matched in every database of the node |
+| [limit_orphans_tool_output](limit_orphans_tool_output.md) | broken promise (D93) | A limit gave the model a tool's output without its call |
+| [limit_passes_for_whole_history](limit_passes_for_whole_history.md) | lost data | A summary of a limited view replaced the whole session |
 | [listing_is_no_look](listing_is_no_look.md) | wrong answer | After a deletion's 504 the listing still had the database, and then the deletion landed |
 | [long_lease_stops_salvage](long_lease_stops_salvage.md) | hang | With a long `--lease`, a database whose term's record was lost could never be replaced |
 | [long_numbers](long_numbers.md) | hang | Reading long texts as numbers could not be paused or stopped |
@@ -160,46 +238,56 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [manual_compaction](manual_compaction.md) | lost data | `run_compaction` erased a turn that another worker had just added |
 | [many_tenants](many_tenants.md) | broken promise (P6) | Beside 180 greedy tenants, a calm one was refused far within its share |
 | [merge_outgrows_node](merge_outgrows_node.md) | crash | Every checkpoint of a large database rewrote most of it in memory |
+| [misplaced_txid_ignored](misplaced_txid_ignored.md) | lost data | A condition in the wrong place was ignored |
 | [module_overlooks_failure](module_overlooks_failure.md) | wrong answer | A DELETE that was short of memory succeeded, and corrupted a search index |
 | [move_loses_temp](move_loses_temp.md) | broken promise | A handover gave a stream with TEMP tables an error, though moves promise none |
 | [name_runs_as_sql](name_runs_as_sql.md) | security | Dropping an FTS4 table ran SQL that was hidden in its name |
 | [named_parameters_never_stop](named_parameters_never_stop.md) | hang | Binding thousands of named arguments could not be paused or stopped |
 | [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
+| [negative_limit_hides_session](negative_limit_hides_session.md) | lost data | A limit of -1 hid the whole session |
 | [neighbours_refused](neighbours_refused.md) | broken promise (P6) | Beside greedy tenants, a calm tenant's small commits got 429 |
+| [new_secret_hides_databases](new_secret_hides_databases.md) | wrong answer | Replacing an upgraded fleet's secret made every database look empty |
+| [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
 | [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
 | [older_build_overwrites](older_build_overwrites.md) | lost data | A node of an older build misread newer records, and wrote over them |
-| [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens |
 | [older_policy_undoes_edit](older_policy_undoes_edit.md) | security, lost data | A revocation through a node that had started from an older `policy` was acknowledged and then undone |
+| [one_slow_begin_marks_all](one_slow_begin_marks_all.md) | false refusal (D12) | On a starved machine, a busy database's transactions get 429 as slow requests |
 | [open_batch_applies](open_batch_applies.md) | wrong answer | A batch left its transaction open and was rolled back, and a late copy of it committed |
+| [open_transaction_called_done](open_transaction_called_done.md) | lost data | A script that an older owner rolled back exited 0 |
 | [operators_outgrow_the_node](operators_outgrow_the_node.md) | crash, security | Thousands of an admin token's requests took a node to four times its `--memory-mb` |
-| [operators_share_one_account](operators_share_one_account.md) | security | A thief's unfinished bodies got its revocation refused |
+| [orphan_subgraph_takes_approval](orphan_subgraph_takes_approval.md) | wrong answer | A dead run's subgraph took the approval of an earlier question |
 | [overtaken_interrupt](overtaken_interrupt.md) | lost data | A LangGraph run that ended in an interrupt was acknowledged though another had overtaken it |
+| [overtaken_subgraph_takes_approval](overtaken_subgraph_takes_approval.md) | lost data | A refused run's subgraph took another run's approval |
+| [overtaken_tasks_go_on](overtaken_tasks_go_on.md) | broken promise (N66) | An overtaken run went on starting tasks |
 | [own_commit_denied](own_commit_denied.md) | wrong answer | The Python client said that nothing was applied, after a COMMIT of the caller's own |
 | [owner_taken_for_gone](owner_taken_for_gone.md) | lost data | A database whose log could not be read was replaced behind a living owner |
+| [paced_backup_gives_up](paced_backup_gives_up.md) | broken promise | A backup at a low rate left sound databases out |
 | [padding_fills_the_link](padding_fills_the_link.md) | other promise | A tenant's large requests got a sound node sealed, if its link to its peers was full |
+| [paged_read_never_fits](paged_read_never_fits.md) | broken promise (D92) | A small node could never give a large session |
 | [paused_with_unpaid_memory](paused_with_unpaid_memory.md) | crash | Requests waited for a thread with megabytes that nobody had paid for |
 | [peer_room](peer_room.md) | hang | One tenant's large requests got a healthy node sealed |
 | [pending_writes_lost](pending_writes_lost.md) | lost data | A LangGraph run's acknowledged answer or update was lost to another worker's |
 | [pinned_buffers](pinned_buffers.md) | security, crash | A byte that HTTP/2 kept held on to the whole buffer that it was read into |
 | [policy_denied](policy_denied.md) | security | A node that could not read `policy` as it started admitted revoked tokens |
+| [pragma_value_misread](pragma_value_misread.md) | broken promise | `foreign_keys = 1.0` counted as `OFF` |
 | [pragmas_tell](pragmas_tell.md) | wrong answer | Another stream's read changed what module_list showed and what optimize committed |
 | [probe_believes_one_read](probe_believes_one_read.md) | wrong answer | One bad read made a node say that its bucket had no conditional writes |
 | [proxy_cut_by_two_tokens](proxy_cut_by_two_tokens.md) | one tenant harms another | The holder of two tenants' tokens could get a proxy's connection cut |
+| [proxy_repeat_refused](proxy_repeat_refused.md) | wrong answer | Behind a proxy that retries, our clients said "nothing was applied" of a write that was |
 | [proxy_taken_for_a_node](proxy_taken_for_a_node.md) | lost data, wrong answer | Our clients believed answers that a proxy had made up or cut short |
 | [prune_after_restore](prune_after_restore.md) | lost data | A prune emptied a LangGraph thread that had just been restored |
+| [prune_called_unexecuted](prune_called_unexecuted.md) | wrong answer | `prune` said that nothing applied after it had pruned some threads |
 | [prune_wipes_a_subgraph](prune_wipes_a_subgraph.md) | lost data | After a prune, going on from the latest checkpoint by its id wiped a subgraph's memory |
 | [pruned_ancestors_cut_a_channel](pruned_ancestors_cut_a_channel.md) | wrong answer | After or beside a prune, a LangGraph `DeltaChannel` read back short |
-| [proxy_repeat_refused](proxy_repeat_refused.md) | wrong answer | Behind a proxy that retries, our clients said "nothing was applied" of a write that was |
 | [python_import_wal](python_import_wal.md) | lost data | `import_file` left out the rows in a `-wal` file |
 | [quarantine_loses_tenant](quarantine_loses_tenant.md) | false refusal | Tokens that named only a scope were quarantined with the operators |
+| [quota_forgets_prefix](quota_forgets_prefix.md) | wrong answer | A quota's prefix was acknowledged and dropped |
 | [quota_not_measured](quota_not_measured.md) | wrong answer | `roost tenant quota` succeeded without measuring, and the tenant passed its quota |
 | [quota_refusal_applies](quota_refusal_applies.md) | lost data, wrong answer | A write or an import that a quota had refused applied later, and erased newer rows |
-| [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
 | [quota_update_lost](quota_update_lost.md) | lost data | `roost tenant quota` undid a limit that another operator had just set |
 | [read_behind_writers](read_behind_writers.md) | broken promise | A read waited behind 64 waiting writers, and the transaction that waited for it was lost |
-| [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance beside a flood of creations kept another tenant's databases waiting for over 20 s |
+| [recount_called_unexecuted](recount_called_unexecuted.md) | wrong answer | `tenant recount` and `doctor` exited 5 after doing some of their work |
 | [recount_share](recount_share.md) | fairness between tenants | A tenant's deletions escaped its share of the bucket |
-| [refill_from_another_task](refill_from_another_task.md) | lost data | A wrapper that works in tasks of its own let the SDK clear a session and refill it |
 | [refused_command_applies](refused_command_applies.md) | wrong answer | A LangGraph `Command` that raised `Conflict` was applied, and answered another question |
 | [refused_deletes_stay](refused_deletes_stay.md) | deleted data that stays | Deleted layers stayed for good if deletes were refused until their node ended |
 | [refused_fork_applies](refused_fork_applies.md) | wrong answer | A fork that had got 409 or 404 took effect later |
@@ -207,16 +295,22 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [refused_pragma](refused_pragma.md) | wrong answer | A pragma took effect although its request was refused |
 | [refused_update_applies](refused_update_applies.md) | wrong answer | A LangGraph update that raised `Conflict` was applied |
 | [refused_write_creates](refused_write_creates.md) | wrong answer | A write that its quota refused created the database |
+| [regexp_splits_character](regexp_splits_character.md) | wrong answer | `\B` matched between the bytes of one character |
 | [remembered_replies](remembered_replies.md) | broken promise, crash | The last replies of ended streams filled the ledger, and other tenants were refused |
 | [remembered_resets](remembered_resets.md) | security, crash | Streams that HTTP/2 had reset took a node past its memory |
 | [removed_key](removed_key.md) | security, lost data | A token whose key was removed still finished an import and an export |
+| [rename_after_off_orphans](rename_after_off_orphans.md) | wrong answer | A rebuild after a lone `OFF` left every child an orphan |
+| [repair_from_backup_cuts_history](repair_from_backup_cuts_history.md) | lost history | The manual's repair of a layer destroyed sound history |
+| [repaired_state_has_no_time](repaired_state_has_no_time.md) | wrong answer | No time named the state that an import over damage left |
 | [repeat_loses_its_place](repeat_loses_its_place.md) | broken promise | A writer that timed out went to the back of the queue each time that it was sent again |
 | [repeat_told_not_executed](repeat_told_not_executed.md) | wrong answer | A repeat of a committed write was told that the request was not executed |
 | [repeated_begin_waits_behind_writers](repeated_begin_waits_behind_writers.md) | broken promise | A repeated BEGIN waited behind the writers that waited for it, and its transaction was lost |
 | [repeats_hold_the_threads](repeats_hold_the_threads.md) | hang | 1,500 small repeats stopped a healthy node, and got it sealed |
 | [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md) | lost data | An owner acknowledged a write to a database that had been deleted |
-| [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes |
+| [replay_outgrows_node](replay_outgrows_node.md) | other | A successor held seven times the commits that it replayed (fixed, but see replay_exceeds_small_node) |
 | [request_heads](request_heads.md) | security, crash | The headers of requests that waited were charged to nobody |
+| [restore_in_run_cuts_delta](restore_in_run_cuts_delta.md) | lost data | A restore took a run's write, and the run succeeded |
+| [restored_quota_counts_ghosts](restored_quota_counts_ghosts.md) | broken promise | A restored tenant was refused for databases that it did not have |
 | [reused_key_applies](reused_key_applies.md) | wrong answer, lost data | A request was refused for reusing a key, and a copy of it applied a minute later |
 | [revocation_forestalled](revocation_forestalled.md) | security | A thief revoked its own token first, for a time that had passed |
 | [revocation_never_announced](revocation_never_announced.md) | security | A thief with 16,000 changes under way put its revocation off for 99 s |
@@ -224,10 +318,12 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [revoked_token_binds_key](revoked_token_binds_key.md) | broken promise (D77) | A request that was stopped while it waited could still bind its key, or note `foreign_keys` |
 | [revoked_token_recounts](revoked_token_recounts.md) | security | A recount went on after its token had been revoked |
 | [revoked_token_salvages](revoked_token_salvages.md) | security, lost data | A token deleted a damaged database ten seconds after its revocation had returned |
+| [rival_inserts](rival_inserts.md) | refusal | Large requests refused each other, so that none ran |
 | [rival_sealers](rival_sealers.md) | hang | On a narrow bucket every node stepped in to rescue a seal, which then never ended |
 | [route_drops_over_2mb](route_drops_over_2mb.md) | hang | A node whose route swallowed only large writes found itself well |
 | [rule_change_repeated](rule_change_repeated.md) | security | A change of the rules applied twice, or applied though it was refused |
 | [runaways_near_their_limit](runaways_near_their_limit.md) | hang | Runaways that shared their threads were answered late, or got 504 |
+| [saved_keys_file_drops_keys](saved_keys_file_drops_keys.md) | other broken promise | A byte order mark locked every client out |
 | [scan_and_writer_deadlock](scan_and_writer_deadlock.md) | hang | Ordinary transactions on a database that had just woken deadlocked |
 | [scan_turns_unfair](scan_turns_unfair.md) | hang | One tenant's runaway queries failed every other tenant's cold reads |
 | [schema_outlives_rollback](schema_outlives_rollback.md) | lost data | After a failed ALTER TABLE and a rollback, a DELETE emptied another table, and a search index was corrupted |
@@ -244,12 +340,14 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [seek_holds_thread](seek_holds_thread.md) | hang | A read-only token held the request threads for seconds |
 | [seek_never_stops](seek_never_stops.md) | hang | One tenant took all the threads for slow SQL with queries that could not be stopped |
 | [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |
-| [silent_fleet_replaced_late](silent_fleet_replaced_late.md) | broken promise | A fleet that fell silent, and was replaced at new addresses, was back after 21 s |
+| [shell_fails_open_read](shell_fails_open_read.md) | wrong answer | A piped script that only read exited 1 |
 | [silent_rollback](silent_rollback.md) | lost data | SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself |
+| [sixteenth_message_wedges_thread](sixteenth_message_wedges_thread.md) | broken promise (D92) | A large thread took no sixteenth message |
 | [sleep_after_use](sleep_after_use.md) | broken promise (D51) | A database that had just been used was put to sleep, with a new TEMP table |
 | [sleep_blocks_large_database](sleep_blocks_large_database.md) | hang | A large database answered nothing for 30 s as it fell asleep |
 | [slow_copy_outlasts_refusal](slow_copy_outlasts_refusal.md) | wrong answer; lost data for an import | A fork that was still writing its layers applied after another copy's refusal had expired |
 | [slow_import_repeat](slow_import_repeat.md) | lost data | A slow repeat of `roost import` outlived its key, and was applied again |
+| [slow_pipe_keeps_returns](slow_pipe_keeps_returns.md) | wrong answer | A script from a slow pipe kept its carriage returns |
 | [slow_requests_livelock](slow_requests_livelock.md) | hang, broken promise ("An overload ends when its work is done", P6) | Too many slow requests at once all miss their deadlines, again and again |
 | [slowed_statement](slowed_statement.md) | wrong answer | A statement that others' SQL had slowed was stopped as a runaway |
 | [small_blocks_memory](small_blocks_memory.md) | crash | Small blocks took eight times what they were charged |
@@ -271,15 +369,15 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [stray_transaction](stray_transaction.md) | lost data | A stopped query left its stream in a transaction that nobody had begun |
 | [streams_cut](streams_cut.md) | fairness between tenants | A stranger's hoard of streams got an honest proxy cut |
 | [stuck_interrupt](stuck_interrupt.md) | hang | After a write to an R-tree, one stopped query made every later statement fail |
-| [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor |
 | [stuck_predecessor](stuck_predecessor.md) | hang | A process that was stuck in a hung disk kept its successor from starting |
 | [subclass_compaction](subclass_compaction.md) | lost data | A subclass of `RoostSession` lost every turn if its worker died during a compaction |
 | [subgraph_memory_hidden](subgraph_memory_hidden.md) | lost data | A refused LangGraph run hid what a subgraph remembered of an acknowledged one |
+| [subgraph_revives_deleted_thread](subgraph_revives_deleted_thread.md) | wrong answer | A subgraph wrote a deleted conversation back |
 | [subgraph_save_dropped](subgraph_save_dropped.md) | lost data | A LangGraph run returned, though its subgraph had failed to save |
 | [summary_of_a_response](summary_of_a_response.md) | lost data | `run_compaction` erased a turn that the summarised response had not seen |
 | [summary_of_a_stale_read](summary_of_a_stale_read.md) | lost data | `run_compaction` erased turns that were added before the reads that the session checked |
 | [summary_of_an_earlier_response](summary_of_an_earlier_response.md) | lost data | `run_compaction` from a response erased what its own worker had added since |
-| [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing |
+| [sweep_outgrows_node](sweep_outgrows_node.md) | other | The sweep read dead logs side by side, and was charged for almost none of it |
 | [task_outlives_compaction](task_outlives_compaction.md) | lost data | A task that began during a compaction had all its later additions thrown away |
 | [temp_lost_silently](temp_lost_silently.md) | lost data | A stream lost its TEMP tables untold, and its DELETE emptied a permanent one |
 | [temp_outlives_its_loss](temp_outlives_its_loss.md) | lost data | A DELETE that was meant for a lost TEMP table emptied the permanent one, in two more ways |
@@ -287,12 +385,14 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [temp_view_keeps_columns](temp_view_keeps_columns.md) | wrong answer | A TEMP view gave one column's values under another's name |
 | [tenants_share_keys](tenants_share_keys.md) | lost data | Two tenants of one database shared idempotency keys |
 | [text_in_overflow](text_in_overflow.md) | hang | A large commit hung for ever if one of its objects began with text and a reply was lost |
-| [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation |
+| [time_after_upgrade](time_after_upgrade.md) | wrong answer | Just after an upgrade, a time could name a later state |
+| [timeout_drops_approval](timeout_drops_approval.md) | lost data | A timeout erased an approval that had been acted on |
 | [tls_buffers](tls_buffers.md) | security, crash | A stranger filled a node with TLS messages that never ended |
-| [token_ids_foreseen](token_ids_foreseen.md) | security | A thief revoked the operator's tokens before they were made |
+| [tls_refusal_crashes_async_call](tls_refusal_crashes_async_call.md) | crash | A refusal from a stopping node raised `AttributeError` |
+| [token_error_hides_write](token_error_hides_write.md) | wrong answer | A failing token function hid a write that had applied |
 | [tokenizer_pointer](tokenizer_pointer.md) | security, crash | A read-only token read an address in the node, and made it call one |
 | [too_large_step_stays_open](too_large_step_stays_open.md) | wrong answer, brought by the fix of [largest_requests](largest_requests.md) | A step was told that its transaction was rolled back, and that could still commit |
-| [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room |
+| [top_k_outer_join](top_k_outer_join.md) | wrong answer | An outer join to `vector_top_k` dropped neighbours |
 | [transfers_refused_at_once](transfers_refused_at_once.md) | broken promise (P6) | On a full node, transfers and sockets within their share were refused |
 | [trials_fill_the_link](trials_fill_the_link.md) | other promise | A node on a narrow link filled it with its own trials, and gave up its databases |
 | [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads were stuck could keep its databases |
@@ -305,6 +405,7 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [update_hides_a_turn](update_hides_a_turn.md) | lost data | A LangGraph update of several steps, or a copy, hid another worker's turn |
 | [uploads_fill_the_disk](uploads_fill_the_disk.md) | broken promise (P6) | One tenant's uploads got another's import refused |
 | [vec_crash](vec_crash.md) | crash, wrong answer | A vector search that compared a text column with NULL ended the node |
+| [vec_dump_shifts_vectors](vec_dump_shifts_vectors.md) | wrong answer | After a dump and an import, rows had other rows' vectors |
 | [vec_filters](vec_filters.md) | wrong answer, lost data | A vector table chose the wrong rows for a fraction, a word or an absent key |
 | [vec_half_row](vec_half_row.md) | wrong answer | A failed write to a vector table left half a row in its transaction |
 | [vec_inner_table](vec_inner_table.md) | wrong answer | SQL could change the inner table that holds vectors, and so make an export that was refused |
@@ -315,13 +416,11 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [virtual_keys_tell](virtual_keys_tell.md) | wrong answer | Another stream's read changed what pragmas said of a virtual table's key |
 | [virtual_parent_called_corrupt](virtual_parent_called_corrupt.md) | wrong answer | A foreign key to a virtual table had a sound database called corrupt |
 | [waited_behind_migration](waited_behind_migration.md) | wrong answer | A BEGIN IMMEDIATE that waited behind a migration went on with the schema from before it |
-| [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection |
 | [waiting_drop_cascades](waiting_drop_cascades.md) | lost data | A DROP that waited behind a migration passed the guard against cascades |
 | [waiting_imports_keep_memory](waiting_imports_keep_memory.md) | broken promise (P6) | Imports that waited for their turns got another tenant refused |
 | [waiting_repeats](waiting_repeats.md) | crash | 200 small repeats of one write took a node far past its memory |
 | [waiting_uploads](waiting_uploads.md) | crash | Imports that waited for a turn held their bodies uncharged |
 | [waiting_writers_called_slow](waiting_writers_called_slow.md) | false refusal (D12), brought by the fix of [slow_requests_livelock](slow_requests_livelock.md) | Small writes that had waited for their turn got 429 as slow requests |
-| [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
 | [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
 
@@ -337,13 +436,13 @@ What is left of each lies outside [the assumptions](../../docs/guarantees.md#wha
 | [lucky_placement_scenarios](lucky_placement_scenarios.md) | weak test | Two of the simulator's scenarios passed only by the luck of their three seeds |
 | [old_seeds_guard_nothing](old_seeds_guard_nothing.md) | weak test | The simulator's "seeds that have failed" no longer play those failures |
 | [overload_excused_for_ever](overload_excused_for_ever.md) | weak test | The overload audit excused a node's seal for ever after any fault |
+| [owner_asked_in_a_handover](owner_asked_in_a_handover.md) | weak test | The clients' tests failed if they asked for a database's owner during its handover |
 | [promises_cut_down](promises_cut_down.md) | weak test | Docs/guarantees.md stated less than P5 and P6 promise |
 | [runaways_given_25_s](runaways_given_25_s.md) | weak test | The hostile audit let SQL run for 25 s after its client had gone |
 | [scan_bound_loosened](scan_bound_loosened.md) | weak test | A bound on a scan's round trips was raised when a change moved its timing |
 | [soak_marks_loose](soak_marks_loose.md) | weak test | `soak.toml` had looser marks than its goals |
 | [stall_excused_refusals](stall_excused_refusals.md) | weak test | The lab excused a quick refusal because the bucket was stalled |
 | [stores_beside_load](stores_beside_load.md) | weak test | The tests on other stores ran beside steps that load the machine |
-| [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that fails now and then | A deletion of a damaged database, during a failover, once ended with its outcome unknown |
 | [taint_break_masked](taint_break_masked.md) | weak test | The simulator no longer noticed a tainted connection that was shared |
 | [tests_share_ports](tests_share_ports.md) | a test that fails now and then | Two tests of quarantine failed together, once |
 | [two_jobs_untested](two_jobs_untested.md) | weak test | Nothing tested that a database gets only one job of maintenance in a round |

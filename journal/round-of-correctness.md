@@ -1,0 +1,162 @@
+# A round of correctness
+
+The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
+
+Of the 154 bugs here, 94 are fixed, 11 fixed in part and 49 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+
+| bug | kind | found by | when, in the round | state |
+|---|---|---|---|---|
+| [backup_overwrites_sound_layer](bugs/backup_overwrites_sound_layer.md) | lost data | an independent tester | at its start | fixed |
+| [backup_keeps_other_timeline](bugs/backup_keeps_other_timeline.md) | lost data | an independent tester | at its start | fixed |
+| [new_secret_hides_databases](bugs/new_secret_hides_databases.md) | wrong answer | an independent tester | at its start | fixed |
+| `azure_dot_deletes_another` | lost data | an independent tester | at its start | open |
+| `azure_dot_not_backed_up` | lost data | an independent tester | at its start | open |
+| [job_commits_cut_script](bugs/job_commits_cut_script.md) | lost data | an independent tester | at its start | fixed |
+| [misplaced_txid_ignored](bugs/misplaced_txid_ignored.md) | lost data | an independent tester | at its start | fixed |
+| [open_transaction_called_done](bugs/open_transaction_called_done.md) | lost data | an independent tester | at its start | fixed |
+| [time_after_upgrade](bugs/time_after_upgrade.md) | wrong answer | an independent tester | at its start | fixed |
+| [repair_from_backup_cuts_history](bugs/repair_from_backup_cuts_history.md) | lost history | an independent tester | at its start | fixed |
+| [import_over_damage_drops_history](bugs/import_over_damage_drops_history.md) | lost history | an independent tester | at its start | fixed |
+| [damaged_fleet_hides_backup](bugs/damaged_fleet_hides_backup.md) | wrong answer | an independent tester | at its start | fixed |
+| `restored_epoch_starts_again` | wrong answers | an independent tester | at its start | open |
+| [repaired_state_has_no_time](bugs/repaired_state_has_no_time.md) | wrong answer | an independent tester | at its start | fixed |
+| `commit_again_no_reply` | wrong answers | an independent tester | at its start | open |
+| `strict_describe_ignored` | wrong answers | an independent tester | at its start | open |
+| [job_failed_but_applied](bugs/job_failed_but_applied.md) | wrong answer | an independent tester | at its start | fixed |
+| [restored_quota_counts_ghosts](bugs/restored_quota_counts_ghosts.md) | broken promise | an independent tester | at its start | fixed |
+| `dev_cannot_open_format_1` | other broken promises | an independent tester | at its start | open |
+| `txid_newer_than_reply` | wrong answers | an independent tester | at its start | open |
+| [js_commonjs_has_no_gate](bugs/js_commonjs_has_no_gate.md) | wrong answer | an independent tester | at its start | fixed |
+| [overtaken_subgraph_takes_approval](bugs/overtaken_subgraph_takes_approval.md) | lost data | an independent tester | at its start | fixed |
+| [js_bytes_edit_lost](bugs/js_bytes_edit_lost.md) | lost data | an independent tester | at its start | fixed |
+| [timeout_drops_approval](bugs/timeout_drops_approval.md) | lost data | an independent tester | at its start | fixed |
+| [js_stall_multiplies_node](bugs/js_stall_multiplies_node.md) | wrong answer | an independent tester | at its start | fixed |
+| [subgraph_revives_deleted_thread](bugs/subgraph_revives_deleted_thread.md) | wrong answer | an independent tester | at its start | fixed |
+| [overtaken_tasks_go_on](bugs/overtaken_tasks_go_on.md) | broken promise (N66) | an independent tester | at its start | fixed |
+| [js_bulk_update_hides_run](bugs/js_bulk_update_hides_run.md) | lost data | an independent tester | at its start | fixed |
+| [js_restore_in_run](bugs/js_restore_in_run.md) | lost data | an independent tester | at its start | fixed |
+| [restore_in_run_cuts_delta](bugs/restore_in_run_cuts_delta.md) | lost data | an independent tester | at its start | fixed |
+| [js_answer_by_id_lost](bugs/js_answer_by_id_lost.md) | broken promise (N68) | an independent tester | at its start | fixed |
+| [js_slow_clock_branch_hidden](bugs/js_slow_clock_branch_hidden.md) | wrong answer | an independent tester | at its start | fixed |
+| [js_command_rewrites_past](bugs/js_command_rewrites_past.md) | wrong answer | an independent tester | at its start | fixed |
+| [js_failure_spreads_to_threads](bugs/js_failure_spreads_to_threads.md) | wrong answer | an independent tester | at its start | fixed |
+| [js_queued_subgraph_conflict](bugs/js_queued_subgraph_conflict.md) | wrong answer | an independent tester | at its start | fixed |
+| [js_parallel_subgraphs_conflict](bugs/js_parallel_subgraphs_conflict.md) | broken promise (N69) | an independent tester | at its start | fixed |
+| [sixteenth_message_wedges_thread](bugs/sixteenth_message_wedges_thread.md) | broken promise (D92) | an independent tester | at its start | fixed |
+| [async_client_takes_all_descriptors](bugs/async_client_takes_all_descriptors.md) | broken promise (N61) | an independent tester | at its start | fixed |
+| [paged_read_never_fits](bugs/paged_read_never_fits.md) | broken promise (D92) | an independent tester | at its start | fixed |
+| [bytearray_fails_run](bugs/bytearray_fails_run.md) | broken promise (D92) | an independent tester | at its start | fixed |
+| [alter_real_column](bugs/alter_real_column.md) | wrong answer | an independent tester | at its start | fixed |
+| [top_k_outer_join](bugs/top_k_outer_join.md) | wrong answer | an independent tester | at its start | fixed |
+| [vec_dump_shifts_vectors](bugs/vec_dump_shifts_vectors.md) | wrong answer | an independent tester | at its start | fixed |
+| [rename_after_off_orphans](bugs/rename_after_off_orphans.md) | wrong answer | an independent tester | at its start | fixed |
+| [job_ignores_foreign_keys_off](bugs/job_ignores_foreign_keys_off.md) | wrong answer | an independent tester | at its start | fixed |
+| `refused_write_lifts_off` | lost data | an independent tester | at its start | open |
+| `repeated_on_applies` | lost data | an independent tester | at its start | open |
+| `restore_forgets_off` | lost data | an independent tester | at its start | open |
+| [dry_run_blocks_cascades](bugs/dry_run_blocks_cascades.md) | broken promise | an independent tester | at its start | fixed |
+| [alter_leaves_search_stale](bugs/alter_leaves_search_stale.md) | wrong answer | an independent tester | at its start | fixed |
+| [alter_breaks_vector_index](bugs/alter_breaks_vector_index.md) | broken promise | an independent tester | at its start | fixed |
+| [alter_refuses_qualified_check](bugs/alter_refuses_qualified_check.md) | broken promise | an independent tester | at its start | fixed |
+| [drop_keeps_violations](bugs/drop_keeps_violations.md) | wrong error | an independent tester | at its start | fixed |
+| [libsql_function_edges](bugs/libsql_function_edges.md) | wrong answer | an independent tester | at its start | fixed |
+| [regexp_splits_character](bugs/regexp_splits_character.md) | wrong answer | an independent tester | at its start | fixed |
+| `long_listing_stops_deletions` | security and leaks | an independent tester | at its start | open |
+| `admin_key_shared_with_agent` | wrong answers | an independent tester | at its start | open |
+| [saved_keys_file_drops_keys](bugs/saved_keys_file_drops_keys.md) | other broken promise | an independent tester | at its start | fixed |
+| [backup_voids_quarantine](bugs/backup_voids_quarantine.md) | other broken promise | an independent tester | at its start | fixed |
+| [google_rule_passes_doctor](bugs/google_rule_passes_doctor.md) | other broken promise | an independent tester | at its start | fixed |
+| `exports_keep_history` | security and leaks | an independent tester | at its start | open |
+| [hot_database_starved](bugs/hot_database_starved.md) | hang | an independent tester | at its start | fixed |
+| [backlog_jams_hot_database](bugs/backlog_jams_hot_database.md) | hang | an independent tester | at its start | fixed |
+| [sweep_outgrows_node](bugs/sweep_outgrows_node.md) | other | an independent tester | at its start | fixed |
+| [replay_outgrows_node](bugs/replay_outgrows_node.md) | other | an independent tester | at its start | fixed |
+| `expired_token_is_kept` | crashes and hangs | an independent tester | at its start | open |
+| `copied_address_says_ready` | crashes and hangs | an independent tester | at its start | open |
+| `small_transfer_hangs` | crashes and hangs | an independent tester | at its start | open |
+| `joined_retry_hangs` | crashes and hangs | an independent tester | at its start | open |
+| `socket_commit_unread` | crashes and hangs | an independent tester | at its start | open |
+| `keyed_write_dropped_unclosed` | crashes and hangs | an independent tester | at its start | open |
+| `long_wait_is_cut` | crashes and hangs | an independent tester | at its start | open |
+| `wait_ends_in_failover` | crashes and hangs | an independent tester | at its start | open |
+| `listing_outlasts_20_s` | crashes and hangs | an independent tester | at its start | open |
+| `ready_while_draining` | crashes and hangs | an independent tester | at its start | open |
+| `lost_data_folder_stops_transfers` | crashes and hangs | an independent tester | at its start | open |
+| `full_disk_stops_exports` | other broken promises | an independent tester | at its start | open |
+| `short_lease_flaps_ready` | crashes and hangs | an independent tester | at its start | open |
+| [paced_backup_gives_up](bugs/paced_backup_gives_up.md) | broken promise | an independent tester | at its start | fixed |
+| `large_repeat_never_answered` | crashes and hangs | an independent tester | at its start | open |
+| [console_acts_on_another](bugs/console_acts_on_another.md) | lost data | an independent tester | at its start | fixed |
+| [console_applies_twice](bugs/console_applies_twice.md) | wrong answer | an independent tester | at its start | fixed |
+| [console_hides_what_was_saved](bugs/console_hides_what_was_saved.md) | wrong answer | an independent tester | at its start | fixed |
+| [console_drops_outcome](bugs/console_drops_outcome.md) | wrong answer | an independent tester | at its start | fixed |
+| [console_time_names_earlier](bugs/console_time_names_earlier.md) | wrong answer | an independent tester | at its start | fixed |
+| [console_alters_values](bugs/console_alters_values.md) | wrong answer | an independent tester | at its start | fixed |
+| [console_small_faults](bugs/console_small_faults.md) | wrong answer | an independent tester | at its start | fixed |
+| [forgotten_state](bugs/forgotten_state.md) | lost data | the review of `d96828e8` | earlier | fixed in part |
+| [slow_pong_tells_another_task](bugs/slow_pong_tells_another_task.md) | lost data | the review of `f8073616` | earlier | fixed in part |
+| [refill_from_another_task](bugs/refill_from_another_task.md) | lost data | an attack on keys, tokens and clients | earlier | fixed in part |
+| [shortest_retention_wins](bugs/shortest_retention_wins.md) | lost data | a review of the limits that the manual admitted | earlier | fixed in part |
+| [import_without_its_wal](bugs/import_without_its_wal.md) | lost data (the source file keeps it) | a reader of the documents | earlier | open |
+| [look_does_not_settle_a_504](bugs/look_does_not_settle_a_504.md) | wrong answer | a reader of the code | earlier | fixed in part |
+| [js_agent_acts_on_unsaved_result](bugs/js_agent_acts_on_unsaved_result.md) | lost data | a reader of the code | earlier | fixed |
+| [tool_runs_twice](bugs/tool_runs_twice.md) | wrong answer | the developer of the waits | earlier | open |
+| [job_recreates_or_skips](bugs/job_recreates_or_skips.md) | wrong answer | a reader of the code | earlier | fixed in part |
+| [history_names_an_expired_state](bugs/history_names_an_expired_state.md) | wrong answer | a reader of the code | earlier | fixed |
+| [recount_called_unexecuted](bugs/recount_called_unexecuted.md) | wrong answer | a reader of the code | earlier | fixed |
+| [bucket_reader_becomes_a_node](bugs/bucket_reader_becomes_a_node.md) | security | a review of the limits that the manual admitted | earlier | fixed in part |
+| [one_keyless_node_opens_the_fleet](bugs/one_keyless_node_opens_the_fleet.md) | security | a review of the limits that the manual admitted | earlier | fixed in part |
+| [backup_revives_revoked_tokens](bugs/backup_revives_revoked_tokens.md) | security | a review of the limits that the manual admitted | earlier | fixed in part |
+| [bad_keys_file_keeps_old_keys](bugs/bad_keys_file_keeps_old_keys.md) | security | a review of the limits that the manual admitted | earlier | fixed |
+| [deleted_data_lingers](bugs/deleted_data_lingers.md) | leak | a review of the limits that the manual admitted | earlier | fixed in part |
+| [borrowers_fill_memory](bugs/borrowers_fill_memory.md) | refusal | `garbage_merges.py`, when format 4 became the default | earlier | fixed |
+| [one_slow_begin_marks_all](bugs/one_slow_begin_marks_all.md) | false refusal (D12) | the check of the promises | earlier | fixed |
+| [content_taken_for_inner](bugs/content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | a tester of SQL and streams | earlier | fixed |
+| [backup_called_unexecuted](bugs/backup_called_unexecuted.md) | wrong answer | an independent tester | during it | fixed |
+| `backup_hangs_on_full_vault` | crashes and hangs | an independent tester | during it | open |
+| [check_all_spreads_damage](bugs/check_all_spreads_damage.md) | lost data | an independent tester | during it | fixed |
+| `clock_step_ends_keys_lost` | wrong answers | an independent tester | during it | open |
+| [compaction_revives_removed_turns](bugs/compaction_revives_removed_turns.md) | lost data (an acknowledged removal) | an independent tester | during it | fixed |
+| `copied_thread_takes_no_turn` | wrong answers | an independent tester | during it | open |
+| `damage_called_too_busy` | other broken promises | an independent tester | during it | open |
+| `expired_items_hide_removal` | wrong answers | an independent tester | during it | open |
+| `failed_run_starts_queued_nodes` | wrong answers | an independent tester | during it | open |
+| [fast_clock_drops_revocations](bugs/fast_clock_drops_revocations.md) | security | an independent tester | during it | fixed |
+| `first_write_after_upgrade_has_no_before` | lost data | an independent tester | during it | open |
+| [handled_cert_error_denies_write](bugs/handled_cert_error_denies_write.md) | wrong answer | an independent tester | during it | fixed |
+| [job_applies_again](bugs/job_applies_again.md) | lost data | an independent tester | during it | fixed |
+| [job_cannot_free_full_tenant](bugs/job_cannot_free_full_tenant.md) | needless refusal | an independent tester | during it | fixed |
+| [job_drops_statement](bugs/job_drops_statement.md) | lost data | an independent tester | during it | fixed |
+| [job_vacuum_revives_deleted](bugs/job_vacuum_revives_deleted.md) | wrong answer | an independent tester | during it | fixed |
+| `js_given_up_attempt_goes_on` | wrong answers | an independent tester | during it | open |
+| [js_import_cut_while_moving](bugs/js_import_cut_while_moving.md) | broken promise | an independent tester | during it | fixed |
+| `js_streamed_config_joins_run` | wrong answers | an independent tester | during it | open |
+| `js_task_error_replaced` | wrong answers | an independent tester | during it | open |
+| [limit_orphans_tool_output](bugs/limit_orphans_tool_output.md) | broken promise (D93) | an independent tester | during it | fixed |
+| [limit_passes_for_whole_history](bugs/limit_passes_for_whole_history.md) | lost data | an independent tester | during it | fixed |
+| `messages_stream_shows_unsaved` | wrong answers | an independent tester | during it | open |
+| [negative_limit_hides_session](bugs/negative_limit_hides_session.md) | lost data | an independent tester | during it | fixed |
+| [quota_forgets_prefix](bugs/quota_forgets_prefix.md) | wrong answer | an independent tester | during it | fixed |
+| `restarted_peer_confirms_nothing` | wrong answers | an independent tester | during it | open |
+| [shell_fails_open_read](bugs/shell_fails_open_read.md) | wrong answer | an independent tester | during it | fixed |
+| `sleeper_claimed_without_history` | lost data | an independent tester | during it | open |
+| [slow_pipe_keeps_returns](bugs/slow_pipe_keeps_returns.md) | wrong answer | an independent tester | during it | fixed |
+| `sprints_starve_commits` | crashes and hangs | an independent tester | during it | open |
+| `store_clock_sticks_in_stamps` | wrong answers | an independent tester | during it | open |
+| `subgraph_takes_answer_for_unshown_question` | wrong answers | an independent tester | during it | open |
+| [tls_refusal_crashes_async_call](bugs/tls_refusal_crashes_async_call.md) | crash | an independent tester | during it | fixed |
+| [token_error_hides_write](bugs/token_error_hides_write.md) | wrong answer | an independent tester | during it | fixed |
+| `unchanged_write_trusts_clock` | wrong answers | an independent tester | during it | open |
+| [bare_name_wins](bugs/bare_name_wins.md) | wrong error | the review of `f8073616` | during it | fixed |
+| [copied_checkpoints_conflict](bugs/copied_checkpoints_conflict.md) | broken promise (D92) | an independent tester | during it | fixed |
+| [dump_shifts_search_rows](bugs/dump_shifts_search_rows.md) | wrong answer | the differential test of dumps | during it | fixed in part |
+| [fork_inherits_held_lock](bugs/fork_inherits_held_lock.md) | hang | a reader of the code | during it | fixed |
+| [js_refused_update_applies](bugs/js_refused_update_applies.md) | wrong answer | an independent tester | during it | fixed |
+| [large_writes_hang_on_a_slow_bucket](bugs/large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | a review of the tests | during it | open |
+| [new_commits_wait_behind_retries](bugs/new_commits_wait_behind_retries.md) | broken promise (D70) | a review of the tests | during it | open |
+| [orphan_subgraph_takes_approval](bugs/orphan_subgraph_takes_approval.md) | wrong answer | the developer of the stamp, by asking what it leaves | during it | fixed |
+| [owner_asked_in_a_handover](bugs/owner_asked_in_a_handover.md) | weak test | a developer | during it | fixed |
+| [pragma_value_misread](bugs/pragma_value_misread.md) | broken promise | the review of `f8073616` | during it | fixed |
+| [prune_called_unexecuted](bugs/prune_called_unexecuted.md) | wrong answer | a reader of the code | during it | fixed |
+| [replay_exceeds_small_node](bugs/replay_exceeds_small_node.md) | other | trying other forms of replay_outgrows_node | during it | open |
+| [rival_inserts](bugs/rival_inserts.md) | refusal | an independent tester | during it | fixed |
