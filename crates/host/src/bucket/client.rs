@@ -12,7 +12,7 @@ use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 
 use super::aws_profile::Profile;
 use super::cache_busting::CacheBusting;
-use super::credentials::renewed_in_background;
+use super::credentials::{Refusals, renewed_in_background};
 use super::location::{Cloud, Location};
 use super::signing::Signer;
 use super::vetting::VettingConnector;
@@ -36,9 +36,12 @@ pub(super) fn build<const N: usize>(
     macro_rules! clients {
         ($builder:expr, $signer:expr) => {{
             let builder = $builder;
-            let credentials = renewed_in_background(builder.clone().build()?.credentials());
+            let (plain, refusals) = (builder.clone(), Refusals::default());
+            let new_source = move || Ok(plain.clone().build()?.credentials().clone());
+            let credentials = renewed_in_background(new_source, refusals.clone())?;
             let signer = $signer(credentials.clone());
-            let connector = VettingConnector { cache_busting: cache_busting.clone(), signer };
+            let connector =
+                VettingConnector { cache_busting: cache_busting.clone(), signer, refusals };
             let builder = builder.with_credentials(credentials).with_http_connector(connector);
             (0..N).map(|_| Ok(Arc::new(builder.clone().build()?) as _)).collect::<Result<_>>()?
         }};

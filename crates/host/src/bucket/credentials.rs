@@ -3,13 +3,19 @@
 //! `object_store` renews temporary credentials a few minutes before they expire, in the path of a
 //! request. If the credential service then fails or hangs, so does every request, although the old
 //! credentials are still good. Here a request takes the last ones that were obtained, and only the
-//! first ever waits. Their expiry need not be known: the store refuses them once it has passed.
+//! first ever waits.
+//!
+//! The source caches its credentials by this machine's clock, which may be wrong or have stood still,
+//! and it cannot know of a revocation. So when the store refuses a request, the source is replaced by
+//! a new one, whose cache is empty.
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use http::StatusCode;
 use object_store::{CredentialProvider, Error, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -19,24 +25,70 @@ use super::vetting::reason;
 /// How often the source is asked. It answers from its own cache until a renewal is due.
 const RENEWAL_GAP: Duration = Duration::from_secs(1);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A policy may refuse some request for good, so refusals replace the source no more often than this.
+const REPLACEMENT_GAP: Duration = Duration::from_secs(5);
 
 type Provider<T> = Arc<dyn CredentialProvider<Credential = T>>;
+
+/// Whether the store has refused a request, perhaps for its credentials, since those were last replaced.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Refusals(Arc<AtomicBool>);
+
+impl Refusals {
+    pub fn note(&self, status: StatusCode) {
+        // S3 answers an expired token with 400, and a revoked session with the 403 of any policy.
+        if matches!(status.as_u16(), 400 | 401 | 403) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+}
+
+struct Source<T> {
+    /// With the time from which it may be replaced.
+    current: Mutex<(Provider<T>, Instant)>,
+    make: Box<dyn Fn() -> Result<Provider<T>> + Send + Sync>,
+    refusals: Refusals,
+}
+
+impl<T> Debug for Source<T> {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.debug_struct("Source").finish_non_exhaustive()
+    }
+}
+
+impl<T: 'static> Source<T> {
+    async fn get_credential(self: &Arc<Self>) -> Result<Arc<T>> {
+        let (mut provider, replaceable_at) = self.current.lock().clone();
+        if Instant::now() >= replaceable_at && self.refusals.0.swap(false, Ordering::Relaxed) {
+            // Making one reads the machine's root certificates.
+            let source = self.clone();
+            provider = tokio::task::spawn_blocking(move || (source.make)()).await??;
+            *self.current.lock() = (provider.clone(), Instant::now() + REPLACEMENT_GAP);
+        }
+        provider.get_credential().await
+    }
+}
 
 /// Marks an error as the credential service's, whatever its status and body.
 #[derive(Debug, thiserror::Error)]
 #[error("could not get credentials: {0}")]
 pub(super) struct NoCredentials(#[source] Error);
 
-pub(super) fn renewed_in_background<T>(source: &Provider<T>) -> Provider<T>
+pub(super) fn renewed_in_background<T>(
+    new_source: impl Fn() -> Result<Provider<T>> + Send + Sync + 'static,
+    refusals: Refusals,
+) -> Result<Provider<T>>
 where
     T: Debug + Send + Sync + 'static,
 {
-    Arc::new(Renewing { source: source.clone(), held: Arc::default() })
+    let current = Mutex::new((new_source()?, Instant::now()));
+    let source = Arc::new(Source { current, make: Box::new(new_source), refusals });
+    Ok(Arc::new(Renewing { source, held: Arc::default() }))
 }
 
 #[derive(Debug)]
 struct Renewing<T> {
-    source: Provider<T>,
+    source: Arc<Source<T>>,
     held: Arc<Mutex<Option<Held<T>>>>,
 }
 
@@ -75,7 +127,7 @@ impl<T: Debug + Send + Sync + 'static> CredentialProvider for Renewing<T> {
     }
 }
 
-async fn renew<T>(source: Provider<T>, held: Arc<Mutex<Option<Held<T>>>>) {
+async fn renew<T: 'static>(source: Arc<Source<T>>, held: Arc<Mutex<Option<Held<T>>>>) {
     let renewed = timeout(RENEWAL_TIMEOUT, source.get_credential()).await;
     let Some(held) = &mut *held.lock() else { return };
     let error = match renewed {
@@ -112,6 +164,8 @@ mod tests {
     enum Mood {
         /// Its credentials are always due for renewal.
         Grants(&'static str),
+        /// Its credentials are not due for decades.
+        GrantsLasting(&'static str),
         /// In the store's own words.
         NotFound,
         Hangs,
@@ -133,12 +187,16 @@ mod tests {
             service.lock().requests += 1;
             let mood = service.lock().mood;
             let (status, body) = match mood {
-                Mood::Grants(_) if !request.windows(6).any(|it| it == b"/role ") => {
+                Mood::Grants(_) | Mood::GrantsLasting(_)
+                    if !request.windows(6).any(|it| it == b"/role ") =>
+                {
                     (200, "role".to_owned())
                 }
-                Mood::Grants(id) => {
-                    let rest =
-                        r#""SecretAccessKey":"s","Token":"t","Expiration":"2000-01-01T00:00:00Z""#;
+                Mood::Grants(id) | Mood::GrantsLasting(id) => {
+                    let year = if let Mood::Grants(_) = mood { 2000 } else { 2100 };
+                    let rest = format!(
+                        r#""SecretAccessKey":"s","Token":"t","Expiration":"{year}-01-01T00:00:00Z""#
+                    );
                     (200, format!(r#"{{"AccessKeyId":"{id}",{rest}}}"#))
                 }
                 Mood::NotFound => (404, "<Error><Code>NoSuchKey</Code></Error>".to_owned()),
@@ -164,8 +222,10 @@ mod tests {
             .with_bucket_name("b")
             .with_client_options(ClientOptions::new().with_timeout(Duration::from_secs(2)))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let (new_source, refusals) =
+            (move || Ok(builder.clone().build()?.credentials().clone()), Refusals::default());
         let provider: Provider<AwsCredential> =
-            renewed_in_background(builder.build().unwrap().credentials());
+            renewed_in_background(new_source, refusals.clone()).unwrap();
         let key_id = async || provider.get_credential().await.unwrap().key_id.clone();
 
         let refusal = provider.get_credential().await.unwrap_err();
@@ -179,10 +239,18 @@ mod tests {
                 sleep(Duration::from_millis(10)).await;
             }
         }
-        service.lock().mood = Mood::Grants("new");
-        while key_id().await == "old" {
-            sleep(Duration::from_millis(10)).await;
-        }
+        service.lock().mood = Mood::GrantsLasting("new");
+        let until_replaced = async |id| {
+            while key_id().await == id {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        until_replaced("old").await;
+
+        service.lock().mood = Mood::GrantsLasting("newest");
+        refusals.note(StatusCode::BAD_REQUEST);
+        let replaced = timeout(Duration::from_secs(60), until_replaced("new")).await;
+        replaced.expect("credentials that the store refuses are replaced before they are due");
     }
 
     #[tokio::test]

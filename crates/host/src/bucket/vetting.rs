@@ -18,7 +18,7 @@ use roost_node::world::BucketError;
 
 use super::cache_busting::{CacheBusting, with_a_new_url};
 use super::copying::{is_copy, with_its_condition};
-use super::credentials::NoCredentials;
+use super::credentials::{NoCredentials, Refusals};
 use super::outcome::{Origin, Reply, Request, Verdict};
 use super::signing::Signer;
 
@@ -44,6 +44,7 @@ pub(super) fn vet_success(request: Request, status: u16, body: &[u8]) -> Result<
 pub(super) struct VettingConnector {
     pub cache_busting: CacheBusting,
     pub signer: Signer,
+    pub refusals: Refusals,
 }
 
 impl HttpConnector for VettingConnector {
@@ -66,14 +67,16 @@ impl VettingClient {
             let uncached = HeaderValue::from_static("no-cache, no-store");
             request.headers_mut().insert(CACHE_CONTROL, uncached);
         }
-        self.inner.execute(request).await
+        let response = self.inner.execute(request).await?;
+        self.connector.refusals.note(response.status());
+        Ok(response)
     }
 }
 
 #[async_trait]
 impl HttpService for VettingClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let (kind, VettingConnector { cache_busting, signer }) =
+        let (kind, VettingConnector { cache_busting, signer, .. }) =
             (kind_of(&request), &self.connector);
         if kind == Request::Read
             && cache_busting.is_on()
