@@ -7,7 +7,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
@@ -199,15 +199,20 @@ impl Disk for ScratchFile {
         self.with_file(move |_| Ok(fs::read(&path)?.into()))
     }
 
-    /// A torn catalog is as good as none.
+    /// A torn catalog is as good as none. A file that has been removed gets none, since no later process can open it.
     fn save_catalog(&self, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let path = self.0.directory.join(CATALOG_NAME);
-        self.with_file(move |_| fs::write(&path, &bytes))
+        self.with_file(move |file| match file.metadata()?.nlink() {
+            0 => Ok(()),
+            _ => fs::write(&path, &bytes),
+        })
     }
 
     fn another(&self) -> BoxFuture<'static, io::Result<Arc<dyn Disk>>> {
         let (directory, threads) = (self.0.directory.clone(), self.0.threads.clone());
         self.with_file(move |_| {
+            // The directory may be removed at any time.
+            fs::create_dir_all(&directory)?;
             let file = tempfile::tempfile_in(&directory)?.into();
             Ok(Arc::new(Self::of(directory.clone(), 0, file, threads.clone())) as _)
         })
@@ -327,6 +332,18 @@ mod tests {
         assert_eq!(disk.catalog().await.unwrap(), "catalog");
         assert_eq!(disk.read(0, 4).await.unwrap(), "page");
         assert!(disk.read(0, 5).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn files_can_be_used_and_made_after_the_directory_is_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = ScratchFile::open(directory.path(), 0).await.unwrap();
+        disk.write(0, Bytes::from("page")).await.unwrap();
+        fs::remove_dir_all(&directory).unwrap();
+        disk.another().await.unwrap().write(0, Bytes::from("more")).await.unwrap();
+        assert_eq!(disk.read(0, 4).await.unwrap(), "page");
+        disk.save_catalog(Bytes::from("catalog")).await.unwrap();
+        assert!(!directory.path().join(CATALOG_NAME).exists());
     }
 
     #[test]

@@ -62,7 +62,10 @@ async fn report(
     let report = node.halt_after_crash(evidence);
     // Only the process is about to end, so the kernel's cache is safe enough.
     let bytes = report.encode();
-    let saved = disk.run(move || fs::write(&file, &bytes));
+    let saved = disk.run(move || {
+        file.parent().map_or(Ok(()), fs::create_dir_all)?;
+        fs::write(&file, &bytes)
+    });
     let delivered = async { tokio::join!(node.report_crash(report, exit), saved) };
     if timeout(REPORT_LIMIT, delivered).await.is_err() {
         tracing::error!("the report of the crash may not have reached the bucket or the disk");
