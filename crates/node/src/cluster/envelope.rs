@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::identity::{settled_standing, standing};
-use super::messages::{Message, decode, encode};
+use super::messages::{Message, Pong, decode, encode};
 use super::{Cluster, former};
 use crate::world::{BoxFuture, CallError, Network};
 
@@ -92,6 +92,17 @@ pub(crate) fn ask_on<'a, T: DeserializeOwned>(
         }
         read_reply(cluster, to.term, &reply?)
     }
+}
+
+/// Whether some process answers for the term at its address. The ping goes in the term's own name, so
+/// a node can ask before it has one.
+pub(super) async fn is_answered_for(
+    cluster: &Cluster,
+    Member { term, address, .. }: &Member,
+) -> bool {
+    let message = Message::Ping { padding: Bytes::new() };
+    let reply = cluster.network.call(address, Envelope { from: *term, to: *term, message }.into());
+    reply.await.is_ok_and(|reply| matches!(decode::<Result<Pong, Refusal>>(&reply), Some(Ok(_))))
 }
 
 fn send(

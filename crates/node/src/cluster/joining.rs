@@ -18,6 +18,7 @@ use roost_protocol::health::PEERS_FOR_A_DECISION;
 use roost_protocol::padding;
 
 use super::Cluster;
+use super::envelope::is_answered_for;
 use super::membership::refresh;
 use super::probe::{padded_ping, ping};
 use super::roster::Peer;
@@ -29,6 +30,8 @@ const JURORS: usize = 15;
 /// A living node renews its record more often than this.
 const RENEWED_WITHIN: Duration = Duration::from_secs(6);
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+/// Some networks drop a machine's calls to its own public address. A restart there waits this long.
+const OWN_ADDRESS_LIMIT: Duration = Duration::from_secs(1);
 /// Between attempts a joiner pauses for a tenth of the time that it has waited, within these bounds.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(4));
 /// A process begins to listen when the bucket has passed its probe, which seldom takes longer.
@@ -41,6 +44,8 @@ pub(crate) enum Joiner {
     JustStarted,
     /// Its last was sealed as isolated, perhaps because only large messages did not reach it.
     WasCutOff,
+    /// It gave its last up as unwell, and so was in touch with its peers.
+    GaveUp,
     /// For any other reason. It is not tried with large messages, which may fail for all its peers too.
     LostItsTerm,
 }
@@ -67,7 +72,7 @@ impl Renewals {
     }
 }
 
-/// Returns once most of the living jurors can reach this node.
+/// Returns once most of the living jurors can reach this node, and no other member answers at its address.
 pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, joiner: Joiner) {
     let (began, mut renewals) = (cluster.tasks.now(), Renewals::default());
     let mut may_be_early = joiner == Joiner::JustStarted;
@@ -79,7 +84,11 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, jo
         let dead = Vec::from_iter(dead.cloned());
         // With this node, they make more than half.
         let needed = (jury.len() - dead.len()).div_ceil(2);
-        if do_pings_arrive(cluster, us, &jury, needed, joiner).await
+        let same_address = view.ring.iter().filter(|peer| peer.member.address == us.address);
+        let is_taken = join_all(same_address.map(|peer| is_held_by_another(cluster, &peer.member)));
+        let is_taken = is_taken.await.contains(&true);
+        if !is_taken
+            && do_pings_arrive(cluster, us, &jury, needed, joiner).await
             && (joiner != Joiner::WasCutOff
                 || needed == 0
                 || do_large_messages_pass(cluster, us, &jury).await)
@@ -93,11 +102,18 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, jo
             }
             return;
         }
-        if std::mem::take(&mut may_be_early) {
+        if is_taken {
+            tracing::error!(
+                address = us.address,
+                "another node of the fleet answers at this node's address, so this one takes no \
+                 databases; give each node its own --advertise"
+            );
+        } else if std::mem::take(&mut may_be_early) {
             cluster.tasks.within(LISTENING_EXPECTED, until_listening(cluster, us)).await;
             continue;
+        } else {
+            tracing::warn!("most of the fleet cannot reach this node, so it takes no databases");
         }
-        tracing::warn!("most of the fleet cannot reach this node, so it takes no databases");
         let now = cluster.tasks.now();
         let pause = ((now - began) / 10).clamp(PAUSES.0, PAUSES.1);
         // An attempt that begins just before a verdict would only put that off.
@@ -110,11 +126,20 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, jo
     }
 }
 
+/// For a term that has this node's address: whether another living process holds it. Usually such a
+/// term is that of a dead predecessor, but two nodes may have been given the same address.
+pub(crate) async fn is_held_by_another(cluster: &Arc<Cluster>, term: &Member) -> bool {
+    cluster.peer_keys.until_registered().await;
+    !cluster.identities.is_own(term.term)
+        && cluster.tasks.within(OWN_ADDRESS_LIMIT, is_answered_for(cluster, term)).await
+            == Some(true)
+}
+
 /// Whether so many jurors pass a ping back to this node.
 ///
 /// A process that has just started gives the benefit of the doubt to addresses that refuse it. They
 /// are far likelier to be the dead of a fleet that is restarting, or the nodes of a fleet whose
-/// bucket was copied, than a firewall.
+/// bucket was copied, than a firewall. So does a node that gave up, since it may now be the only one left.
 async fn do_pings_arrive(
     cluster: &Arc<Cluster>,
     us: &Member,
@@ -125,7 +150,8 @@ async fn do_pings_arrive(
     let is_vacant = |answer| matches!(answer, Err(CallError::Refused | CallError::Replaced));
     let confirms = async |peer: &Member| {
         ping(cluster, us, Some(peer)).await.is_ok()
-            || joiner == Joiner::JustStarted && is_vacant(ping(cluster, peer, None).await)
+            || matches!(joiner, Joiner::JustStarted | Joiner::GaveUp)
+                && is_vacant(ping(cluster, peer, None).await)
     };
     let answers: FuturesUnordered<_> = jury.iter().map(|peer| confirms(&peer.member)).collect();
     let confirmed = answers.filter(|&yes| std::future::ready(yes)).take(needed).count();

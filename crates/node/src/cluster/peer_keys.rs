@@ -109,6 +109,13 @@ impl PeerKeys {
         self.known.lock().earlier_build.is_some()
     }
 
+    /// Until then, every peer refuses this node just as an address does where nothing listens.
+    pub(super) async fn until_registered(&self) {
+        if self.own.get().is_some() {
+            until(&self.changed, || self.known.lock().own_entry).await;
+        }
+    }
+
     fn is_known(&self, term: TermId, name: &str) -> bool {
         self.known.lock().registered.get(&term).is_some_and(|known| known == name)
     }
@@ -141,8 +148,8 @@ pub(super) async fn register(cluster: &Cluster, &Member { term, started_ms, .. }
     let entry = Entry { term, started_ms };
     let name = own.registration(entry, &own.public);
     cluster.store.write(WHY, &name, Bytes::new(), Condition::Absent).await;
-    cluster.peer_keys.learn([name]);
     cluster.peer_keys.known.lock().own_entry = Some(entry);
+    cluster.peer_keys.learn([name]);
 }
 
 /// The open terms whose registration this node has not seen.

@@ -20,6 +20,7 @@ use super::Failover;
 use super::rehearsal::{Rehearsed, seal_ahead};
 use super::rescue::SEAL_TIME;
 use super::slots::fence;
+use crate::cluster::joining::is_held_by_another;
 use crate::cluster::news::{announce, say_still_sealing};
 use crate::database::{Term, succession};
 use crate::runtime::purpose::Purpose;
@@ -155,8 +156,9 @@ async fn report_progress(failover: &Arc<Failover>, term: TermId) {
     }
 }
 
-/// A process that has just started knows before anyone that the terms at its address are over. It begins
-/// each seal as soon as it has read that term's record, and returns once all the members are `listed`.
+/// A process that has just started knows before anyone that the terms at its address are over, unless their
+/// holder still answers there. It begins each seal as soon as it has read that term's record, and returns
+/// once all the members are `listed`.
 pub(crate) async fn seal_predecessors(failover: &Arc<Failover>, listed: impl Future) {
     let (roster, mut begun) = (&failover.cluster.roster, BTreeSet::new());
     let mut begin_seals = || {
@@ -164,7 +166,9 @@ pub(crate) async fn seal_predecessors(failover: &Arc<Failover>, listed: impl Fut
             if peer.member.address == failover.config.address && begun.insert(peer.member.term) {
                 let sealer = failover.clone();
                 failover.tasks.spawn(Runtime::Log, async move {
-                    seal(&sealer, peer.member.term, Reason::Gone, Leads::default()).await;
+                    if !is_held_by_another(&sealer.cluster, &peer.member).await {
+                        seal(&sealer, peer.member.term, Reason::Gone, Leads::default()).await;
+                    }
                 });
             }
         }

@@ -55,6 +55,7 @@ impl Server {
             let (reason, by) = note.map(|note| (note.reason, note.by)).unzip();
             let joiner = match reason {
                 Some(Reason::Isolated) => Joiner::WasCutOff,
+                Some(Reason::Unwell) => Joiner::GaveUp,
                 _ => Joiner::LostItsTerm,
             };
             let (code, reason) = (reason.map(Reason::label), reason.map(tracing::field::display));
