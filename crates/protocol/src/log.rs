@@ -25,6 +25,7 @@ use self::pace::{Pace, USUAL_GAP};
 use crate::Instant;
 use crate::health::Wait;
 use crate::progress::{ProgressClock, Reading};
+use crate::read_lease::max_age;
 use crate::scheduler::bucket::LinkState;
 
 /// The owner never uses a slot more than this far past the newest that it knows has landed, so a
@@ -95,6 +96,8 @@ pub struct Log<T> {
     stated_expiry: Instant,
     last_sent: Option<Instant>,
     last_heartbeat: Option<Instant>,
+    /// For how much of a [`READ_LEASE`] this node answers. It is all of it, unless the node's lease is short.
+    usable_lease: Duration,
     progress: ProgressClock,
     link: LinkState,
     pace: Pace,
@@ -165,6 +168,7 @@ impl<T> Log<T> {
             stated_expiry: now,
             last_sent: None,
             last_heartbeat: None,
+            usable_lease: READ_LEASE,
             progress: ProgressClock::default(),
             link: LinkState::default(),
             pace: Pace::new(None),
@@ -177,6 +181,11 @@ impl<T> Log<T> {
     /// Has the log make the fewest writes with which 99 commits in 100 take no longer than `target`.
     pub fn aiming_at(self, target: Option<Duration>) -> Self {
         Self { pace: Pace::new(target), ..self }
+    }
+
+    /// Times the heartbeats for a node that must stop answering within `period` of being cut off.
+    pub fn leased_for(self, period: Duration) -> Self {
+        Self { usable_lease: READ_LEASE.min(max_age(period)), ..self }
     }
 
     /// A database's records must be appended in order.
@@ -226,8 +235,14 @@ impl<T> Log<T> {
         if self.room() == 0 {
             return Step::Pace(now + gap.max(HEARTBEAT_RETRY));
         }
-        let heartbeat_gap = HEARTBEAT_RETRY.max(least_gap * 2);
-        let stale = self.read_lease.map_or(now, |sent| renewal_due(sent, self.lease_expiry - sent));
+        // Under a short lease, heartbeats leave sooner by what the node may not use, so that they have
+        // as long to land. Where they cannot, more of them are under way.
+        let (usable, unusable) = (self.usable_lease, READ_LEASE - self.usable_lease);
+        let heartbeat_gap =
+            HEARTBEAT_RETRY.mul_f64(usable.div_duration_f64(READ_LEASE)).max(least_gap * 2);
+        let stale = self.read_lease.map_or(now, |sent| {
+            sent + (renewal_due(sent, self.lease_expiry - sent) - sent).saturating_sub(unusable)
+        });
         let heartbeat = stale.max(after(self.last_heartbeat, heartbeat_gap));
         if now >= heartbeat {
             self.last_heartbeat = Some(now);

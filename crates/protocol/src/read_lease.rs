@@ -40,7 +40,7 @@ pub struct Needed {
 impl ReadLease {
     /// `period` is the time within which a node that is cut off must stop answering (P3).
     pub fn new(period: Duration) -> Self {
-        let (expiry, max_age) = (Instant::default(), period * 9 / 10);
+        let (expiry, max_age) = (Instant::default(), max_age(period));
         Self { renewed: None, expiry, landed_to: Slot(0), max_age, is_renounced: false }
     }
 
@@ -78,6 +78,11 @@ impl ReadLease {
     pub fn landed_to(&self) -> Slot {
         self.landed_to
     }
+}
+
+/// For how long after it was sent a segment lets a node answer, if that must stop within `period`.
+pub(crate) fn max_age(period: Duration) -> Duration {
+    period * 9 / 10
 }
 
 #[cfg(test)]

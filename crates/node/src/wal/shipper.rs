@@ -78,7 +78,9 @@ impl State {
 
 impl Shipper {
     pub fn new(record: &TermRecord, tasks: Tasks, config: &Config) -> Self {
-        let log = Log::new(fillable(record.ring), tasks.now()).aiming_at(config.commit_target);
+        let log = Log::new(fillable(record.ring), tasks.now())
+            .aiming_at(config.commit_target)
+            .leased_for(config.lease);
         Self {
             state: Mutex::new(State {
                 intake: Intake::new(config.packs.roll_bytes),

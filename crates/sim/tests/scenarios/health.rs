@@ -207,3 +207,43 @@ fn nodes_whose_request_threads_are_all_stuck_serve_soon_after_those_run_again() 
         });
     }
 }
+
+#[test]
+fn a_node_that_has_just_given_up_takes_over_in_time_when_its_peers_die() {
+    lose_the_peers_of_a_node_that_gave_up(None);
+}
+
+/// A known issue: peers that answer nothing count as dead only once their records have stood still for seconds.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_node_that_has_just_given_up_takes_over_in_time_when_its_peers_machines_vanish() {
+    lose_the_peers_of_a_node_that_gave_up(Some(Cut::Silent));
+}
+
+fn lose_the_peers_of_a_node_that_gave_up(cut: Option<Cut>) {
+    play(3, config(), move |stage| async move {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let slow = BucketFault::SlowRoute { by: Duration::from_millis(1300), over: seconds(1) };
+        let _slow = stage.bucket.inject(Some(SICK), slow);
+        while stage.metric(SICK, "roost_unwell") == 0.0 {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+        }
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        stage.all_but(SICK).into_iter().for_each(|peer| stage.crash(peer));
+        let _cuts = cut.map(|cut| stage.network.split(&[SICK], &[Machine(1), Machine(2)], cut));
+        let took = stage.write_all(DATABASES, Manner { via: Some(SICK), ..Manner::DOGGED }).await;
+        assert!(took < seconds(20), "too late for P5: {took:?}");
+        stage.read_back(DATABASES).await;
+    });
+}
+
+#[test]
+fn an_idle_node_with_the_shortest_lease_stays_ready_on_a_slow_bucket() {
+    play(1, Config { lease: seconds(1), ..config() }, async |stage| {
+        for by in [100, 500, 200, 400, 0, 300].map(Duration::from_millis) {
+            let _slow = stage.bucket.inject(None, BucketFault::SlowRoute { by, over: seconds(1) });
+            let flaps = stage.sim.eventually(seconds(10), || !stage.node(SICK).unwrap().is_ready());
+            assert!(!flaps.await, "{by:?}");
+        }
+    });
+}
