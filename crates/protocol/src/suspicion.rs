@@ -37,6 +37,11 @@ const ISOLATION_IF_HEARD: Duration = Duration::from_secs(8);
 const ISOLATION_COUNTS: u32 = 3;
 /// Time for a node to find that it has been sealed, before its own turn in a [`Tiebreak`] comes.
 const TIEBREAK_STEP: Duration = Duration::from_millis(3500);
+/// One of three nodes that reaches neither of the others leaves them this long to seal it. With the
+/// counts that must follow, that outlasts [`ISOLATION_IF_HEARD`].
+pub const MAJORITY_GOES_FIRST: Duration = Duration::from_secs(7);
+/// Between the turns that follow. It can be short, since each node reads its own record when its turn comes.
+const THREE_WAY_STEP: Duration = Duration::from_secs(2);
 
 /// What came of asking a peer how it is, directly and through others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -276,6 +281,8 @@ pub fn is_beyond_doubt(ours: usize, theirs: usize, unasked: usize) -> bool {
 /// Neither has a majority, and one may be cut off from its clients too. So they take turns to seal, and those
 /// with clients come first. The bucket is the witness: a node that is still unsealed when its turn comes knows
 /// that the other had no earlier one. Should both seal, that is as safe as any seal.
+///
+/// Three nodes that are all cut from each other have no majority either, and [take turns too](Self::is_our_turn_of_three).
 #[derive(Debug)]
 pub struct Tiebreak {
     began: Instant,
@@ -305,13 +312,26 @@ impl Tiebreak {
 
     /// A request from before the link broke counts for less, since its client may have been cut off too.
     pub fn is_our_turn(&mut self, demand: Demand, now: Instant) -> bool {
-        self.reached_at = self.reached_at.or(demand.last_arrival.filter(|&at| at >= self.began));
+        self.note(demand);
         let turns_ahead = u32::from(!self.has_lower_term);
         let by_new_request = self.reached_at.map(|at| at + TIEBREAK_STEP * turns_ahead);
         let by_old_request = self.began + TIEBREAK_STEP * (self.late_turns + turns_ahead);
         // A client that gives up and asks again must not put the turn off.
         let has_clients = demand.under_way > 0 || self.reached_at.is_some();
         by_new_request.is_some_and(|turn| now >= turn) || has_clients && now >= by_old_request
+    }
+
+    /// For one of three nodes that reaches neither of the others, of which `lower_terms` have a lower term.
+    ///
+    /// It cannot tell whether those two reach each other. If they do they will seal it, so it waits for that.
+    pub fn is_our_turn_of_three(&mut self, lower_terms: u32, demand: Demand, now: Instant) -> bool {
+        self.note(demand);
+        let turn = self.began + MAJORITY_GOES_FIRST + THREE_WAY_STEP * lower_terms;
+        now >= turn && (demand.under_way > 0 || self.reached_at.is_some())
+    }
+
+    fn note(&mut self, demand: Demand) {
+        self.reached_at = self.reached_at.or(demand.last_arrival.filter(|&at| at >= self.began));
     }
 }
 

@@ -10,11 +10,12 @@ use futures::future::{join, join_all, join4, maybe_done, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use roost_format::TermId;
+use roost_format::{TermId, TermState};
 use roost_protocol::progress::Reading;
 use roost_protocol::suspicion;
 use roost_protocol::suspicion::{
-    LongestPause, Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS, ZONE_REACH,
+    LongestPause, MAJORITY_GOES_FIRST, Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS,
+    ZONE_REACH,
 };
 
 use super::Failover;
@@ -261,7 +262,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
             // Silence will convict a dead peer, and a slow one will answer. Among many, that is waited for.
             let is_due = !watcher.is_in_a_large_fleet() || suspicion.lock().has_log_moved();
             if is_due && is_our_turn(watcher, peer, began) && suspicion.lock().is_unreachable() {
-                let count = is_outnumbered(watcher, peer, &tiebreak);
+                let count = is_outnumbered(watcher, peer, &tiebreak, start);
                 let (outnumbered, ()) = join(count, ask_who_hears(watcher, peer, &suspicion)).await;
                 suspicion.lock().handle_count(outnumbered);
             }
@@ -304,7 +305,9 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
                 }
                 let verdict = suspicion.lock().verdict(progress(), failover.config.lease);
                 match verdict {
-                    Some(Reason::Refusing) if !refuses_alone(watcher, peer, &tiebreak).await => {
+                    Some(Reason::Refusing)
+                        if !refuses_alone(watcher, peer, &tiebreak, start).await =>
+                    {
                         watcher.tasks.sleep(count_gap(watcher) / 2).await;
                     }
                     // With any other verdict the log has moved on since the last look.
@@ -441,8 +444,13 @@ async fn listen_to_log(watcher: &Watcher, peer: &Peer, suspicion: &Mutex<Suspici
 
 /// Whether a peer refuses connections while most of the fleet takes them. It is asked once more after the
 /// others have answered, since a firewall of our own may have been lifted between its probe and theirs.
-async fn refuses_alone(watcher: &Watcher, peer: &Peer, tiebreak: &Mutex<Tiebreak>) -> bool {
-    is_outnumbered(watcher, peer, tiebreak).await
+async fn refuses_alone(
+    watcher: &Watcher,
+    peer: &Peer,
+    tiebreak: &Mutex<Tiebreak>,
+    start: Reading,
+) -> bool {
+    is_outnumbered(watcher, peer, tiebreak, start).await
         && matches!(probe(&watcher.failover.cluster, peer).await, Probe::Refused | Probe::Gone)
 }
 
@@ -450,8 +458,13 @@ fn count_gap(watcher: &Watcher) -> Duration {
     if watcher.is_in_a_large_fleet() { watcher.paced(PING_EVERY * 2) } else { PING_EVERY }
 }
 
-/// Whether this node is on the larger side and `subject` on the other.
-async fn is_outnumbered(watcher: &Watcher, subject: &Peer, tiebreak: &Mutex<Tiebreak>) -> bool {
+/// Whether this node is on the larger side and `subject` on the other. The inquiry began at `start`.
+async fn is_outnumbered(
+    watcher: &Watcher,
+    subject: &Peer,
+    tiebreak: &Mutex<Tiebreak>,
+    start: Reading,
+) -> bool {
     // Answers come through the threads that are behind, so their silence may be our own.
     if watcher.failover.service.scheduler.load() == CpuLoad::Lagging {
         return false;
@@ -470,6 +483,24 @@ async fn is_outnumbered(watcher: &Watcher, subject: &Peer, tiebreak: &Mutex<Tieb
     let Sides { ours, theirs } = &*sides;
     if ours.len() == 1 && *theirs == [term] {
         return tiebreak.lock().is_our_turn(*cluster.demand.lock(), watcher.tasks.now());
+    }
+    if ours.len() == 1 && theirs.len() == 2 && theirs.contains(&term) {
+        let now = watcher.tasks.now();
+        // Peers that reach this node have no reason to seal it, and neither can they while the bucket stalls.
+        let is_heard = |&it: &TermId| {
+            cluster.roster.silence_of(it, now).is_some_and(|it| it < MAJORITY_GOES_FIRST)
+        };
+        let could_be_sealed = !theirs.iter().any(is_heard)
+            && watcher.wal.log.progress().progress_since(start) >= MAJORITY_GOES_FIRST;
+        let lower_terms = theirs.iter().filter(|&&it| it < watcher.id).count() as u32;
+        let demand = *cluster.demand.lock();
+        let is_our_turn = tiebreak.lock().is_our_turn_of_three(lower_terms, demand, now);
+        return is_our_turn
+            && could_be_sealed
+            && cluster
+                .read_term(watcher.id)
+                .await
+                .is_some_and(|(own, _)| own.state == TermState::Open);
     }
     !ours.contains(&term) && !subject.is_reachable() && suspicion::is_majority(ours, theirs)
 }

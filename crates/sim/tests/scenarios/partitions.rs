@@ -7,7 +7,7 @@ use roost_layout as layout;
 use roost_protocol::placement::Placement;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
-use roost_sim::world::{BucketFault, Cut, Machine, Requests};
+use roost_sim::world::{BucketFault, Cut, InForce, Machine, Requests};
 use serde_json::json;
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
@@ -385,4 +385,44 @@ fn a_node_that_is_heard_and_cannot_hear_is_sealed_in_time() {
         let wait = stage.write_all(1, Manner::once_via(others[0])).await;
         assert!(wait < seconds(16), "{wait:?}");
     });
+}
+
+#[test]
+fn of_three_nodes_that_are_all_cut_from_each_other_the_one_that_clients_reach_carries_on() {
+    for (cut, reached) in CUTS.into_iter().flat_map(|cut| [0, 1, 2].map(|it| (cut, Machine(it)))) {
+        play(3, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let cuts = cut_all_links(&stage, cut);
+            let manner = Manner { via: Some(reached), ..Manner::DOGGED };
+            let writes = stage.keep_writing(DATABASES, seconds(40), manner);
+            let longest = stage.sim.within(seconds(60), writes).await;
+            assert!(longest.is_some_and(|it| it < seconds(20)), "{cut:?}: {longest:?}");
+            drop(cuts);
+            stage.until(|| stage.has_settled()).await;
+            assert_eq!(stage.times(Moment::SealBegun), 2, "{cut:?}");
+            stage.read_back(DATABASES).await;
+        });
+    }
+}
+
+#[test]
+fn of_three_nodes_that_are_all_cut_from_each_other_and_have_clients_only_one_stays_ready() {
+    for cut in CUTS {
+        play(3, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let _cuts = cut_all_links(&stage, cut);
+            let write =
+                |via| stage.write_all(DATABASES, Manner { via: Some(via), ..Manner::DOGGED });
+            stage.sim.within(seconds(60), join_all(stage.running().into_iter().map(write))).await;
+            let mut ready = stage.running();
+            ready.retain(|&machine| stage.node(machine).unwrap().is_ready());
+            assert_eq!((ready.len(), stage.times(Moment::SealBegun)), (1, 2), "{cut:?}");
+            stage.write_all(DATABASES, Manner::once_via(ready[0])).await;
+        });
+    }
+}
+
+fn cut_all_links(stage: &Stage, cut: Cut) -> Vec<InForce> {
+    let cut_off = |machine| stage.network.split(&[machine], &stage.all_but(machine), cut);
+    stage.running().into_iter().flat_map(cut_off).collect()
 }
