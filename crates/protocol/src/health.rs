@@ -51,6 +51,10 @@ pub const ROUND: Duration = Duration::from_millis(250);
 const SETTLED_ROUND: Duration = Duration::from_secs(1);
 /// And no more than this many races are then under way, so a bucket that hardly answers gets few.
 const SETTLED_RACES: usize = 4;
+/// An upload of more than this takes much of a narrow link, so its sprints are rationed.
+const HEAVY_SPRINT_BYTES: u64 = 256 << 10;
+/// The first and the longest rest after a heavy sprint that no peer did better. It doubles each time.
+const RESTS: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(16));
 /// With no evidence against it, a node whose trouble may be everyone's waits this long for each node of the
 /// fleet, up to the second figure. So a slow bucket gets no more sprints from 300 nodes than from 80.
 const SHARED_ROUND: (Duration, Duration) = (Duration::from_millis(12), Duration::from_secs(4));
@@ -146,6 +150,8 @@ pub struct Health {
     is_unwell: bool,
     shared_at: Option<Instant>,
     lost_at: Option<Instant>,
+    /// When the latest rest from heavy sprints began, and how long it lasts.
+    rest: Option<(Instant, Duration)>,
 }
 
 impl Health {
@@ -164,6 +170,26 @@ impl Health {
             Round::Outpaced | Round::ShutOut => self.lost_at = Some(now),
             Round::Passed | Round::NoPeer | Round::Paused => {}
         }
+        if round.is_lost() || round == Round::Passed {
+            self.rest = None;
+        }
+    }
+
+    /// For the end of a race whose sprint uploaded `bytes`. If the link is full for everyone, heavy
+    /// sprints are part of the cause, and must leave it to the writes that they stand for.
+    pub fn handle_upload(&mut self, bytes: u64, round: Round, now: Instant) {
+        if bytes > HEAVY_SPRINT_BYTES && matches!(round, Round::Void | Round::Level) {
+            let (first, longest) = RESTS;
+            self.rest = Some((now, self.rest.map_or(first, |(_, last)| longest.min(last * 2))));
+        }
+    }
+
+    /// Whether a sprint that uploads `bytes` must wait, with so many races `under_way`. Until a peer
+    /// has done better, heavy ones go one at a time.
+    pub fn holds_back(&self, bytes: u64, under_way: usize, now: Instant) -> bool {
+        let is_resting = self.rest.is_some_and(|(began, lasts)| now < began + lasts);
+        bytes > HEAVY_SPRINT_BYTES
+            && (is_resting && !self.is_unwell || self.is_clear() && under_way > 0)
     }
 
     /// From when the sum reaches its limit until it is back at zero. The node holds no databases then.

@@ -139,16 +139,21 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
         // With over half of the link, sprints would slow each other, and convict a sound node.
         let least_gap = (2 * failover.store.measured_time(bytes))
             .max(state.health.gap_in_a_fleet_of(nodes, state.races_under_way, now));
-        if gap.is_some_and(|gap| since_last_round >= gap.max(least_gap)) {
+        if gap.is_some_and(|gap| since_last_round >= gap.max(least_gap))
+            && !state.health.holds_back(bytes, state.races_under_way, now)
+        {
             state.races_under_way += 1;
             drop(state);
             last_round = now;
             let racer = failover.clone();
             failover.tasks.spawn(Runtime::Log, async move {
-                if race(&racer, sprint, Rules::TO_STAY, 1).await == Round::Passed {
+                let round = race(&racer, sprint, Rules::TO_STAY, 1).await;
+                if round == Round::Passed {
                     record(&racer, Round::Passed, None, None);
                 }
-                racer.health.state.lock().races_under_way -= 1;
+                let mut state = racer.health.state.lock();
+                state.health.handle_upload(bytes, round, racer.tasks.now());
+                state.races_under_way -= 1;
             });
         }
     }
