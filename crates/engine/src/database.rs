@@ -13,7 +13,7 @@ use crate::engine::Common;
 use crate::pages::{History, Past, Turn, TurnQueue};
 use crate::pool::Pool;
 use crate::stream::{self, RequestId, StreamId, Streams, Ticket};
-use crate::{Closed, Cut, ExecuteError, Executed, Offload, PageSource, Request, vfs};
+use crate::{Closed, Cut, ExecuteError, Executed, Limits, Offload, PageSource, Request, vfs};
 
 /// Dropping it closes it.
 pub struct Database(pub(crate) Arc<Shared>);
@@ -193,6 +193,21 @@ impl Database {
         let id = RequestId { key, body_hash: request.body_hash };
         self.0.state.lock().streams.latest(id)?.withheld += 1;
         Some(Withheld(&self.0, id))
+    }
+
+    /// For a request whose reply nobody will get. A transaction that it left open expires at once.
+    pub fn roll_back_unsent(&self, request: &Request, key: u128) {
+        let id = RequestId { key, body_hash: request.body_hash };
+        let Common { env, limits, .. } = &*self.0.engine;
+        let mut state = self.0.state.lock();
+        let Some(latest) = state.streams.latest(id) else { return };
+        // It cannot be dated back to before the clock began.
+        let transaction_idle = limits.transaction_idle.min(latest.ended);
+        latest.ended -= transaction_idle;
+        let expired =
+            state.streams.expire(env.now(), &Limits { transaction_idle, ..limits.clone() });
+        drop(state);
+        drop(expired);
     }
 
     /// Publishes a transaction that changes nothing, as [`Write::publish`](crate::Write::publish)

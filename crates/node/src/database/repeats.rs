@@ -56,12 +56,17 @@ pub(super) struct FirstCopy {
     pub may_commit: bool,
     /// Why it must not commit, if the record of an earlier copy may have been lost.
     pub refusal: Option<Failure>,
-    _held: (HeldKey, Option<HeldKey>),
+    held: (HeldKey, Option<HeldKey>),
 }
 
 impl FirstCopy {
     pub fn key(&self) -> RequestKey {
         self.key
+    }
+
+    /// Whether a repeat is waiting for this copy to end.
+    pub fn is_awaited(&self) -> bool {
+        self.held.0.is_awaited()
     }
 
     pub fn record(&self, reply: Bytes) -> IdempotencyRecord {
@@ -170,13 +175,14 @@ pub(super) fn key_of(sql: &Sql, request: &Request) -> RequestKey {
 }
 
 /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
-/// no turn, so retries add nothing to the queue for CPU.
+/// no turn, so retries add nothing to the queue for CPU. `held_bytes` is the memory charged for its body.
 pub(super) async fn recall(
     term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     call: &Call,
     sql: &Sql,
     request: &Request,
+    held_bytes: usize,
 ) -> Result<Recalled, Failure> {
     let (step, issued) = request.transaction_step().unzip();
     let looks_like_a_write = !sql.caller.read_only && !request.looks_like_a_read();
@@ -198,7 +204,7 @@ pub(super) async fn recall(
     database.note_request(term.tasks.now());
     let hash = request.body_hash();
     let look_up = |key| database.timeline.look_up(key);
-    let finder = finder(term, request.holder());
+    let finder = Finder { held_bytes, ..finder(term, request.holder()) };
     match finder.key_use(look_up, key, hash, call.former_key.as_deref()).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return repeat(database, record),
@@ -237,7 +243,7 @@ pub(super) async fn recall(
         Some(_) => None,
         None => Box::pin(lost_keys::refusal(finder, &database.timeline, call, key)).await?,
     };
-    Ok(Recalled::First(Arc::new(FirstCopy { key, hash, step, may_commit, refusal, _held: held })))
+    Ok(Recalled::First(Arc::new(FirstCopy { key, hash, step, may_commit, refusal, held })))
 }
 
 fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled, Failure> {
@@ -267,7 +273,7 @@ pub(super) async fn find(
 
 pub(super) fn finder<'a>(term: &'a Term, holder: &'a Holder) -> Finder<'a> {
     let Service { scheduler, store, .. } = &*term.service;
-    Finder { tasks: &term.tasks, scheduler, store, holder }
+    Finder { tasks: &term.tasks, scheduler, store, holder, held_bytes: 0 }
 }
 
 fn baton_reused() -> Failure {

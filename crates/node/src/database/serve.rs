@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{Either, lazy, pending};
 use roost_breaks::broken;
 use roost_engine::{Passable, Request};
@@ -48,7 +49,7 @@ pub(super) async fn run(
     let account = call.account();
     let holder = term.service.memory.holder(&account);
     // A peer's call may lie in a buffer of twice its size. Our own client's body is charged already.
-    let (copies, charged_bytes, hang_up) = match origin {
+    let (copies, charged_bytes, mut hang_up) = match origin {
         Origin::Peer(hang_up) => (2, 0, hang_up),
         Origin::Here(hang_up) => (0, sql.body.len(), hang_up),
     };
@@ -61,7 +62,8 @@ pub(super) async fn run(
                 Box::pin(skim(term, &holder, sql, (copies, charged_bytes), refusal)).await?
             }
         };
-    request.note_body_charge(body_bytes + charged_bytes);
+    let held_bytes = body_bytes + charged_bytes;
+    request.note_body_charge(held_bytes);
     admit(term, call, request.in_transaction()).await?;
     let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
     let (database, ungated) = {
@@ -70,7 +72,6 @@ pub(super) async fn run(
             () if request.looks_like_a_creation() => IfUnused::Expect(call.deadline),
             () => IfUnused::Create(call.deadline),
         };
-        let mut hang_up = Either::Right(hang_up);
         if glance::is_worth_trying(term, call, &request) {
             let read = Box::pin(glance::read(term, (call, sql), &request, if_unused, feedback));
             if let Some((reply, txid)) = unless(&mut hang_up, read).await.ok_or_else(hung_up)?? {
@@ -82,7 +83,7 @@ pub(super) async fn run(
         // A failover outlasts several attempts of each request, and only the last is worth running.
         let entered = term.enter(&account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
-        let recalled = recall(term, &in_use, call, sql, &request);
+        let recalled = recall(term, &in_use, call, sql, &request, held_bytes);
         let recalled = unless(&mut hang_up, recalled).await;
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
@@ -105,10 +106,20 @@ pub(super) async fn run(
                 let Some(work) = begin.await.ok_or_else(hung_up)? else {
                     return Ok(Outcome::SentBack);
                 };
-                if runs_on_after_a_hang_up(sql, &request) {
-                    hang_up = Either::Left(pending());
+                // It runs on after a hang-up only if a repeat could find the work done.
+                let runs_on = request.in_transaction() || sql.key_is_clients;
+                let stop =
+                    if runs_on { Either::Left(pending()) } else { Either::Right(&mut hang_up) };
+                let (executed, had) = unless(stop, work).await.ok_or_else(hung_up)?;
+                // A new transaction whose baton nobody gets would hold the writer's turn until it expired.
+                if runs_on
+                    && request.may_open_transaction()
+                    && executed.as_ref().is_ok_and(|it| !it.committed)
+                    && hang_up.now_or_never().is_some()
+                    && !first.is_awaited()
+                {
+                    in_use.engine.roll_back_unsent(&request, u128::from_le_bytes(first.key().0));
                 }
-                let (executed, had) = unless(hang_up, work).await.ok_or_else(hung_up)?;
                 feedback.used += had.used;
                 feedback.waited += had.waited;
                 match executed {
@@ -156,12 +167,6 @@ pub(super) async fn run(
 
 fn hung_up() -> Failure {
     Failure::unknown("Its caller hung up")
-}
-
-/// Whether a repeat could find the work done. If not it would be wasted, or worse: a transaction
-/// whose baton nobody gets would hold the writer's turn until it was evicted.
-fn runs_on_after_a_hang_up(sql: &Sql, request: &Request) -> bool {
-    request.in_transaction() || sql.key_is_clients && !request.may_open_transaction()
 }
 
 async fn parse(

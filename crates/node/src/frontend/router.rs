@@ -19,6 +19,7 @@ use crate::cluster::messages::{Addressee, Call, Ending, Message, Outcome, Work};
 use crate::cluster::probe::note_overdue;
 use crate::cluster::roster::Peer;
 use crate::database::Origin;
+use crate::replies::key_is_busy;
 use crate::request::Failure;
 use crate::runtime::scheduler::{Place, Throttle};
 use crate::runtime::tasks::unless;
@@ -57,6 +58,13 @@ impl Hop {
     }
 }
 
+/// A term at which some copy of the request may have committed, or may yet.
+struct Doubt {
+    term: TermId,
+    /// That copy may be one of this journey's calls. If not, they have only found the key busy.
+    is_own: bool,
+}
+
 /// One request's way through the fleet.
 struct Journey<'a> {
     frontend: &'a Arc<Frontend>,
@@ -67,8 +75,7 @@ struct Journey<'a> {
     void_at: Instant,
     next: Hop,
     /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
-    /// These are the terms that such attempts went to.
-    in_doubt: Vec<TermId>,
+    in_doubt: Vec<Doubt>,
     /// Where it went, by which lane if it had a place, and when.
     attempt_under_way: Option<(Arc<Throttle>, Option<Lane>, Instant)>,
 }
@@ -152,7 +159,7 @@ impl Journey<'_> {
                 if let Some(caller) = self.work.caller() {
                     self.frontend.policy.authorize(caller, Some(&self.account.tenant))?;
                 }
-                let is_doubt_fenced = self.in_doubt.iter().all(|&term| self.is_fenced(term));
+                let is_doubt_fenced = self.in_doubt.iter().all(|it| self.is_fenced(it.term));
                 let outcome = self.attempt(&peer, place).await;
                 if let Outcome::SentBack = outcome {
                     if self.time_to_wait().is_zero() {
@@ -167,6 +174,11 @@ impl Journey<'_> {
                 let asked = self.next.addressee();
                 if let Hop::Owner(_) | Hop::Guessed(_) = self.next {
                     self.next = Hop::home_without(peer.member.term);
+                }
+                // An owner refuses for good only once the copy that held the key has ended, and has been
+                // looked for. A call of ours that was lost is different: it may still be on its way.
+                if matches!(&outcome, Outcome::Failed(refusal) if refusal.is_final()) {
+                    self.in_doubt.retain(|it| it.is_own || it.term != peer.member.term);
                 }
                 match outcome {
                     Outcome::PerhapsAt(term) => {
@@ -188,18 +200,19 @@ impl Journey<'_> {
                         }
                     }
                     Outcome::Failed(Failure::OutcomeUnknown(_)) if broken!(DoubtIsForgotten) => {}
-                    Outcome::Failed(Failure::OutcomeUnknown(_)) => {
-                        self.in_doubt.retain(|&term| term != peer.member.term);
-                        self.in_doubt.push(peer.member.term);
+                    Outcome::Failed(unknown @ Failure::OutcomeUnknown(_)) => {
+                        self.add_doubt(peer.member.term, unknown != key_is_busy());
                     }
                     // The owner has looked for the reply to an earlier attempt, and found none. That
                     // settles the doubt if no earlier attempt could still commit when this one began.
                     Outcome::Failed(held) if held.follows_a_look() => {
-                        if is_doubt_fenced {
+                        if is_doubt_fenced || self.in_doubt.is_empty() {
                             self.in_doubt.clear();
                             return Err(held);
                         }
-                        self.in_doubt.iter().for_each(|&it| self.frontend.cluster.follow_seal(it));
+                        self.in_doubt
+                            .iter()
+                            .for_each(|it| self.frontend.cluster.follow_seal(it.term));
                     }
                     // A node that is too full to answer may no longer have the database.
                     Outcome::Failed(Failure::Overloaded(_)) if asked == Addressee::Guessed => {}
@@ -225,6 +238,13 @@ impl Journey<'_> {
             }
             unless(roster_changed, self.frontend.tasks.sleep_about(pause)).await;
             (pause, was_late) = ((pause * 2).min(LONGEST_PAUSE), false);
+        }
+    }
+
+    fn add_doubt(&mut self, term: TermId, is_own: bool) {
+        match self.in_doubt.iter_mut().find(|it| it.term == term) {
+            Some(known) => known.is_own |= is_own,
+            None => self.in_doubt.push(Doubt { term, is_own }),
         }
     }
 

@@ -125,8 +125,13 @@ impl Remains {
         record.idempotency_records = index.blocks_from(0).map(|(_, it)| it.clone()).collect();
         let (holder, key) = (backend.memory.holder(account), replacement.key);
         let look_up = |key| Some(Found { kept: index.look_up(key)?, layer: None });
-        let finder =
-            Finder { tasks: &writer.tasks, scheduler, store: &backend.store, holder: &holder };
+        let finder = Finder {
+            tasks: &writer.tasks,
+            scheduler,
+            store: &backend.store,
+            holder: &holder,
+            held_bytes: 0,
+        };
         match finder.key_use(look_up, key, replacement.request, former_key).await? {
             KeyUse::Nothing => Ok(None),
             KeyUse::ThisRequest(record) => Ok(Some(replacements::recall(&record))),

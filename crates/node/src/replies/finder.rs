@@ -6,7 +6,7 @@ use roost_engine::Offload;
 use roost_format::v1::FormerKey;
 use roost_format::{Damage, IdempotencyBlock, IdempotencyRecord, ReplyPlace, RequestKey};
 use roost_protocol::idempotency::Kept;
-use roost_protocol::scheduler::memory::{Charge, Holder};
+use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 
 use super::kept::Found;
 use crate::request::{Damaged, Failure};
@@ -40,6 +40,8 @@ pub(crate) struct Finder<'a> {
     pub store: &'a Store,
     /// Who pays for unpacking a large block.
     pub holder: &'a Holder,
+    /// What the request is charged already.
+    pub held_bytes: usize,
 }
 
 impl Finder<'_> {
@@ -107,9 +109,18 @@ impl Finder<'_> {
     }
 
     /// Room for a block twice: as it is read, and as what is copied out of it.
+    ///
+    /// A repeat must fit wherever its first copy did. So it too may pass its database's share if it is alone.
     async fn memory(self, bytes: usize) -> Result<Charge, Failure> {
-        let memory = self.holder.charge_or_wait(2 * bytes, |time| self.tasks.sleep(time));
-        memory.await.map_err(|_| no_memory())
+        let mut memory = self.holder.charge(Use::Requests, 0).beside(self.held_bytes);
+        let granted = match memory.resize_or_wait(2 * bytes, |time| self.tasks.sleep(time)).await {
+            // The block may hold other replies too, or have been made by a larger node.
+            Err(OverShare { cause: Cause::TooLarge { .. }, .. }) => {
+                self.holder.try_charge_oversized(Use::Requests, 2 * bytes)
+            }
+            resized => resized.map(|()| memory),
+        };
+        granted.map_err(|_| no_memory())
     }
 
     /// The record for `key`, as far as it is in memory.

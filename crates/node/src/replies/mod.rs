@@ -19,5 +19,5 @@ mod unused_offs;
 
 pub(crate) use self::finder::{Finder, KeyUse};
 pub(crate) use self::kept::{Found, KeptReplies, stays_with_its_key};
-pub(crate) use self::key_locks::{HeldKey, KeyLocks};
+pub(crate) use self::key_locks::{HeldKey, KeyLocks, key_is_busy};
 pub(crate) use self::unused_offs::UnusedOffs;
