@@ -1,6 +1,6 @@
 # long_fork_given_up: `roost fork` could never finish a copy that needed over five minutes
 
-**Status:** fixed in the command; open for a node on a narrow link. **Kind:** hang. **Found by** a tester of the operator's tools.
+**Status:** fixed, first in the command and later in the node. **Kind:** hang. **Found by** a tester of the operator's tools.
 
 **How it showed.** With 190 MB on a bucket of 4 MB/s, the command hung up after 300 s on a node that was still copying, began again, and exited 6 after eight minutes.
 
@@ -14,5 +14,5 @@
 
 **What failed.** At first it waited for as long as any node lived, and so for ever if a proxy had lost the reply. The attack on the fix found that.
 
-**What is left.** The case that showed this still fails, later. The node gives each layer a limit of time, and one that misses it throws the whole copy away, with 503.
-`a_fork_that_is_copied_ends_on_a_narrow_link` and `a_fork_of_an_earlier_state_…`, in the simulator's `repeats.rs`, are expected to fail. A fork that shares is not affected. No fix was tried.
+**In the node.** It gave each layer a limit of time, and one that missed it threw the whole copy away, with 503. Now [progress decides](../limits-by-progress.md).
+`a_fork_that_is_copied_ends_on_a_narrow_link` and `a_fork_of_an_earlier_state_ends_on_a_narrow_link`, in the simulator's `repeats.rs`, show it.

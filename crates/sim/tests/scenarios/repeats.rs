@@ -961,15 +961,12 @@ fn a_commit_whose_record_was_lost_with_damage_is_not_called_lost() {
     });
 }
 
-/// A known issue: one layer that is late throws the whole copy away.
 #[test]
-#[should_panic(expected = "too slow")]
 fn a_fork_that_is_copied_ends_on_a_narrow_link() {
     fork_on_a_narrow_link(of_format_3(config()), None);
 }
 
 #[test]
-#[should_panic(expected = "too slow")]
 fn a_fork_of_an_earlier_state_ends_on_a_narrow_link() {
     fork_on_a_narrow_link(of_format_4(config()), FIRST_COMMIT);
 }
@@ -989,5 +986,57 @@ fn fork_on_a_narrow_link(config: Config, point: Option<Point>) {
         let narrow = roost_sim::world::BucketFault::Narrow { bytes_per_s: 200_000.0 };
         let _narrow = stage.bucket.inject(None, narrow);
         stage.fork_once_at(0, point, 1).await.unwrap();
+    });
+}
+
+#[test]
+fn a_repeat_that_has_waited_long_for_its_first_copy_is_told_that_copys_refusal() {
+    play(3, config(), async |stage| {
+        stage.allow_bytes(100_000).await;
+        stage.must(&[CREATE]).await;
+        let writer = stage.begin_insert().await;
+        let write = batch(Some("k"), NEW, &["INSERT INTO t VALUES (zeroblob(200000))"]);
+        let after = async |pause, request| {
+            stage.sim.sleep(pause).await;
+            stage.send(&request).await
+        };
+        let requests = [
+            after(Duration::ZERO, write.clone()),
+            after(ROUND_TRIP, write),
+            after(ROUND_TRIP, batch(Some("k"), NEW, &[INSERT])),
+            after(seconds(3), batch(None, &writer, &["ROLLBACK"])),
+        ];
+        let (answers, took) = stage.timed(join_all(requests)).await;
+        let expected = [Failure::STORAGE_QUOTA, Failure::STORAGE_QUOTA, KEY_REUSED, "ok"];
+        assert_eq!(Vec::from_iter(answers.iter().map(told)), expected);
+        assert!(took < seconds(6), "{took:?}");
+    });
+}
+
+/// Its client hangs up while the request, which does not close its stream, waits for another writer.
+async fn abandon_behind_a_writer(stage: &Stage, sql: &str) {
+    stage.must(&[CREATE]).await;
+    let writer = stage.begin_insert().await;
+    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]}).to_string();
+    let request = Request { idempotency_key: Some("k".into()), ..pipeline(0, body) };
+    assert!(stage.sim.within(seconds(1), stage.send(&request)).await.is_none());
+    stage.sim.sleep(seconds(1)).await;
+    assert_eq!(told(&stage.send(&batch(None, &writer, &["ROLLBACK"])).await), "ok");
+}
+
+#[test]
+fn a_keyed_write_that_leaves_its_stream_open_runs_on_when_its_client_has_gone() {
+    play(1, config(), async |stage| {
+        abandon_behind_a_writer(&stage, INSERT).await;
+        stage.sim.sleep(seconds(1)).await;
+        assert_eq!(stage.rows().await, "1");
+    });
+}
+
+#[test]
+fn a_keyed_begin_whose_client_has_gone_holds_up_no_writer() {
+    play(1, config(), async |stage| {
+        abandon_behind_a_writer(&stage, "BEGIN IMMEDIATE").await;
+        assert!(stage.timed(stage.must(&[INSERT])).await.1 < seconds(1));
     });
 }

@@ -4,15 +4,16 @@
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
-use roost_format::keys;
+use roost_format::{Point, TxId, keys};
 use roost_node::{Account, Caller, Config, Export, Failure, Node};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
-use roost_sim::world::Machine;
+use roost_sim::world::{BucketFault, DiskFault, Machine, Refuser, Requests};
 
 use crate::stage::{ROW, Stage, config, name, play, seconds, with_and_without_history};
+use crate::upgrade::of_format_4;
 
 /// The database holds five, twice each.
 const BLOBS: usize = 5;
@@ -206,5 +207,68 @@ fn a_database_that_is_large_for_its_nodes_memory_is_moved_through_smaller_buffer
         let file = finish(begin_export(&stage, Machine(0), 0).await).await.unwrap();
         assert!(copy_around(&stage, Machine(0)).await == file);
         assert!(stage.audit.record(&name(2)).unwrap().layers.len() > 1);
+    });
+}
+
+#[test]
+fn small_transfers_through_a_node_that_is_cut_off_from_the_bucket_end_in_time() {
+    play(3, of_format_4(small()), async |stage| {
+        write_blobs(&stage, 100_000).await;
+        let (via, point) = (stage.all_but(stage.owner(0))[0], Point::TxId(TxId(3)));
+        let _cut = stage.bucket.inject(Some(via), BucketFault::Hang(Requests::All));
+        // The later ones first wait for a turn.
+        let transfer = async |number: u64| {
+            stage.sim.sleep(seconds(number * 3)).await;
+            let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
+            let by = Caller::ANY_WRITER;
+            let work = async move |node: Node| match number % 4 {
+                0 => node.export_at(&from, Some(point)).await.map(drop),
+                1 => node.restore(&from, point, by, None).await.map(drop),
+                2 => node.fork_at((&from, Some(point)), &to, by, None).await,
+                _ => node.fork(&from, &to, by, None).await,
+            };
+            let ended = stage.sim.within(seconds(22), stage.call(via, work)).await;
+            let is_refused = matches!(
+                ended,
+                Some(Err(Unanswered::Failed(Failure::Retry(_) | Failure::Overloaded(_))))
+            );
+            assert!(is_refused, "{number}: {ended:?}");
+        };
+        join_all((0..8).map(transfer)).await;
+    });
+}
+
+#[test]
+fn an_import_whose_uploads_are_refused_is_not_taken_for_one_on_a_narrow_link() {
+    play(1, config(), async |stage| {
+        stage.run(0, &["CREATE TABLE t AS SELECT randomblob(3000000)"]).await;
+        let file = finish(begin_export(&stage, Machine(0), 0).await).await.unwrap();
+        let fault = BucketFault::Errors(Requests::LargeWrites, Refuser::Proxy(502));
+        let _fault = stage.bucket.inject(None, fault);
+        let imported = stage.sim.within(seconds(30), import(&stage, Machine(0), &file)).await;
+        assert_eq!(imported, Some(false));
+    });
+}
+
+#[test]
+fn a_search_table_is_exported_without_its_deleted_words_whatever_the_disk_does() {
+    play(1, small(), async |stage| {
+        let statements = [
+            "CREATE VIRTUAL TABLE s USING fts5(x)",
+            "WITH RECURSIVE c(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM c WHERE i < 3000) \
+                INSERT INTO s SELECT hex(randomblob(30)) FROM c",
+            "INSERT INTO s VALUES ('forgotten')",
+            "DELETE FROM s WHERE x = 'forgotten'",
+            "CREATE TABLE t AS SELECT randomblob(3000000)",
+            "CREATE TABLE u AS SELECT randomblob(3000000)",
+        ];
+        stage.run(0, &statements).await;
+        let file = finish(begin_export(&stage, Machine(0), 0).await).await.unwrap();
+        assert!(!file.windows(7).any(|it| it == b"rgotten"));
+        for fault in [DiskFault::Full, DiskFault::Hung, DiskFault::Unreadable] {
+            let _bad = stage.disk(Machine(0)).inject(fault);
+            let again = finish(begin_export(&stage, Machine(0), 0).await).await.unwrap();
+            assert!(again == file, "{fault:?}");
+        }
     });
 }

@@ -1,6 +1,7 @@
 //! Sending a snapshot as a SQLite file that holds no deleted data. `roost_engine`'s `export` says how.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,8 +13,10 @@ use roost_format::{Activity, PAGE_BYTES, Page, keys};
 use roost_protocol::scheduler::memory::Holder;
 use tokio::sync::{Mutex, mpsc};
 
-use super::export::{STALLED, Snapshot, stalled};
+use super::export::Snapshot;
+use super::overlay::Overlay;
 use super::spool::{Spool, disk_failed};
+use super::stalls::{STALLED, stalled};
 use crate::request::{Damaged, Failure};
 use crate::runtime::tasks::Tasks;
 use crate::storage::pages::unpack_all;
@@ -24,24 +27,25 @@ pub(super) const PAGES_PER_CHUNK: usize = 64;
 const TRICKLE_EVERY: Duration = Duration::from_secs(2);
 
 type Sender = mpsc::Sender<Result<Bytes, Failure>>;
+type Copy = Mutex<Box<dyn roost_engine::Spool>>;
 
 pub(super) struct Download<'a> {
-    snapshot: &'a Snapshot,
+    snapshot: &'a Arc<Snapshot>,
     /// If the database needed a purge, the pages come from this copy, and not from the bucket.
-    purged: Option<Mutex<Spool>>,
+    purged: Option<Copy>,
     first_page: Page,
     pub page_count: u32,
 }
 
 impl<'a> Download<'a> {
     /// If the database needs a purge, this reads all of it, since the purge changes the file's length.
-    pub async fn prepare(snapshot: &'a Snapshot, holder: &Holder) -> Result<Self, Failure> {
+    pub async fn prepare(snapshot: &'a Arc<Snapshot>, holder: &Holder) -> Result<Self, Failure> {
         let (first_page, page_count) = (snapshot.page(1).await?, snapshot.pages.page_count());
         let mut download = Self { snapshot, purged: None, first_page, page_count };
         if needs_purge(&download.first_page, page_count, |number| snapshot.page(number)).await?
             && let Some((copy, page_count)) = download.purge(holder).await?
         {
-            (download.purged, download.page_count) = (Some(Mutex::new(copy)), page_count);
+            (download.purged, download.page_count) = (Some(copy), page_count);
             download.first_page = download.page(1).await?;
         }
         Ok(download)
@@ -49,20 +53,42 @@ impl<'a> Download<'a> {
 
     /// `None` if SQLite cannot open the database or merge its indexes. Its owner must still be able to
     /// save it, and SQL can read those indexes' tables as they are anyway.
-    async fn purge(&self, holder: &Holder) -> Result<Option<(Spool, u32)>, Failure> {
+    async fn purge(&self, holder: &Holder) -> Result<Option<(Copy, u32)>, Failure> {
         let (frontend, account) = (&self.snapshot.frontend, holder.account());
         if frontend.policy.holds().check_database(&account.database).is_err() {
             return Ok(None);
         }
+        match self.purge_on_disk(holder).await {
+            Err(failure) if failure == disk_failed() => {
+                let copy = Overlay::new(self.snapshot.clone(), holder);
+                let cause = copy.failure.clone();
+                self.purge_in(copy, holder).await.map_err(|it| cause.get().cloned().unwrap_or(it))
+            }
+            purged => purged,
+        }
+    }
+
+    async fn purge_on_disk(&self, holder: &Holder) -> Result<Option<(Copy, u32)>, Failure> {
+        let frontend = &self.snapshot.frontend;
         let (mut copy, mut chunks) = (Spool::new(frontend, holder).await?, self.chunks_from(1));
         while let Some(chunk) = chunks.try_next().await? {
             copy.write(copy.len_bytes(), &chunk).await.map_err(|_| disk_failed())?;
         }
+        drop(chunks);
+        self.purge_in(copy, holder).await
+    }
+
+    async fn purge_in(
+        &self,
+        copy: impl roost_engine::Spool + 'static,
+        holder: &Holder,
+    ) -> Result<Option<(Copy, u32)>, Failure> {
+        let (frontend, account) = (&self.snapshot.frontend, holder.account());
         // No SQL of the caller's runs, so a crash is the database's doing.
         let evidence = Caller::ANY_WRITER.evidence(account, Activity::Opening);
         let offload = frontend.service.scheduler.offload.of(account);
         match frontend.service.engine.purge(holder, copy, Some(evidence), &offload).await {
-            Ok(purged) => Ok(Some(purged)),
+            Ok((copy, page_count)) => Ok(Some((Mutex::new(Box::new(copy)), page_count))),
             Err(PurgeError::Impossible(why)) => {
                 let database = &account.database;
                 tracing::warn!(%database, %why, "exporting search indexes that cannot be merged");
@@ -127,7 +153,7 @@ impl<'a> Download<'a> {
     }
 }
 
-async fn read(copy: &Mutex<Spool>, first: u32, count: usize) -> Result<Vec<u8>, Failure> {
+async fn read(copy: &Copy, first: u32, count: usize) -> Result<Vec<u8>, Failure> {
     let (offset, mut pages) =
         (u64::from(first - 1) * PAGE_BYTES as u64, vec![0; count * PAGE_BYTES]);
     copy.lock().await.read(offset, &mut pages).await.map_err(|_| disk_failed())?;

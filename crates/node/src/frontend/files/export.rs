@@ -3,8 +3,8 @@
 //! Layers never change, and the record names each by a hash. So whatever becomes of the owner, a
 //! read gives the right bytes or none: at worst a later owner merges a layer away, and the file breaks off.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
@@ -12,8 +12,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_engine::Eraser;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, LayerId, LayerRef, PAGE_BYTES, Page, PageNo, Point, TxId,
-    keys,
+    Damage, DatabaseRecord, LayerId, LayerRef, PAGE_BYTES, Page, PageNo, Point, TxId, keys,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder};
@@ -23,6 +22,7 @@ use tokio::sync::mpsc;
 use super::download::{Download, PAGES_PER_CHUNK};
 use super::limits::size_buffer;
 use super::past::state_at;
+pub(super) use super::stalls::{STALLED, stalled};
 use super::{ask, in_background, refused, stay};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
 use crate::frontend::Frontend;
@@ -30,12 +30,10 @@ use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
 use crate::storage::history::HistoryReader;
-use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, Stretch};
+use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, Stretch, unpack_all};
 use crate::tenants::memory::image_bytes;
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
-/// A transfer is given up when the bucket, or its client, has not moved one stretch in this time.
-pub(super) const STALLED: Duration = Duration::from_secs(60);
 /// Besides the chunk that is being sent.
 const CHUNKS_QUEUED: usize = 2;
 
@@ -52,7 +50,6 @@ pub struct Export {
 /// A durable state, whose layers its owner keeps for as long as someone stays.
 pub(super) struct Snapshot {
     pub frontend: Arc<Frontend>,
-    account: Account,
     pub record: DatabaseRecord,
     /// Those of its layers that the database's latest state has too.
     pub lasting: Vec<LayerRef>,
@@ -64,7 +61,8 @@ pub(super) struct Snapshot {
 
 #[derive(Clone)]
 struct Source {
-    name: DatabaseName,
+    account: Account,
+    file_bytes: usize,
     /// The state's transaction, if it was read from the history.
     earlier: Option<TxId>,
 }
@@ -75,12 +73,13 @@ impl Frontend {
         account: &Account,
         point: Option<Point>,
     ) -> Result<Export, Failure> {
+        let arrived = self.tasks.now();
         if point.is_some() {
             self.check_has_history(account).await?;
         }
         let turn = self.transfers.take(&self.tasks, account).await?;
         let holder = self.service.memory.holder(account);
-        let snapshot = Snapshot::take(self, account, point, &holder).await?;
+        let snapshot = Arc::new(Snapshot::take(self, account, point, &holder, arrived).await?);
         let txid = snapshot.record.txid;
         let (sender, receiver) = mpsc::channel(CHUNKS_QUEUED);
         let (announce, announced) = oneshot::channel();
@@ -108,7 +107,7 @@ impl Frontend {
 
 /// Announces the file's length with the charge for its chunks, or why there is no file, and then sends it.
 async fn send(
-    snapshot: &Snapshot,
+    snapshot: &Arc<Snapshot>,
     holder: &Holder,
     announce: oneshot::Sender<Result<(u64, Charge), Failure>>,
     sender: &mpsc::Sender<Result<Bytes, Failure>>,
@@ -141,6 +140,7 @@ impl Snapshot {
         account: &Account,
         point: Option<Point>,
         holder: &Holder,
+        arrived: Instant,
     ) -> Result<Self, Failure> {
         let name = &account.database;
         let (mut record, history) = match ask(frontend, account, AdminOp::Snapshot).await? {
@@ -148,25 +148,27 @@ impl Snapshot {
             other => return Err(refused(name, &other)),
         };
         let (latest, present) = (record.txid, Vec::from_iter(record.layers.iter().map(|it| it.id)));
+        let mut due = Some(frontend.first_answer_due(arrived));
         if let Some(point) = point {
-            let (node, account, holder) = (frontend.clone(), account.clone(), holder.clone());
+            let (node, own, holder) = (frontend.clone(), account.clone(), holder.clone());
+            let latest_bytes = record.page_count as usize * PAGE_BYTES;
             let read =
-                async move { state_at(&node, &account, &holder, (record, &history), point).await };
-            record = in_background(frontend, read).await?;
+                async move { state_at(&node, &own, &holder, (record, &history), point).await };
+            let read = in_background(frontend, read);
+            record = frontend.while_reading(account, due, latest_bytes, read).await??;
+            due = Some(frontend.first_answer_due(arrived));
         }
-        let source =
-            Source { name: name.clone(), earlier: (record.txid < latest).then_some(record.txid) };
         let file_bytes = record.page_count as usize * PAGE_BYTES;
+        let earlier = (record.txid < latest).then_some(record.txid);
+        let source = Source { account: account.clone(), file_bytes, earlier };
         let held = |read_ahead: usize| image_bytes(&record) + read_ahead.min(file_bytes);
         let (read_ahead_bytes, memory) =
             size_buffer(&frontend.tasks, holder, (READ_AHEAD_BYTES, READ_AHEAD_HALVINGS), held)
                 .await?;
         let open = StoredPages::open(&record, frontend.store.clone(), account);
-        let opened = frontend.tasks.within(frontend.config.patience, open);
-        match opened.await.ok_or_else(stalled)? {
+        match frontend.while_reading(account, due, file_bytes, open).await? {
             Ok(pages) => Ok(Self {
                 frontend: frontend.clone(),
-                account: account.clone(),
                 lasting: record
                     .layers
                     .iter()
@@ -185,7 +187,7 @@ impl Snapshot {
 
     pub async fn while_staying<T>(&self, work: impl Future<Output = T>) -> T {
         let staying = async {
-            stay(&self.frontend, &self.account, Pin::to(&self.record)).await;
+            stay(&self.frontend, &self.source.account, Pin::to(&self.record)).await;
             // The layers may well outlast their owner.
             std::future::pending::<()>().await;
         };
@@ -203,35 +205,39 @@ impl Snapshot {
     }
 
     pub async fn page(&self, number: u32) -> Result<Page, Failure> {
-        let read =
-            stream::once(self.pages.clone().stretch(vec![PageNo(number)], Arc::default())).boxed();
+        Ok(Page::new(self.read(number..=number).await?.first_chunk().expect("a page was read")))
+    }
+
+    pub async fn read(&self, numbers: RangeInclusive<u32>) -> Result<Vec<u8>, Failure> {
+        let numbers = numbers.map(PageNo).collect();
+        let read = stream::once(self.pages.clone().stretch(numbers, Arc::default())).boxed();
         let stretch = self.watch(read).try_concat().await?;
-        Ok(stretch[0].1.unpack().map_err(Damaged::at(&keys::database(&self.record.name)))?)
+        Ok(unpack_all(&stretch).map_err(Damaged::at(&keys::database(&self.record.name)))?.into())
     }
 
     /// Gives up on a read that stalls, and explains one that fails.
     fn watch(&self, stretches: Stretches<Damaged>) -> Stretches<Failure> {
         let start = (stretches, self.frontend.clone(), self.source.clone());
-        let next =
-            async |(mut stretches, frontend, source): (BoxStream<'static, _>, Arc<Frontend>, _)| {
-                match frontend.tasks.within(STALLED, stretches.next()).await.ok_or_else(stalled)? {
-                    Some(Ok(stretch)) => Ok(Some((stretch, (stretches, frontend, source)))),
-                    Some(Err(damaged)) => Err(explain(frontend, source, damaged).await),
-                    None => Ok(None),
-                }
-            };
+        let next = async |(mut stretches, frontend, source): (
+            BoxStream<'static, _>,
+            Arc<Frontend>,
+            Source,
+        )| {
+            let Source { account, file_bytes, .. } = &source;
+            match frontend.while_reading(account, None, *file_bytes, stretches.next()).await? {
+                Some(Ok(stretch)) => Ok(Some((stretch, (stretches, frontend, source)))),
+                Some(Err(damaged)) => Err(explain(frontend, source, damaged).await),
+                None => Ok(None),
+            }
+        };
         stream::try_unfold(start, next).boxed()
     }
-}
-
-pub(super) fn stalled() -> Failure {
-    Failure::retry("Reading the database stalled")
 }
 
 /// A layer that is missing is damage only if the database's record still names it.
 async fn explain(
     frontend: Arc<Frontend>,
-    Source { name, earlier }: Source,
+    Source { account: Account { database: name, .. }, earlier, .. }: Source,
     damaged: Damaged,
 ) -> Failure {
     if damaged.damage != Damage::Missing {

@@ -24,6 +24,7 @@ use crate::frontend::Frontend;
 use crate::request::Failure;
 use crate::runtime::tasks::unless;
 use crate::tenants::Ledgers;
+use crate::world::Instant;
 
 /// A pin must land well before its note is due, so a fork that has taken longer than this leaves another.
 const NOTE_IS_FRESH: Duration = Duration::from_secs(20);
@@ -37,6 +38,7 @@ impl Frontend {
         caller: Caller,
         key: Option<&str>,
     ) -> Result<(), Failure> {
+        let arrived = self.tasks.now();
         let mut source = from.database.to_string();
         if let Some(point) = point {
             self.check_has_history(from).await?;
@@ -58,12 +60,14 @@ impl Frontend {
         let work = async move {
             let _turn = turn;
             if may_share {
-                return Box::pin(share(&frontend, (&from, point), &to, replacement))
+                return Box::pin(share(&frontend, (&from, point), &to, replacement, arrived))
                     .await
                     .map(|()| None);
             }
-            let copy =
-                |_| original(&frontend, &from, None, &to).map_ok(|it| Stretches::of(it, |_| None));
+            let copy = |_| {
+                original(&frontend, &from, None, &to, arrived)
+                    .map_ok(|it| Stretches::of(it, |_| None))
+            };
             replace(&frontend, &to, replacement, copy).await
         };
         confirm(self, target, replacement, in_background(self, work).await).await.map(drop)
@@ -76,6 +80,7 @@ async fn share(
     (from, point): (&Account, Option<Point>),
     to: &Account,
     replacement: Replacement,
+    arrived: Instant,
 ) -> Result<(), Failure> {
     let (tasks, turn_to_copy) = (&frontend.tasks, OnceCell::new());
     let check_parent = || frontend.policy.holds().check_database(&from.database);
@@ -84,7 +89,9 @@ async fn share(
     let borrow = async |epoch| {
         check_parent()?;
         let is_fresh = tasks.now() - began < NOTE_IS_FRESH;
-        if !(is_fresh && prepared.clone().await || prepare().await) {
+        let noted = async { is_fresh && prepared.clone().await || prepare().await };
+        let noted = tasks.within(frontend.first_answer_due(arrived) - tasks.now(), noted).await;
+        if !noted.ok_or_else(|| Failure::retry("The bucket did not answer"))? {
             return Ok(None);
         }
         let fork = ForkId { parent: from.database.clone(), child: to.database.clone(), epoch };
@@ -100,7 +107,7 @@ async fn share(
             return Ok(Source::Lent(contents));
         }
         turn_to_copy.get_or_try_init(|| frontend.transfers.take(tasks, from)).await?;
-        let snapshot = original(frontend, from, point, to).await?;
+        let snapshot = original(frontend, from, point, to, arrived).await?;
         let may_borrow = point.is_some() && !snapshot.lasting.is_empty();
         let lent = if may_borrow { borrow(epoch).await? } else { None };
         Ok(Source::Pages(over_loan(snapshot, lent)))
@@ -131,8 +138,9 @@ pub(super) async fn original(
     from: &Account,
     point: Option<Point>,
     to: &Account,
+    arrived: Instant,
 ) -> Result<Snapshot, Failure> {
     // The copy would crash a node too.
     frontend.policy.holds().check_database(&from.database)?;
-    Snapshot::take(frontend, from, point, &frontend.service.memory.holder(to)).await
+    Snapshot::take(frontend, from, point, &frontend.service.memory.holder(to), arrived).await
 }

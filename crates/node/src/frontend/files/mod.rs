@@ -8,11 +8,13 @@ mod export;
 mod fork;
 mod import;
 mod limits;
+mod overlay;
 mod past;
 mod restore;
 mod space;
 mod spool;
 mod stage;
+mod stalls;
 
 use std::sync::Arc;
 use std::time::Duration;

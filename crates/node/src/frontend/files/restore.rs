@@ -30,6 +30,7 @@ impl Frontend {
         caller: Caller,
         key: Option<&str>,
     ) -> Result<TxId, Failure> {
+        let arrived = self.tasks.now();
         self.check_has_history(account).await?;
         let turn = self.transfers.take(&self.tasks, account).await?;
         let (keys, source) = (self.request_keys(key), point.to_string());
@@ -43,7 +44,7 @@ impl Frontend {
                 // The last try keeps none, so no merge can defeat it.
                 let keeps_layers = tries.fetch_add(1, Relaxed) < MAX_TRIES;
                 let kept = move |layer: &LayerRef| keeps_layers.then(|| layer.pages_only());
-                original(&frontend, &own, Some(point), &own)
+                original(&frontend, &own, Some(point), &own, arrived)
                     .map_ok(move |it| Stretches::of(it, kept))
             };
             replace(&frontend, &own, replacement, read).await

@@ -7,7 +7,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use futures::future::{Either, Shared, select};
 use futures::stream::{BoxStream, FuturesUnordered};
@@ -38,8 +37,6 @@ pub(super) const MAX_TRIES: usize = 3;
 const MAX_SLICES: usize = 128;
 /// On a wide route. Their parts then fill the link's usual window.
 const LAYERS_AT_ONCE: usize = 4;
-/// Beyond a request's patience, a layer is given this long for each MiB.
-const TIME_PER_MIB: Duration = Duration::from_secs(2);
 
 /// A database's pages in order, but for those that the layers `beneath` them provide.
 pub(super) struct Stretches {
@@ -275,16 +272,13 @@ impl<'a> Stage<'a> {
         most_at_once.fetch_max(self.writes.len() + 1, Relaxed);
         self.writes.push(Box::pin(async move {
             is_announced.await?.then_some(()).ok_or(Halt::EpochOver)?;
-            let limit = config.patience + TIME_PER_MIB * (layer.bytes.len() >> 20) as u32;
             // Giving this write up is harmless, since nothing will name the layer then.
-            let mut write = pin!(store.write_layer(Purpose::Background(account), name, &layer));
-            // Layers that share the route have as long together as they would have one after another.
-            for _ in (0..).take_while(|&turn| turn < most_at_once.load(Relaxed)) {
-                if let Some(written) = tasks.within(limit, &mut write).await {
-                    return Ok((reference.id, written));
-                }
-            }
-            Err(Failure::retry("The bucket is too slow").into())
+            let write = store.write_layer(Purpose::Background(account), name, &layer);
+            let layers = || most_at_once.load(Relaxed);
+            Ok((
+                reference.id,
+                frontend.while_writing(account, layer.bytes.len(), layers, write).await?,
+            ))
         }));
         reference
     }

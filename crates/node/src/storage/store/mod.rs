@@ -2,6 +2,7 @@
 
 mod confirm;
 mod detour;
+mod headway;
 mod layers;
 mod layout;
 mod listing;
@@ -35,6 +36,7 @@ use roost_protocol::seal_progress::SealProgress;
 pub(crate) use self::confirm::{Excerpt, Fingerprint, Witness};
 use self::detour::Detours;
 pub(crate) use self::detour::{Carrier, Parcel};
+use self::headway::Headways;
 pub(crate) use self::layers::LayerWritten;
 use self::layout::LaidOut;
 pub(crate) use self::listing::PAGE_KEYS;
@@ -75,6 +77,7 @@ pub(crate) struct Store {
     pub writes: Arc<RateQueue>,
     pub reads: Arc<RateQueue>,
     in_flight: Arc<LinkQueue>,
+    pub headways: Headways,
     /// For the requests that are no tenant's.
     own_account: Account,
     metrics: Arc<Metrics>,
@@ -110,6 +113,7 @@ impl Store {
             tasks,
             metrics,
             in_flight: Arc::default(),
+            headways: Headways::default(),
             own_account: Account::own(&"roost".parse().expect("a valid name")),
             overdue: Overdue::default(),
             seals: Mutex::default(),

@@ -265,6 +265,10 @@ impl Store {
             }
             if bytes - moved_to >= if moved_to == 0 { 1 } else { PROGRESS_BYTES } {
                 (moved_at, moved_to) = (now, bytes);
+                // A refusal has a head too.
+                if cost.is_read() && bytes >= PROGRESS_BYTES {
+                    self.headways.note(cost.trip, |it| it.moved_at = now);
+                }
             }
             let limit = if self.is_queued(cost, progress, moved_at) {
                 ATTEMPT_LIMIT * 3
@@ -299,6 +303,11 @@ impl Store {
         {
             self.seals.lock().handle_answer(self.tasks.now());
         }
+        self.headways.note(cost.trip, |it| match &result {
+            Ok(_) => it.moved_at = self.tasks.now(),
+            Err(BucketError::TimedOut) => {}
+            Err(_) => it.failed_at = Some(self.tasks.now()),
+        });
         timing.answer = match &result {
             Ok(_) => {
                 self.rate_of(cost).rate.lock().handle_answered(cost.place, self.tasks.now());
