@@ -70,6 +70,8 @@ impl Admission {
         if let Some(Err(_)) = place {
             return self.refuse_stream();
         }
+        // Every route has time limits of its own, so a connection is not idle while one runs.
+        let _in_use = open.connection().begin_transfer();
         let (refusal, is_body_late) = match job {
             Ok(job) => match Box::pin(self.routes.run(job, &mut body, open.connection())).await {
                 Ok(reply) => return Some(open.until_sent(reply)),

@@ -73,7 +73,6 @@ impl Routes {
         // A transfer may go on for hours, so it is checked again with each piece.
         let (node, held, database) = (self.node.clone(), access.clone(), name.clone());
         let is_allowed = move || held.stands(&node, Some(&database));
-        let transfer = connection.begin_transfer();
         match operation {
             Operation::Delete => self.node.delete(account, caller, key).await?,
             Operation::DeleteAt(txid) => self.node.delete_at(account, caller, key, txid).await?,
@@ -96,7 +95,6 @@ impl Routes {
             }
             Operation::Export(point) => {
                 let file = self.node.export_at(account, point).await?;
-                drop(transfer);
                 // A client that has stopped reading does not count as using its connection.
                 let connection = connection.clone();
                 let chunks = file.chunks.take_while(move |_| ready(is_allowed().is_ok()));

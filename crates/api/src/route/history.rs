@@ -40,7 +40,6 @@ impl Routes {
         let Restore { txid, at } = read.or(Err(Problem::BadPoint))?;
         let point = point(txid, at.as_deref())?.ok_or(Problem::BadPoint)?;
         self.confirm(&access, Some(&account.database)).await?;
-        let _transfer = connection.begin_transfer();
         let txid = self.node.restore(account, point, access.caller(), key).await?;
         Ok(json_reply(&json!({ "name": account.database, "txid": txid })))
     }

@@ -85,14 +85,23 @@ impl Frontend {
         account: &Account,
         after: TxId,
     ) -> Result<Description, Failure> {
+        let mut was_refused = false;
         loop {
             let asked = self.tasks.now();
             match self.measure(account, Some(after)).await {
-                Ok(found) if found.exists && found.txid <= after => {}
+                Ok(found) if found.exists && found.txid <= after => was_refused = false,
+                // The owner may have held a call for much of its time, so only the next has enough for a
+                // failover. If that fails too and this node is in trouble itself, another may do better.
+                Err(Failure::Retry(_)) if !was_refused || self.is_sound() => was_refused = true,
                 ended => return ended,
             }
             self.tasks.sleep(asked + LEAST_GAP - self.tasks.now()).await;
         }
+    }
+
+    /// Whether this node serves its own databases, and can dial the owners of the others.
+    pub fn is_sound(&self) -> bool {
+        self.service.is_serving() && !self.cluster.outbound.is_blocked()
     }
 
     /// Sends every client that waits, now or later, to another node.

@@ -6,7 +6,7 @@ use futures::future::join;
 use roost_format::TxId;
 use roost_node::{Account, Caller, Failure, Node};
 use roost_sim::Unanswered;
-use roost_sim::world::{BucketFault, Machine};
+use roost_sim::world::{BucketFault, Cut, Machine};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds, sleepy};
 
@@ -107,5 +107,34 @@ fn a_draining_node_sends_its_waiters_elsewhere() {
         };
         let (ended, took) = stage.timed(join(wait(&stage, via, txid, seconds(60)), drain)).await;
         assert!(matches!(ended.0, Err(Unanswered::Failed(Failure::Retry(_)))) && took < seconds(3));
+    });
+}
+
+#[test]
+fn a_wait_outlasts_a_slow_failover_whenever_that_begins() {
+    for begins_s in 24..32 {
+        play(3, config(), move |stage| async move {
+            let (via, txid) = begin(&stage).await;
+            let change = async {
+                stage.sim.sleep(seconds(begins_s)).await;
+                stage.crash(stage.owner(0));
+                let stall = stage.bucket.inject(None, BucketFault::Stall);
+                stage.sim.sleep(seconds(15)).await;
+                drop(stall);
+                stage.write(0, ROW).await;
+            };
+            let (found, ()) = join(wait(&stage, via, txid, seconds(120)), change).await;
+            assert_eq!(found, Ok(Some(TxId(txid.0 + 1))));
+        });
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_sends_its_waiters_elsewhere() {
+    play(3, config(), async |stage| {
+        let (via, txid) = begin(&stage).await;
+        let _cuts = stage.network.split(&[via], &stage.all_but(via), Cut::Silent);
+        let (ended, took) = stage.timed(wait(&stage, via, txid, seconds(300))).await;
+        assert!(matches!(ended, Err(Unanswered::Failed(Failure::Retry(_)))) && took < seconds(45));
     });
 }
