@@ -56,6 +56,11 @@ impl Session {
         self.load.requests < MAX_REQUESTS && self.load.request_bytes < MAX_REQUEST_BYTES
     }
 
+    /// If so, the requests that fill the room may be waiting for a COMMIT that has not been read yet.
+    pub fn may_wait_for_a_commit(&self) -> bool {
+        self.streams.values().any(|entry| entry.stream.waits_for_client())
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let Load { requests, request_bytes, cursor_bytes } = self.load;
         let overhead = (requests + self.streams.len()) * OVERHEAD_BYTES;

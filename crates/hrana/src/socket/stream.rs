@@ -176,6 +176,11 @@ impl Stream {
         self.waiting.is_empty() && self.running.is_none() && !self.holds && self.cursor.is_none()
     }
 
+    /// Whether it may have a transaction open, which only its client's next request can end.
+    pub fn waits_for_client(&self) -> bool {
+        self.holds && self.waiting.is_empty() && self.running.is_none()
+    }
+
     /// Answers what needs no call, as far as the next thing that does.
     pub fn advance(&mut self, id: StreamId, answers: &mut Answers) -> Progress {
         while self.running.is_none() {

@@ -184,8 +184,13 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         }
     }
 
+    /// A full socket is read on for a COMMIT, for as long as its tenant has memory to spare.
     fn has_room(&self) -> bool {
-        self.work.session.has_room() && !self.wire.is_backlogged()
+        let session = &self.work.session;
+        let can_spare =
+            || self.charge.as_ref().is_some_and(|it| it.holder().can_spare(LITTLE_BYTES));
+        (session.has_room() || session.may_wait_for_a_commit() && can_spare())
+            && !self.wire.is_backlogged()
     }
 
     /// Takes all that has arrived before any of it is begun, so that it can share calls.
