@@ -41,3 +41,8 @@ That mend was attacked by reading only, which found nothing.
 
 **In format 4,** before history had archives, the script's fleet sat at the bucket's limit on writes, and the crowd waited up to 25 s. Its ten busy databases have two requests a second, which is too few for a handover, so they sleep and wake in that queue.
 Their p99 was about 240 ms in three runs and 16 s in a fourth. Probably one of them moved late in that run; its logs were not kept. With archives, one run had 252 ms.
+
+**Why the script fails now and then.** `f8073616` held in all of 16 runs on four cores, twelve of them beside other copies. Two copies on one core both failed, with about 2,400 requests unanswered. No attempt got 429: all timed out.
+The cause is not memory. The workload begins with every database on one thread. If that thread falls behind in the first seconds, the requests of that time stay unanswered to the end while newer ones are served, as in [retry_collapse](retry_collapse.md). That is not fixed here.
+
+A second weakness failed no run. On a slow machine the first rebalance comes after 3 s, for CPU, and moves only half of the shards. In one such run the peers then made no offer for a minute, probably because handovers unsettled them until they were short of memory themselves. The crowd waited up to 7 s in such runs.
