@@ -75,6 +75,10 @@ impl Timeline {
                 .report_damage(&damaged, "some keys are kept without their replies");
         }
         let mut record = new.record_after(writer, last).await;
+        // They are about the database's clients, which outlast its contents.
+        if let Some(life) = record.life.as_mut().filter(|_| !new.is_deletion) {
+            life.unused_offs = self.unused_offs();
+        }
         new.carry_history(&writer.backend, unsaved, old, &mut record).await;
         writer.backend.return_loans(&mut record).await;
         // A spill may flush the span that has just been closed, and so hide which layers that names.
