@@ -16,7 +16,7 @@ use roost_format::{
     ArchiveCutoff, ArchiveId, Changes, Closed, Damage, DatabaseName, DatabaseRecord, History,
     Manifest, Moment, Point, Run, RunRef, Span, StoredRun, Timestamp, keys,
 };
-use roost_protocol::retention::entry_with;
+use roost_protocol::retention::{MOST_STAMP_ERROR, entry_with};
 
 use super::record::{COMMITS_PER_TURN, is_new_to, pack_pages, read_record};
 use super::store::Store;
@@ -138,6 +138,10 @@ impl<'a> HistoryReader<'a> {
         if is_to_come {
             return Err(Failure::in_the_future(self.name, point, newest.txid, now));
         }
+        // Stamps only rise, so one from a clock that was fast has pushed all later ones ahead too.
+        if matches!(point, Point::At(_)) && newest.at > now + MOST_STAMP_ERROR {
+            return Err(self.stamped_ahead(newest, now));
+        }
         let mut history = history.clone();
         loop {
             if point.includes(newest)
@@ -253,6 +257,15 @@ impl<'a> HistoryReader<'a> {
                 self.store.read_range(self.why, &key, run.place(), |it| run.decode(it)).await
             }
         }
+    }
+
+    fn stamped_ahead(self, newest: Moment, now: Timestamp) -> Failure {
+        let message = format!(
+            "Transaction {} of {} is dated {}, and it is only {now}. A clock has been wrong, so no time \
+             can name a state: use a txid. Nothing changed.",
+            newest.txid, self.name, newest.at
+        );
+        Failure::bad_request("BAD_REQUEST", message)
     }
 
     fn lost(self, point: Point, gap: &Span) -> Failure {

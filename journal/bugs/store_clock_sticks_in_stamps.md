@@ -1,0 +1,15 @@
+# store_clock_sticks_in_stamps: after the store's clock had been fast, a restore by time undid too much
+
+**Status:** partly fixed. **Kind:** wrong answer. **Found by** an independent tester, on `f8073616`.
+
+**How it showed.** The store's clock was ten minutes fast for one commit. With every clock right again, a restore to a second ago got 200 and also undid earlier commits.
+
+**Cause.** Stamps follow the store's clock and only rise, so later commits were dated ahead too.
+
+**Fix.** While the newest stamp is over a minute ahead, a time is refused with 400, and the message says to use a `txid`.
+
+**Test.** The script of this name, which takes the right rows or a refusal that changes nothing.
+
+**Cost.** No time names a state of that database until the clock has caught up.
+
+**What is left.** After that, a time within those minutes still names too early a state. Letting stamps fall would mend this case and break its mirror, in which the store's clock is slow for a while: nothing says which of two readings was wrong, and an early stamp also expires history early.
