@@ -14,6 +14,10 @@ use crate::storage::store::Store;
 use crate::wal::Wal;
 use crate::world::{Instant, Object};
 
+/// A wrong clock's stamps are off by as long as the last reading took. So one that took longer than this
+/// is not kept for the usual time, and is followed by another after this long.
+const SLOW_READING: Duration = Duration::from_secs(3);
+
 pub(crate) struct StoreClock {
     tasks: Tasks,
     reading: RwLock<Option<Reading>>,

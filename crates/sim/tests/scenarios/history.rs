@@ -1,5 +1,7 @@
 //! Earlier states: that they are kept, that they expire, and what becomes of their objects.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
 use roost_format::{
@@ -560,5 +562,44 @@ fn the_oldest_state_that_is_named_can_be_read_though_its_span_has_left_the_recor
                 );
             }
         }
+    });
+}
+
+/// By how much the stamps of two commits misstate the time between them.
+async fn stamps_error(stage: &Stage, between: impl Future<Output = ()>) -> Duration {
+    let write = async |version| {
+        stage.write_version(version, 100).await;
+        (stage.sim.now(), stage.written_at().await)
+    };
+    let (before, (), after) = (write(0).await, between.await, write(1).await);
+    after.1.since(before.1).abs_diff(after.0 - before.0)
+}
+
+#[test]
+fn a_slow_reading_of_the_stores_clock_is_soon_replaced() {
+    play(1, keeping(DAY_S), async |stage| {
+        stage.host(stage.running()[0]).unwrap().jump_wall_clock();
+        let stall_the_next_reading = async {
+            stage.sim.sleep(seconds(58) - stage.sim.now()).await;
+            let stall = stage.bucket.inject(None, BucketFault::Stall);
+            stage.sim.sleep(seconds(15)).await;
+            drop(stall);
+            stage.sim.sleep(seconds(10)).await;
+        };
+        assert!(stamps_error(&stage, stall_the_next_reading).await < seconds(3));
+    });
+}
+
+/// An open bug: see journal/bugs/time_is_inexact.md.
+#[test]
+#[should_panic(expected = "the stamp misses the pause")]
+fn a_commit_just_after_a_pause_that_both_clocks_missed_has_the_right_time() {
+    play_seeds(1, 1, keeping(DAY_S), async |stage| {
+        let host = stage.host(stage.running()[0]).unwrap();
+        let pause = async {
+            let _unseen = [host.freeze(None), host.stop_clock()];
+            stage.sim.sleep(seconds(20)).await;
+        };
+        assert!(stamps_error(&stage, pause).await < seconds(3), "the stamp misses the pause");
     });
 }
