@@ -1,6 +1,7 @@
 """The checks of past.py. Each yields, for each case, whether it held and the line of the record that it is about. Each has a lie that it must catch."""
-import bisect, collections, copy, functools, math, re
+import bisect, collections, copy, enum, functools, math, re
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 from load import RETRY
 
@@ -8,6 +9,14 @@ Cases = Iterator[tuple[bool, dict]]
 EXPORTS, CLOCK_SLACK_S, DELETION_S = ("export", "bucket_export", "final"), 0.01, 15 * 60
 # By then every node has read of an upgrade, and has claimed its databases again.
 UPGRADE_S = 60
+NOT_KEPT = ("HISTORY_EXPIRED", "NO_HISTORY")
+Why = enum.Enum("Why", "RIGHTLY EXPIRED_EARLY BEGAN_LATE")
+
+
+class Life(NamedTuple):
+    txid: int
+    made: float
+    ended: float
 
 
 class Record:
@@ -24,6 +33,12 @@ class Record:
         self.makers = {e["state"]: e for e in self.done("write", "import")}
         for e in sorted(self.done("write", "import", "restore"), key=txid_of):
             self.commits[e["db"]].append(e)
+        # A database whose history has not begun gives its newest state as its oldest.
+        self.kept_from = collections.defaultdict(lambda: math.inf)
+        for e in self.done("extent"):
+            oldest, newest = ends_of(e)
+            if oldest < newest:
+                self.kept_from[e["db"]] = min(oldest, self.kept_from[e["db"]])
 
     def done(self, *kinds: str) -> list[dict]:
         return [e for kind in kinds for e in self.kinds[kind] if e["status"] == 200]
@@ -61,15 +76,39 @@ class Record:
     def may_be_deleted(self, db: str, by: float) -> bool:
         return db in self.deaths and self.deaths[db]["since"] < by
 
-    def may_have_expired(self, e: dict) -> bool:
-        """A state counts from when the next commit was first sent, which is no later than when it stopped being the latest."""
+    def life_of(self, e: dict) -> Life:
+        """A state ends when the next commit was first sent, which is no later than when it stopped being the latest."""
         point, commits = e["point"], self.commits[e["db"]]
         if "at" in point:
-            made, ended = max((c["since"] for c in commits if c["t1"] <= point["at"]), default=-math.inf), point["at"]
-        else:
-            made = max((c["since"] for c in commits if txid_of(c) <= point["txid"]), default=-math.inf)
-            ended = max(made, next((c["since"] for c in commits if txid_of(c) > point["txid"]), math.inf))
-        return ended < e["t1"] - self.retain_s or made < self.history_from
+            txid = max((txid_of(c) for c in commits if c["t1"] <= point["at"] - CLOCK_SLACK_S), default=-1)
+            return Life(txid, max((c["since"] for c in commits if c["t1"] <= point["at"]), default=-math.inf), point["at"])
+        made = max((c["since"] for c in commits if txid_of(c) <= point["txid"]), default=-math.inf)
+        return Life(point["txid"], made, max(made, next((c["since"] for c in commits if txid_of(c) > point["txid"]), math.inf)))
+
+    def refusals(self) -> Iterator[dict]:
+        """An extent refuses the last state that had ended before its oldest."""
+        yield from (e for kind in (*EXPORTS, "restore", "fork") for e in self.kinds[kind] if e["code"] in NOT_KEPT)
+        for e in self.done("extent"):
+            commits = self.commits[e["db"]]
+            if (k := bisect.bisect_right(commits, ends_of(e)[0], key=txid_of)) >= 2:
+                yield e | {"point": {"txid": txid_of(commits[k - 2])}}
+
+    def why_not_kept(self, e: dict) -> Why:
+        """Only an upgrade lets a history begin late. If an extent shows that it began before a state was made, only expiry can take that out."""
+        if self.may_be_deleted(e["db"], e["t1"]):
+            return Why.RIGHTLY
+        if not e["point"]:
+            return Why.EXPIRED_EARLY
+        state = self.life_of(e)
+        if state.ended < e["t1"] - self.retain_s:
+            return Why.RIGHTLY
+        if not self.kinds["upgraded"] or self.kept_from[e["db"]] < state.txid:
+            return Why.EXPIRED_EARLY
+        return Why.RIGHTLY if state.made < self.history_from else Why.BEGAN_LATE
+
+
+def ends_of(extent: dict) -> tuple[int, int]:
+    return extent["got"][0]["oldest"]["txid"], extent["got"][0]["newest"]["txid"]
 
 
 def txid_of(e: dict) -> int:
@@ -93,13 +132,16 @@ def exports_are_as_it_was_seen(r: Record) -> Cases:
 
 
 def nothing_expires_early(r: Record) -> Cases:
-    for e in (e for kind in (*EXPORTS, "restore", "fork") for e in r.kinds[kind] if e["code"] in ("HISTORY_EXPIRED", "NO_HISTORY")):
-        yield bool(e["point"]) and r.may_have_expired(e) or r.may_be_deleted(e["db"], e["t1"]), e
+    return ((r.why_not_kept(e) != Why.EXPIRED_EARLY, e) for e in r.refusals())
+
+
+def histories_begin_in_time(r: Record) -> Cases:
+    return ((r.why_not_kept(e) != Why.BEGAN_LATE, e) for e in r.refusals())
 
 
 def all_else_is_answered(r: Record) -> Cases:
-    for e in (e for kind in (*EXPORTS, "restore", "fork", "write", "import", "describe", "delete") for e in r.kinds[kind]):
-        yield e["status"] == 200 or e["code"] in ("HISTORY_EXPIRED", "NO_HISTORY") or e["status"] == 404 and e["kind"] != "delete" and r.may_be_deleted(e["db"], e["t1"]), e
+    for e in (e for kind in (*EXPORTS, "restore", "fork", "write", "import", "describe", "extent", "delete") for e in r.kinds[kind]):
+        yield e["status"] == 200 or e["code"] in NOT_KEPT or e["status"] == 404 and e["kind"] != "delete" and r.may_be_deleted(e["db"], e["t1"]), e
 
 
 def forks_outlive_their_sources(r: Record) -> Cases:
@@ -143,11 +185,16 @@ def short_of_a_row(e: dict) -> tuple[dict, dict]:
     return e, {"got": [*e["got"][:2], e["got"][2][1:]]}
 
 
+def refused(requests: Iterator[dict]) -> tuple[dict, dict]:
+    return next(requests), {"status": 410, "code": "HISTORY_EXPIRED"}
+
+
 # Each check, with a line of the record and a change to it that the check must catch.
 CHECKS: dict[Callable[[Record], Cases], Callable[[Record], tuple[dict, dict]]] = {
     writes_follow_the_state_before: lambda r: (r.makers[parent_of(r.done("write")[-1])], {"status": RETRY[0]}),
     exports_are_as_it_was_seen: lambda r: stale(r, [e for e in r.done("export") if "at" in e["point"]]),
-    nothing_expires_early: lambda r: (next(e for e in r.done("restore") if not r.may_have_expired(e) and not r.may_be_deleted(e["db"], e["t1"])), {"status": 410, "code": "HISTORY_EXPIRED"}),
+    nothing_expires_early: lambda r: refused(e for e in r.done("restore") if r.why_not_kept(e) == Why.EXPIRED_EARLY),
+    histories_begin_in_time: lambda r: (r.kinds["upgraded"][0], {"t0": r.kinds["load"][0]["t0"] - UPGRADE_S}),
     all_else_is_answered: lambda r: (r.done("export")[0], {"status": 500, "code": "DAMAGED"}),
     forks_outlive_their_sources: lambda r: short_of_a_row(next(forks_outlive_their_sources(r))[1]),
     the_deleted_and_the_refused_are_absent: lambda r: (r.kinds["absent"][0], {"status": 200}),
@@ -161,6 +208,8 @@ def report(lines: list[dict]) -> bool:
     r, is_well = Record(lines), True
     assert not r.kinds["trouble"], f"A client of the checker failed: {r.kinds['trouble'][0]['text']}"
     for check, lie in CHECKS.items():
+        if check is histories_begin_in_time and not r.kinds["upgraded"]:
+            continue
         cases = list(check(r))
         broken = [e for held, e in cases if not held]
         print(f"{check.__name__}: {len(broken)} of {len(cases)} cases broken")

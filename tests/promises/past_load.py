@@ -149,6 +149,7 @@ class Family:
         while c.going():
             with self.being_written():
                 c.going(3)
+                ask(c, "extent", self.db, "GET", "/history")
                 c.rng.choice(acts)()
             if c.rng.random() < 0.05:
                 self.import_a_file()

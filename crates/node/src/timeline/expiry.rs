@@ -61,12 +61,13 @@ impl Expired {
             Ok(Manifest::Span(span)) => self.objects.extend(span.objects()),
             Ok(Manifest::Group(entries)) => drop(history.closed.splice(..0, entries)),
             Err(damaged) => {
-                self.damaged = Some(damaged);
                 // It may yet be put back, so a group stays until all of it has expired.
                 first.first_ended = history.oldest().map_or(horizon, |next| next.at);
                 if first.first_ended > horizon {
+                    self.damaged = Some(damaged);
                     history.closed.insert(0, first);
                 } else {
+                    // Nobody needs it, and another visitor may just have deleted it.
                     self.needs_search = true;
                 }
             }
