@@ -8,7 +8,7 @@
 
 **Fix.** While the newest stamp is over a minute ahead, a time is refused with 400, and the message says to use a `txid`.
 
-**Test.** The script of this name, which takes the right rows or a refusal that changes nothing.
+**Test.** `no_time_names_a_state_while_the_stamps_are_ahead`. The script of this name wants the right rows, and is expected to fail.
 
 **Cost.** No time names a state of that database until the clock has caught up.
 

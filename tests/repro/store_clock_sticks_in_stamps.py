@@ -28,4 +28,4 @@ time.sleep(1)
 assert fleet.sql(0, "db", "DELETE FROM t")[0] == 200
 status, _ = fleet.http(0, "POST", "/db/db/restore", json.dumps({"at": before_the_mistake}))
 [[[found]]] = fleet.sql(0, "db", "SELECT group_concat(x) FROM t")[1]
-verdict((status, found) in ((200, "1,2,3"), (400, None)), f"the restore to when the rows were 1,2,3 got {status}, and left {found}")
+verdict((status, found) == (200, "1,2,3"), f"the restore to when the rows were 1,2,3 got {status}, and left {found}")

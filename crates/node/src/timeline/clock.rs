@@ -63,8 +63,10 @@ impl StoreClock {
                 let date = date.unwrap_or_else(|| self.tasks.wall_clock()).into();
                 *self.reading.write() = Some(Reading { date, began, ended: self.tasks.now() });
                 self.is_set.cancel();
-                // A reading that took long says little, and is followed by another the sooner.
-                self.tasks.sleep(began + every() - self.tasks.now()).await;
+                let is_vague = self.tasks.now() - began > SLOW_READING;
+                let pause =
+                    if is_vague { SLOW_READING } else { began + every() - self.tasks.now() };
+                self.tasks.sleep(pause).await;
             }
             began = self.tasks.now();
             let revision = wal.lease.amend(|_| {});

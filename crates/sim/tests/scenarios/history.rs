@@ -603,3 +603,24 @@ fn a_commit_just_after_a_pause_that_both_clocks_missed_has_the_right_time() {
         assert!(stamps_error(&stage, pause).await < seconds(3), "the stamp misses the pause");
     });
 }
+
+#[test]
+fn no_time_names_a_state_while_the_stamps_are_ahead() {
+    play(1, keeping(DAY_S), async |stage| {
+        stage.write_versions(1, 100, 0).await;
+        let began = stage.written_at().await;
+        stage.bucket.tamper(&keys::database(&name(0)), |bytes| {
+            let mut record = roost_format::DatabaseRecord::decode(&bytes).unwrap();
+            record.history_mut().unwrap().written_at = began + seconds(600);
+            Some(record.encode().into())
+        });
+        let wanted = stage.write_version(1, 100).await;
+        stage.sim.sleep(seconds(60)).await;
+        stage.write_version(2, 100).await;
+        assert_eq!(
+            stage.version_as_of(Point::At(began + seconds(50))).await,
+            Err("BAD_REQUEST".into())
+        );
+        assert_eq!(stage.version_at(wanted).await, Ok(1));
+    });
+}
