@@ -1,12 +1,15 @@
 """Azure drops the dots that end a blob's name, and a database's name may end in one. `acme-inc.` then takes and keeps writes,
 but its record is listed under another name. Listings and `verify` pass it over, and `roost backup` succeeds without it.
+With --earlier, the release in $ROOST_OLD creates the databases, under names that include one which is now refused.
 """
-import http.client, http.server, json, re, subprocess, sys, threading
+import http.client, http.server, json, os, re, subprocess, sys, threading
 from datetime import datetime
+from pathlib import Path
 from urllib.parse import parse_qsl, quote, unquote, urlencode, urlsplit
-from fleet import BIN, Fleet, free_port, verdict
+import fleet as harness
+from fleet import BIN, Fleet, free_port, rows, verdict
 
-CONTROL = "--control" in sys.argv
+CONTROL, EARLIER = "--control" in sys.argv, "--earlier" in sys.argv
 AZURE = {"AZURE_STORAGE_ACCOUNT_NAME": "x", "AZURE_STORAGE_ACCOUNT_KEY": "eA=="}
 
 
@@ -86,10 +89,32 @@ def roost(*words):
     return done.returncode
 
 
+def one_by_one(prefix):
+    after = ""
+    while after is not None:
+        page = json.loads(fleet.http(0, "GET", f"/db?limit=1&prefix={prefix}" + (after and f"&after={after}"))[1])
+        yield from page["databases"]
+        after = page["next"]
+
+
+names = ["acme", "acme-inc."]
+if EARLIER:
+    names = sorted([*names, "acme-1.", "acme-inc", "acme-inc-2", "acme-inc...", "acme-inc.x", *(f"acme-inc-{i}." for i in range(8))])
+    harness.BIN = Path(os.environ["ROOST_OLD"]).resolve()
 fleet.start(0, env=AZURE, endpoint=port, bucket="az://repro/live")
-written = [name for name in ("acme", "acme-inc.") if fleet.sql(0, name, "CREATE TABLE t(x)", "INSERT INTO t VALUES ('paid')") == (200, [[], []])]
+fill = "CREATE TABLE t(x)", "INSERT INTO t VALUES ('paid')", f"CREATE TABLE u AS {rows(100, 3000)}"
+written = [name for name in names if fleet.sql(0, name, *fill) == (200, [[], [], []])]
 assert "acme" in written
+if EARLIER:
+    assert all(fleet.http(0, "GET", f"/db/{name}/file")[0] == 200 for name in written)  # This writes their layers.
+    fleet.nodes[0].terminate()
+    fleet.nodes[0].wait()
+    harness.BIN = BIN
+    fleet.start(0, env=AZURE, endpoint=port, bucket="az://repro/live")
 listed = json.loads(fleet.http(0, "GET", "/db")[1])["databases"]
+for prefix in "acme", "acme-inc.":
+    if (paged := list(one_by_one(prefix))) != [name for name in written if name.startswith(prefix)]:
+        verdict(False, f"{written} were written, and pages of one with the prefix {prefix} have {paged}")
 roost("verify")
 if roost("backup", "--to", "az://repro/backup"):
     verdict(sorted(listed) == written, f"the backup said that it failed; {written} were written and {listed} are listed")

@@ -1,5 +1,7 @@
 //! The bucket, for commands that go to it themselves.
 
+use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -23,6 +25,8 @@ use crate::unless_interrupted;
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 /// Once the bucket has answered at all, it is not a matter of a wrong name or key.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// One request that gets neither an answer nor an error, while others do, may be crawling over a narrow link.
+const SILENT_PATIENCE: Duration = Duration::from_secs(1800);
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -145,6 +149,32 @@ struct Health {
     /// When the first request was sent that no answer has followed.
     waiting_since: Option<Instant>,
     last_error: Option<BucketError>,
+    /// The requests that have had no answer yet, each with the time of its first attempt.
+    unanswered: BTreeMap<Request, Instant>,
+    /// Why one of those has been given up, although others are answered.
+    stuck: Option<String>,
+}
+
+/// A verb, and a key or a prefix.
+type Request = (&'static str, String);
+
+impl Health {
+    /// Gives up if `request` was first sent longer than `patience` ago.
+    fn note_attempt(&mut self, request: &Request, patience: Duration, why: &dyn Display) {
+        let since = self.unanswered.entry(request.clone()).or_insert_with(Instant::now);
+        if since.elapsed() > patience {
+            self.stuck = Some(format!("every {} of `{}` fails: {why}", request.0, request.1));
+        }
+    }
+
+    fn note_outcome(&mut self, request: &Request, error: Option<&BucketError>) {
+        self.last_error = error.cloned();
+        if let Some(error) = error {
+            return self.note_attempt(request, PATIENCE, error);
+        }
+        (self.has_answered, self.waiting_since) = (true, None);
+        self.unanswered.remove(request);
+    }
 }
 
 impl Watched {
@@ -183,6 +213,9 @@ impl Watched {
         loop {
             sleep(FIRST_PATIENCE / 20).await;
             let health = self.health.lock();
+            if let Some(why) = &health.stuck {
+                return why.clone();
+            }
             let is_misconfigured = !health.has_answered && health.last_error.is_some();
             let patience = if is_misconfigured { FIRST_PATIENCE } else { PATIENCE };
             if health.waiting_since.is_some_and(|since| since.elapsed() > patience) {
@@ -196,16 +229,17 @@ impl Watched {
 
     fn watch<T: 'static>(
         &self,
-        request: BoxFuture<'static, T>,
+        (verb, key): (&'static str, &str),
+        attempt: BoxFuture<'static, T>,
         error_in: fn(&T) -> Option<&BucketError>,
     ) -> BoxFuture<'static, T> {
         let health = self.health.clone();
         health.lock().waiting_since.get_or_insert_with(Instant::now);
-        let note = move |outcome: &T| match error_in(outcome) {
-            Some(error) => health.lock().last_error = Some(error.clone()),
-            None => *health.lock() = Health { has_answered: true, ..Health::default() },
-        };
-        request.inspect(note).boxed()
+        let request = (verb, key.to_owned());
+        health.lock().note_attempt(&request, SILENT_PATIENCE, &"it is not answered");
+        attempt
+            .inspect(move |outcome| health.lock().note_outcome(&request, error_in(outcome)))
+            .boxed()
     }
 }
 
@@ -219,7 +253,9 @@ impl Bucket for Watched {
         range: Option<Range<u64>>,
         progress: Progress,
     ) -> Answer<Option<Object>> {
-        self.watch(self.inner.download(runtime, key, range, progress), |got| got.as_ref().err())
+        self.watch(("read", key), self.inner.download(runtime, key, range, progress), |got| {
+            got.as_ref().err()
+        })
     }
 
     fn put(
@@ -237,7 +273,7 @@ impl Bucket for Watched {
                 writes.fetch_sub(1, Relaxed);
             }
         });
-        self.watch(put.boxed(), |put| match put {
+        self.watch(("write", key), put.boxed(), |put| match put {
             Put::TryAgain(error) | Put::Unknown(error) => Some(error),
             Put::Won(_) | Put::Lost => None,
         })
@@ -249,14 +285,30 @@ impl Bucket for Watched {
         prefix: &str,
         after: Option<&str>,
         limit: usize,
+        progress: Progress,
     ) -> Answer<Vec<Listed>> {
-        self.watch(self.inner.list_objects(runtime, prefix, after, limit), |keys| {
-            keys.as_ref().err()
-        })
+        let mut listing = self.inner.list_objects(runtime, prefix, after, limit, progress.clone());
+        let health = self.health.clone();
+        // Each page of a long listing is an answer.
+        let watched = async move {
+            loop {
+                let before = progress.bytes();
+                match tokio::time::timeout(FIRST_PATIENCE, &mut listing).await {
+                    Ok(listed) => return listed,
+                    Err(_) if progress.bytes() == before => {}
+                    Err(_) => health.lock().waiting_since = Some(Instant::now()),
+                }
+            }
+        };
+        self.watch(("listing", prefix), watched.boxed(), |keys| keys.as_ref().err())
     }
 
     fn counts_listings_as_reads(&self) -> bool {
         self.inner.counts_listings_as_reads()
+    }
+
+    fn may_drop_final_dots(&self) -> bool {
+        self.inner.may_drop_final_dots()
     }
 
     fn bypass_caches(&self) {
@@ -265,7 +317,10 @@ impl Bucket for Watched {
 
     fn delete(&self, runtime: Runtime, keys: Vec<String>) -> Answer<()> {
         assert!(self.may_write, "this command only reads");
-        self.watch(self.inner.delete(runtime, keys), |done| done.as_ref().err())
+        let first = keys.first().cloned().unwrap_or_default();
+        self.watch(("deletion", &first), self.inner.delete(runtime, keys), |done| {
+            done.as_ref().err()
+        })
     }
 }
 

@@ -110,6 +110,7 @@ mod tests {
             _: &str,
             _: Option<&str>,
             _: usize,
+            _: Progress,
         ) -> Answer<Vec<Listed>> {
             ready(Ok(Vec::new())).boxed()
         }

@@ -179,7 +179,7 @@ impl DatabaseRecord {
             ..
         } = *self;
         RecordHead {
-            _name: self.name.clone(),
+            name: self.name.clone(),
             _epoch: epoch,
             owner,
             revision,
@@ -344,7 +344,7 @@ impl CreationMarker {
 /// for a listing, which cannot afford to read every record whole.
 #[derive(Debug, Deserialize)]
 pub struct RecordHead {
-    _name: DatabaseName,
+    pub name: DatabaseName,
     _epoch: Epoch,
     pub owner: Option<TermId>,
     revision: u64,

@@ -102,6 +102,11 @@ pub enum Damage {
          from a copy. Begin a new backup, in an empty prefix"
     )]
     BehindItsBackup,
+    #[error(
+        "this store drops the dots that end a key, so it cannot keep this name apart from one that \
+         differs only in those. Use another name"
+    )]
+    FinalDots,
 }
 
 impl Damage {

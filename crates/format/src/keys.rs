@@ -1,5 +1,6 @@
 //! Where each object lives, relative to the fleet's prefix.
 
+pub mod dots;
 mod layout;
 
 pub use self::layout::{Layout, Place, Shard};

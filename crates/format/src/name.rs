@@ -38,6 +38,8 @@ impl From<InlineName> for DatabaseName {
 pub struct BadName;
 
 impl DatabaseName {
+    pub const MAX_BYTES: usize = MAX_BYTES;
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

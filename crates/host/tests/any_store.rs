@@ -155,7 +155,8 @@ async fn a_listing_gives_the_same_size_date_and_version_as_a_read() {
     let read = bucket.get(LANE, "terms/a", Some(0..1)).await.unwrap().unwrap();
     let now = std::time::UNIX_EPOCH.elapsed().unwrap();
     assert!(read.date.unwrap().abs_diff(now) < Duration::from_secs(900), "{read:?}");
-    let listed = bucket.list_objects(LANE, "terms/", None, 1).await.unwrap().remove(0);
+    let listed =
+        bucket.list_objects(LANE, "terms/", None, 1, Default::default()).await.unwrap().remove(0);
     assert_eq!((listed.key.as_str(), listed.size, listed.date), ("terms/a", 7, read.date));
     assert_eq!(listed.version, Some(read.version).filter(|_| !store.url.starts_with("gs:")));
 }

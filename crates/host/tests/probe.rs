@@ -110,7 +110,14 @@ impl Bucket for Store {
         Box::pin(ready(Ok(())))
     }
 
-    fn list_objects(&self, _: Runtime, _: &str, _: Option<&str>, _: usize) -> Answer<Vec<Listed>> {
+    fn list_objects(
+        &self,
+        _: Runtime,
+        _: &str,
+        _: Option<&str>,
+        _: usize,
+        _: Progress,
+    ) -> Answer<Vec<Listed>> {
         unreachable!("the probe lists nothing")
     }
 }

@@ -123,12 +123,14 @@ pub trait Bucket: Send + Sync {
     ) -> BoxFuture<'static, Put>;
 
     /// The first `limit` objects under `prefix` (which ends in `/`) whose keys sort after `after`, in order.
+    /// `progress` is advanced by one for each key that the store sends, in however many pages.
     fn list_objects(
         &self,
         runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
+        progress: Progress,
     ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>>;
 
     /// The same, with only their keys.
@@ -139,7 +141,7 @@ pub trait Bucket: Send + Sync {
         after: Option<&str>,
         limit: usize,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
-        let listing = self.list_objects(runtime, prefix, after, limit);
+        let listing = self.list_objects(runtime, prefix, after, limit, Progress::default());
         Box::pin(async { listing.await.map(Listed::keys) })
     }
 
@@ -171,6 +173,11 @@ pub trait Bucket: Send + Sync {
         false
     }
 
+    /// Whether the store may [drop the dots](roost_format::keys::dots) that end a key.
+    fn may_drop_final_dots(&self) -> bool {
+        false
+    }
+
     /// For a while, gives each read a URL that no cache can have seen, if the store allows that.
     fn bypass_caches(&self) {}
 
@@ -182,7 +189,7 @@ pub trait Bucket: Send + Sync {
     ) -> BoxFuture<'static, Result<(), BucketError>>;
 }
 
-/// How many bytes of a download have arrived. It tells a large object on a narrow link, which
+/// How many bytes of a download, or keys of a listing, have arrived. It tells a large object on a narrow link, which
 /// should be waited for, from a request that has stalled, which should be sent again.
 #[derive(Clone, Debug, Default)]
 pub struct Progress(Arc<AtomicU64>);

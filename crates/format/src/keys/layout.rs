@@ -110,10 +110,13 @@ impl Layout {
     /// A message for a person, with each key in it spelt as it is stored.
     pub fn respell(self, text: &str) -> String {
         let respell = |piece: &str| {
-            let word = piece.trim_end_matches([' ', '.', ',', ':', ';', ')']);
-            let stored = self.stored(word);
-            let is_a_key = Self::key_of(&stored).0 == word;
-            if is_a_key { format!("{stored}{}", &piece[word.len()..]) } else { piece.into() }
+            // A name may itself end in dots, and its hash tells in how many.
+            let shortest = piece.trim_end_matches([' ', '.', ',', ':', ';', ')']).len();
+            let mut words = (shortest..=piece.len()).map(|end| piece.split_at(end));
+            match words.find(|(word, _)| Self::key_of(&self.stored(word)).0 == *word) {
+                Some((key, rest)) => format!("{}{rest}", self.stored(key)),
+                None => piece.into(),
+            }
         };
         text.split_inclusive(' ').map(respell).collect()
     }
@@ -173,7 +176,8 @@ mod tests {
 
     fn some_keys() -> Vec<String> {
         let of_one = |n: u64| {
-            let name: DatabaseName = format!("agent-{n}").parse().unwrap();
+            let name: DatabaseName =
+                format!("agent-{n}{}", ".".repeat(n as usize % 3)).parse().unwrap();
             let term = TermId(name.spread());
             [
                 keys::database(&name),

@@ -126,6 +126,7 @@ impl Bucket for CloudBucket {
         prefix: &str,
         after: Option<&str>,
         limit: usize,
+        progress: Progress,
     ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
         let (store, prefix) = (self.store(runtime), self.path(prefix));
         let after = after.map(|key| self.path(key));
@@ -135,7 +136,7 @@ impl Bucket for CloudBucket {
                 Some(after) => store.list_with_offset(Some(&prefix), after),
                 None => store.list(Some(&prefix)),
             };
-            let mut listing = listing.map(|entry| match entry {
+            let mut listing = listing.inspect(|_| progress.advance(1)).map(|entry| match entry {
                 Ok(meta) if meta.location.prefix_matches(&prefix) => {
                     Ok(listed(cloud, fleet_prefix_bytes, meta))
                 }
@@ -187,6 +188,10 @@ impl Bucket for CloudBucket {
 
     fn counts_listings_as_reads(&self) -> bool {
         self.location.cloud == Cloud::Google
+    }
+
+    fn may_drop_final_dots(&self) -> bool {
+        self.location.cloud == Cloud::Azure
     }
 
     fn bypass_caches(&self) {

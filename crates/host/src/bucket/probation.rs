@@ -60,8 +60,9 @@ impl Bucket for OnProbation {
         prefix: &str,
         after: Option<&str>,
         limit: usize,
+        progress: Progress,
     ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
-        self.bucket.list_objects(runtime, prefix, after, limit)
+        self.bucket.list_objects(runtime, prefix, after, limit, progress)
     }
 
     fn put(
@@ -86,6 +87,10 @@ impl Bucket for OnProbation {
 
     fn counts_listings_as_reads(&self) -> bool {
         self.bucket.counts_listings_as_reads()
+    }
+
+    fn may_drop_final_dots(&self) -> bool {
+        self.bucket.may_drop_final_dots()
     }
 
     fn bypass_caches(&self) {

@@ -142,13 +142,16 @@ impl<'a> Copier<'a> {
         Ok(true)
     }
 
-    /// A record that is damaged counts as none, and is replaced.
+    /// A record that is damaged counts as none, and is replaced. One that is sound for another name or release is not.
     async fn held(&self, name: &DatabaseName) -> Result<Held, Stopped> {
         let store = &self.backup.target.store;
         let objects = store.list(WHY, &keys::layers(name), None).await;
-        let decode = |bytes: &Bytes| DatabaseRecord::decode(bytes);
+        let decode = |bytes: &Bytes| store.expect_record_of(name, DatabaseRecord::decode(bytes)?);
         let (found, record) =
             store.get_checked(WHY, &keys::database(name), None, decode).await.unzip();
+        if let Some(Err(damage @ (Damage::FinalDots | Damage::Newer(_)))) = record {
+            return Err(Damaged::at(&keys::database(name))(damage).into());
+        }
         let record = record.and_then(Result::ok);
         if record.as_ref().is_some_and(|it| it.wakes > 0 || it.owner.is_some()) {
             return Err(Stopped::TargetServed);

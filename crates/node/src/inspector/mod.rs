@@ -94,8 +94,10 @@ impl Inspector {
             ..Config::new("", "")
         };
         let tasks = Tasks::new(host);
+        let store = Store::new(bucket, tasks.clone(), Arc::new(Metrics::new()), &config);
+        store.settle_every_doubtful_key();
         Self {
-            store: Arc::new(Store::new(bucket, tasks.clone(), Arc::new(Metrics::new()), &config)),
+            store: Arc::new(store),
             tasks,
             recovery_logs: RecoveryLogs::default(),
             logs: cache::new(LOGS_KEPT, LOGS_KEPT as u64, UnitWeighter),

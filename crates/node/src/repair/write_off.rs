@@ -14,6 +14,13 @@ pub(super) async fn write_off(
     why: Purpose<'_>,
     damaged: Damaged,
 ) -> Result<(), Failure> {
+    // A record may be sound, and that of another name which the store does not tell from this one.
+    if let (Damage::Misplaced, Some(name)) = (damaged.damage, keys::name_of(&damaged.key))
+        && let Ok(Some((record, _))) = backend.store.read(why, &damaged.key).await
+        && let Err(damage @ Damage::FinalDots) = backend.store.expect_record_of(&name, record)
+    {
+        return Err(Damaged { damage, ..damaged }.into());
+    }
     match damaged.damage {
         Damage::Checksum | Damage::Malformed | Damage::Misplaced | Damage::Older => Ok(()),
         Damage::Missing if !backend.store.is_listed(why, &damaged.key).await => Ok(()),

@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join3;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, ObjectRef, PartId, Subject, Timestamp, keys};
@@ -21,6 +23,7 @@ use roost_protocol::scheduler::Account;
 use super::backend::Backend;
 use super::deferred::{FIRST_WAIT, defer, defer_visits};
 use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::unless;
 use crate::storage::layer::Layer;
 use crate::wal::Wal;
 use crate::world::Instant;
@@ -30,7 +33,7 @@ const DEFER_EVERY: Duration = Duration::from_secs(10);
 /// A database that was listed in advance stays so for this long, which is two renewals.
 const EXPECTED_WITHIN: Duration = Duration::from_secs(8);
 const ROUND: Duration = Duration::from_secs(1);
-const SEARCHES_PER_ROUND: usize = 16;
+const SEARCHES_AT_ONCE: usize = 16;
 
 /// One term's GC intents, and the deletions and searches that they stand for.
 pub(crate) struct GarbageCollector {
@@ -57,6 +60,7 @@ struct LeftToDo {
     expected_until: Option<Instant>,
     deletions: Vec<PartId>,
     search_at: Option<Instant>,
+    is_being_searched: bool,
     /// It has been deleted or replaced since it was last given a deferred search.
     was_replaced: bool,
     /// It needs a note that brings a visitor at this time.
@@ -146,36 +150,48 @@ impl GarbageCollector {
     /// Runs for as long as the term. `search` looks for a database's orphans, and returns false if
     /// that should be tried again.
     pub async fn run<F: Future<Output = bool>>(&self, search: impl Fn(DatabaseName) -> F) {
-        join(self.delete_and_search(search), self.shorten_list()).await;
+        join3(self.delete(), self.search(search), self.shorten_list()).await;
     }
 
-    async fn delete_and_search<F: Future<Output = bool>>(
-        &self,
-        search: impl Fn(DatabaseName) -> F,
-    ) {
-        let search = async |gc_intent: GcIntent| {
-            if !search(gc_intent.0.name.clone()).await {
-                gc_intent.search_at(self.wal.tasks.now() + EXPECTED_WITHIN);
-            }
-        };
+    async fn delete(&self) {
         loop {
             self.wal.tasks.sleep_about(ROUND).await;
-            let now = self.wal.tasks.now();
-            let (mut keys, mut deleting, mut searches) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut keys, mut deleting) = (Vec::new(), Vec::new());
             for gc_intent in self.intents.lock().values() {
                 if let deletions @ [_, ..] = &gc_intent.take_deletions()[..] {
                     keys.extend_from_slice(deletions);
                     // A copy keeps its database listed.
                     deleting.push(gc_intent.clone());
                 }
-                if searches.len() < SEARCHES_PER_ROUND {
-                    let search_at = &mut gc_intent.0.left.lock().search_at;
-                    searches.extend(search_at.take_if(|at| *at <= now).map(|_| gc_intent.clone()));
-                }
             }
             self.backend.store.delete(Purpose::Cleanup, &keys).await;
-            drop(deleting);
-            join_all(searches.into_iter().map(&search)).await;
+        }
+    }
+
+    /// A search among a long history's objects may take minutes, so none waits for another.
+    async fn search<F: Future<Output = bool>>(&self, search: impl Fn(DatabaseName) -> F) {
+        let search = async |gc_intent: GcIntent| {
+            if !search(gc_intent.0.name.clone()).await {
+                gc_intent.search_at(self.wal.tasks.now() + EXPECTED_WITHIN);
+            }
+            gc_intent.0.left.lock().is_being_searched = false;
+        };
+        let mut searches = FuturesUnordered::new();
+        loop {
+            let carry_on = searches.by_ref().chain(stream::pending()).count();
+            unless(self.wal.tasks.sleep_about(ROUND), carry_on).await;
+            let now = self.wal.tasks.now();
+            let begin_if_due = |gc_intent: &&GcIntent| {
+                let mut left = gc_intent.0.left.lock();
+                let is_due =
+                    !left.is_being_searched && left.search_at.take_if(|at| *at <= now).is_some();
+                left.is_being_searched |= is_due;
+                is_due
+            };
+            let room = SEARCHES_AT_ONCE - searches.len();
+            searches.extend(
+                self.intents.lock().values().filter(begin_if_due).take(room).cloned().map(&search),
+            );
         }
     }
 

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use futures::future::{Either, join, select};
@@ -33,6 +34,8 @@ pub(crate) struct FoundFleet {
 pub(super) struct LaidOut {
     /// It takes stored keys.
     pub raw: Arc<dyn Bucket>,
+    /// See [`Store::settle_every_doubtful_key`].
+    pub settles_every_key: AtomicBool,
     /// A node is told its layout before it writes anything.
     told: SetOnce<Layout>,
     found: OnceCell<Layout>,
@@ -40,7 +43,12 @@ pub(super) struct LaidOut {
 
 impl LaidOut {
     pub fn new(raw: Arc<dyn Bucket>) -> Self {
-        Self { raw, told: SetOnce::new(), found: OnceCell::new() }
+        Self {
+            raw,
+            settles_every_key: AtomicBool::new(false),
+            told: SetOnce::new(),
+            found: OnceCell::new(),
+        }
     }
 
     pub fn download(

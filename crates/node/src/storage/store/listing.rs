@@ -3,6 +3,8 @@
 //! They come in the order of the *stored* keys. For one database or term that is the order of the keys. For a
 //! whole root it need not be, so a caller goes on by passing the last key as `after`, and compares no keys.
 
+mod dots;
+
 use futures::future::join_all;
 use roost_format::keys::{Layout, Place, Shard};
 
@@ -181,8 +183,24 @@ impl Store {
         after: Option<&str>,
         limit: usize,
     ) -> Vec<Listed> {
+        if self.bucket.raw.may_drop_final_dots() {
+            return Box::pin(self.list_with_dots(why, place, prefix, after, limit)).await;
+        }
+        self.list_raw(why, place, prefix, after, limit).await
+    }
+
+    /// The same, with the keys as the store gives them. It goes on for as long as keys keep arriving.
+    async fn list_raw(
+        &self,
+        why: Purpose<'_>,
+        place: Place,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Vec<Listed> {
         let cost = Cost::new(Trip::For(why, Verb::List), place, 1, 0);
-        let send = |_| self.bucket.raw.list_objects(why.runtime(), prefix, after, limit);
+        let send =
+            |progress| self.bucket.raw.list_objects(why.runtime(), prefix, after, limit, progress);
         self.persist(why, prefix, cost, send).await
     }
 }

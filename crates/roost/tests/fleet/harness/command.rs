@@ -113,8 +113,8 @@ impl Objects {
     /// As the bucket has it. Tests damage `fleet`, so the layout is told by the first key, which is in a shard if any is.
     pub async fn stored_key(&self, key: &str) -> String {
         let has_shards = Shard::of(key).is_some() && {
-            let first = self.0.list_objects(Runtime::Log, "", None, 1).await.unwrap();
-            first.iter().any(|it| Layout::key_of(&it.key).1 == Layout::HashFirst)
+            let first = self.0.list_page(Runtime::Log, "", None, 1).await.unwrap();
+            first.iter().any(|it| Layout::key_of(it).1 == Layout::HashFirst)
         };
         if has_shards { Layout::HashFirst } else { Layout::KindFirst }.stored(key).into()
     }

@@ -175,6 +175,7 @@ impl world::Bucket for Port {
         prefix: &str,
         after: Option<&str>,
         limit: usize,
+        _: Progress,
     ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
         let (from, under, after) = (self.machine, prefix.to_owned(), after.map(str::to_owned));
         // A listing of the whole bucket counts as one of the keys among which it begins.
