@@ -60,7 +60,11 @@ pub(crate) async fn find_record(
         }
     };
     let unused = || Ok((DatabaseRecord::unused(account.database.clone()), Condition::Absent));
-    unless(is_unused, found).await.unwrap_or_else(unused)
+    let (record, when) = unless(is_unused, found).await.unwrap_or_else(unused)?;
+    if when == Condition::Absent {
+        backend.store.check_new_name(&record.name)?;
+    }
+    Ok((record, when))
 }
 
 /// With the condition on which it can be replaced.
