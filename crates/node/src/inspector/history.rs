@@ -42,7 +42,10 @@ impl Inspector {
     /// Whether the bucket no longer keeps the state of `earlier`.
     pub(super) async fn has_expired(&self, earlier: &DatabaseRecord) -> bool {
         let reread = read_record(&self.store, WHY, &earlier.name).await;
-        reread.is_ok_and(|(now, _)| now.history().oldest().is_none_or(|it| it.txid > earlier.txid))
+        // A history that is only in a log so far begins at the record's own transaction.
+        reread.is_ok_and(|(now, _)| {
+            now.history().oldest().map_or(now.txid, |it| it.txid) > earlier.txid
+        })
     }
 
     pub(crate) async fn has_sound_history(&self, name: &DatabaseName) -> bool {
