@@ -1,11 +1,13 @@
 # history_begins_late: after an upgrade, a state within the retention was refused
 
-**Status:** open. **Kind:** refusal. **Found by** `tests/promises/past.py --seed 205 --older`, from `d96828e8` to `87760e33`.
+**Status:** fixed. **Kind:** refusal. **Found by** `tests/promises/past.py --seed 205 --older`.
 
-**How it showed.** `nothing_expires_early` failed in one case of 1,184. With a retention of 100 s, `export --bucket` of a 50 MB database that never slept got `HISTORY_EXPIRED` for a time 89 s back.
-The oldest state that was kept came 4.7 s after that time. The record of the run was not kept.
+**How it showed.** With a retention of 100 s, a busy database got `HISTORY_EXPIRED` for a time 89 s back. The record of that run was not kept. `tests/repro/time_after_upgrade.py` later had all of its 234 exports refused, over a minute.
 
-**Cause.** Not known. The check allows 60 s from the upgrade until a history begins. By reading, an awake database changes its format only when its epoch ends, and maintenance ends none while the node is throttled
-or clients wait for the bucket. So among faults it may take longer. But an early expiry has not been ruled out.
+**Cause.** An awake database begins its history only when its epoch ends. That waited for a moment with no transfer's pin, and a pin outlasts its export by 40 s. So a database that was exported more often than that never got one. TEMP objects, long transactions and a throttled bucket put it off in the same way.
 
-**A second run** of that seed, at `9fb263a3` and meant to get a record, broke none of 1,176 cases, so it settles nothing. Nor did one with no upgrade break any of 255. Both were cut short in their last deletions.
+**Fix.** Such an epoch waits 20 s for a quiet moment, and is then ended whatever is under way. Each round of maintenance gives at least one its turn.
+
+**Test.** `a_database_that_is_exported_again_and_again_begins_its_history_all_the_same`.
+
+**Cost.** Once in an upgrade, a database that is never quiet loses its open transactions and TEMP objects, with the errors of a failover.

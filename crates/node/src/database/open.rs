@@ -3,8 +3,8 @@
 //! Locks are taken in this order: the state here, then the timeline's, then the engine's.
 
 use std::ops::Deref;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -39,7 +39,10 @@ pub(super) struct OpenDatabase {
     pub keys: Arc<KeyLocks>,
     /// `None` until its idempotency record has been looked for.
     pub unused_offs: Mutex<Option<UnusedOffs>>,
+    should_end: AtomicBool,
     is_outdated: AtomicBool,
+    /// When it was first seen to be waiting for its move to the fleet's format.
+    outdated_at: OnceLock<Instant>,
     /// A quota is asked about the next transaction, so no commit without pages may take that number meanwhile.
     pub asking_quota: tokio::sync::Mutex<()>,
     /// Held around each commit, so that none comes between a decision to close and the closing.
@@ -48,6 +51,9 @@ pub(super) struct OpenDatabase {
     running: Semaphores<Runner>,
     pub lines: Lines<Tenant, Permit<Runner>>,
 }
+
+/// How long an upgrade waits for a moment at which it interrupts nothing.
+const UPGRADE_WAITS: Duration = Duration::from_secs(20);
 
 /// A tenant, and whether its caller may only read.
 pub(super) type Runner = (Tenant, bool);
@@ -120,6 +126,8 @@ impl OpenDatabase {
             keys: Arc::default(),
             unused_offs: Mutex::default(),
             is_outdated: AtomicBool::new(false),
+            should_end: AtomicBool::new(false),
+            outdated_at: OnceLock::new(),
             asking_quota: tokio::sync::Mutex::new(()),
             state: Mutex::new(State {
                 executing: 0,
@@ -212,18 +220,28 @@ impl OpenDatabase {
 
     /// Whether its epoch should be ended although it is in use.
     pub fn must_end(&self, now: Instant) -> bool {
-        (self.quota.has_stale_raise(now) || self.is_outdated.load(Relaxed))
-            && now >= self.state.lock().standing.stays_until
+        self.is_upgrade_overdue(now)
+            || (self.quota.has_stale_raise(now) || self.should_end.load(Relaxed))
+                && now >= self.state.lock().standing.stays_until
     }
 
     /// Has its epoch ended if that is of an earlier format than 4. False unless this call did that.
     pub fn outdate(&self) -> bool {
-        !self.timeline.has_life() && !self.is_outdated.swap(true, Relaxed)
+        let is_new = !self.timeline.has_life() && !self.is_outdated.swap(true, Relaxed);
+        self.should_end.fetch_or(is_new, Relaxed);
+        is_new
+    }
+
+    /// An outdated database keeps no history until its epoch ends. Transfers, transactions and TEMP objects
+    /// can follow each other for ever, so once this is true the epoch is ended in spite of them.
+    pub fn is_upgrade_overdue(&self, now: Instant) -> bool {
+        self.is_outdated.load(Relaxed)
+            && now - *self.outdated_at.get_or_init(|| now) >= UPGRADE_WAITS
     }
 
     /// Has `epoch` ended soon, if it is this one, and once no transfer has a pin.
     pub fn end_soon(&self, epoch: Epoch) {
-        self.is_outdated.fetch_or(self.epoch == epoch, Relaxed);
+        self.should_end.fetch_or(self.epoch == epoch, Relaxed);
     }
 
     /// Returns once `holds` does, which only maintenance can bring about.
@@ -280,7 +298,11 @@ impl OpenDatabase {
             }
             (state.is_over || is_pinned).then_some(state.is_over)
         });
-        let is_closed = tasks.within(limit, close).await == Some(true);
+        let is_closed =
+            tasks.within(limit, close).await == Some(true) || self.is_upgrade_overdue(tasks.now());
+        if is_closed {
+            self.close();
+        }
         self.set_quiescing(is_closed);
         is_closed
     }

@@ -73,7 +73,7 @@ impl Stocktaker {
             let away = home.filter(|home| home.member.term != term.id && home.is_reachable());
             Standing {
                 is_expiry_overdue: database.timeline.is_expiry_overdue(&term.service.backend),
-                may_sleep: !own.is_pinned
+                may_sleep: (!own.is_pinned || database.is_upgrade_overdue(now))
                     && (must_end || !database.engine.has_open_transactions())
                     && !is_hoarding,
                 home_elsewhere: away

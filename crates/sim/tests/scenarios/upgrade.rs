@@ -134,3 +134,18 @@ fn no_node_denies_that_there_is_history_once_the_upgrade_is_done() {
         assert_eq!(stage.call(Machine(0), ask).await.unwrap(), Failure::no_database(&name(0)));
     });
 }
+
+#[test]
+fn a_database_that_is_exported_again_and_again_begins_its_history_all_the_same() {
+    play(0, of_format_4(config()), async |stage| {
+        stage.begin_in_format_3(1).await;
+        stage.write(0, LARGE).await;
+        let before = stage.export(0).await.unwrap();
+        assert_eq!(stage.upgrade().await, Upgrade::Done(Format::V4));
+        for _ in 0..8 {
+            stage.sim.sleep(seconds(5)).await;
+            assert!(stage.export(0).await.unwrap() == before);
+        }
+        assert!(stage.has_life(0));
+    });
+}
