@@ -69,6 +69,8 @@ pub(crate) struct Cluster {
     pub peer_keys: PeerKeys,
     answer_times: Mutex<AnswerTimes>,
     format: Mutex<Format>,
+    /// When the last read of `fleet` for a wake was sent. It is locked during that read.
+    format_read: tokio::sync::Mutex<Option<crate::world::Instant>>,
     known_sealed: KnownSealed,
     outbox: Outbox,
     former: FormerTerms,
@@ -90,6 +92,7 @@ impl Cluster {
             peer_keys: PeerKeys::default(),
             answer_times: Mutex::default(),
             format: Mutex::new(Format::V2),
+            format_read: Default::default(),
             known_sealed: KnownSealed::default(),
             outbox: Outbox::default(),
             former: FormerTerms::default(),

@@ -36,6 +36,21 @@ pub(super) async fn notice(cluster: &Cluster) {
     }
 }
 
+/// Returns once this node knows of any upgrade to format 4 that had finished when it was called. A claim
+/// in an earlier format would keep no history. All the wakes that are waiting share one read.
+pub(crate) async fn notice_before_claim(cluster: &Cluster) {
+    if cluster.format() >= Format::V4 || cluster.config.format < Format::V4 {
+        return;
+    }
+    let called = cluster.tasks.now();
+    let mut last_sent = cluster.format_read.lock().await;
+    if *last_sent < Some(called) {
+        let sent = cluster.tasks.now();
+        Box::pin(notice(cluster)).await;
+        *last_sent = Some(sent);
+    }
+}
+
 /// Until it has, each call reads `fleet`.
 pub(crate) async fn has_reached(cluster: &Cluster, why: Purpose<'_>, format: Format) -> bool {
     if cluster.format() < format

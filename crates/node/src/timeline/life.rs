@@ -16,15 +16,20 @@ use super::backend::Backend;
 
 impl Backend {
     /// Brings a record to format 4 if the fleet has that. Only for a swap that begins or ends an epoch.
+    ///
+    /// A transaction of an earlier format has no time. Its state is known to be the database's from now on,
+    /// so it is dated now: later times name it, and earlier ones are refused.
     pub(super) fn give_life(&self, record: &mut DatabaseRecord) {
-        if record.life.is_some() || self.cluster.format() < Format::V4 {
-            return;
+        if record.life.is_none() && self.cluster.format() >= Format::V4 {
+            let mut life = Life::drawn(|| self.tasks.random());
+            if record.last_txid().0 > 0 {
+                (life.has_plain_past, life.unused_offs) = (!broken!(APlainPastIsForgotten), None);
+            }
+            record.life = Some(life);
         }
-        let mut life = Life::drawn(|| self.tasks.random());
-        if record.last_txid().0 > 0 {
-            (life.has_plain_past, life.unused_offs) = (!broken!(APlainPastIsForgotten), None);
+        if let Some(history) = record.history_mut() {
+            history.written_at = history.written_at_or(self.clock.now());
         }
-        record.life = Some(life);
     }
 
     /// For a layer that `record` is going to name.

@@ -1,7 +1,7 @@
 //! A fleet of format 3 moves to format 4 under load.
 
 use futures::future::join;
-use roost_format::{Damage, Format, keys};
+use roost_format::{Damage, Format, Point, keys};
 use roost_layout as layout;
 use roost_node::{Account, Config, Failure, Node, Upgrade};
 use roost_sim::check::Moment;
@@ -146,6 +146,43 @@ fn a_database_that_is_exported_again_and_again_begins_its_history_all_the_same()
             stage.sim.sleep(seconds(5)).await;
             assert!(stage.export(0).await.unwrap() == before);
         }
+        assert!(stage.has_life(0));
+    });
+}
+
+#[test]
+fn a_commit_with_no_stamp_is_named_only_by_times_that_are_known_to_be_after_it() {
+    play(0, of_format_4(config()), async |stage| {
+        stage.begin_in_format_3(1).await;
+        stage.write(0, ROW).await;
+        stage.sim.sleep(seconds(10)).await;
+        stage.write(0, ROW).await;
+        assert_eq!(stage.upgrade().await, Upgrade::Done(Format::V4));
+        let three_seconds_back = async |node: Node| {
+            let account = Account::own(&name(0));
+            let newest = node.history(&account).await?.newest;
+            let export = node.export_at(&account, Some(Point::At(newest.at - seconds(3)))).await;
+            Ok((newest.txid, export.map(|it| it.txid).map_err(|it| it.to_string())))
+        };
+        let (unstamped, refusal) = stage.call(Machine(0), three_seconds_back).await.unwrap();
+        assert!(refusal.unwrap_err().contains("is not kept"));
+
+        stage.until_asleep(0).await;
+        stage.run(0, &["SELECT roost_owner()"]).await;
+        stage.sim.sleep(seconds(5)).await;
+        stage.run(0, &["CREATE TABLE mistake (x)"]).await;
+        assert_eq!(stage.call(Machine(0), three_seconds_back).await.unwrap().1, Ok(unstamped));
+    });
+}
+
+#[test]
+fn a_sleeper_that_is_written_just_after_the_upgrade_has_a_history() {
+    play(0, of_format_4(crate::stage::sleepy()), async |stage| {
+        stage.begin_in_format_3(1).await;
+        stage.write(0, ROW).await;
+        stage.until_asleep(0).await;
+        assert_eq!(stage.upgrade().await, Upgrade::Done(Format::V4));
+        stage.write(0, ROW).await;
         assert!(stage.has_life(0));
     });
 }
