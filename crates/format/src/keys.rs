@@ -21,6 +21,8 @@ pub const TERMS: &str = "terms/";
 pub const DATABASES: &str = "entities/";
 pub const CREATION_MARKERS: &str = "births/";
 pub const JUMPS: &str = "jumps/";
+/// Only a backup, or a fleet that began as one, has these.
+pub const FLEET_JUMPS: &str = "jumps/new/";
 pub const LOGS: &str = "log/";
 pub const PACKS: &str = "packs/";
 pub const OVERFLOWS: &str = "overflow/";
@@ -158,6 +160,12 @@ pub fn jumps(name: &DatabaseName) -> String {
 /// An empty marker, which says that the database's epoch has jumped to this one.
 pub fn jump(name: &DatabaseName, epoch: Epoch) -> String {
     format!("{}{epoch}", jumps(name))
+}
+
+/// An empty marker, which says that a name with no record may have had any epoch up to this one, in
+/// the fleet of which this is a backup.
+pub fn fleet_jump(epoch: Epoch) -> String {
+    format!("{FLEET_JUMPS}{epoch}")
 }
 
 /// Of a record's key, or a creation marker's.

@@ -19,19 +19,20 @@ mod target;
 
 use std::pin::pin;
 
+use bytes::Bytes;
 use futures::future::{Either, join, select};
 use futures::{Stream, StreamExt, stream};
-use roost_format::{Damage, DatabaseName, keys};
+use roost_format::{Damage, DatabaseName, Epoch, keys};
 use rustc_hash::FxHashMap;
 
 use self::copied::{Copied, Fingerprint};
-use self::database::{Copier, Outcome};
+use self::database::{Copier, EPOCH_LEAD, Outcome};
 use self::target::Target;
 use crate::inspector::{Inspector, Names};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::PAGE_KEYS;
-use crate::world::Version;
+use crate::world::{Condition, Version};
 
 const WHY: Purpose<'_> = Purpose::Cleanup;
 const DATABASES_AT_ONCE: usize = 256;
@@ -86,12 +87,19 @@ impl Backup {
     /// was made. Each request is tried until its bucket answers.
     pub async fn run(&self, tell: impl FnMut(Event)) -> Result<Totals, Stopped> {
         let target = Target::begin(&self.original, &self.target).await?;
+        self.lead_unused_names().await;
         let totals = match select(pin!(target.until_served()), pin!(self.copy_all(tell))).await {
             Either::Left(_) => return Err(Stopped::TargetServed),
             Either::Right((totals, _)) => totals?,
         };
         target.finish().await?;
         Ok(totals)
+    }
+
+    /// The original may go on to create names that the target lacks, and their epochs must not come again.
+    async fn lead_unused_names(&self) {
+        let key = keys::fleet_jump(Epoch(self.original.store.unused_epoch().await.0 + EPOCH_LEAD));
+        self.target.store.write(WHY, &key, Bytes::new(), Condition::Absent).await;
     }
 
     async fn copy_all(&self, mut tell: impl FnMut(Event)) -> Result<Totals, Stopped> {

@@ -46,6 +46,9 @@ impl Term {
         term.tasks.spawn(Runtime::Background, maintain(term.clone()));
         term.tasks.spawn(Runtime::Background, collect_layers(term.clone()));
         term.tasks.spawn(Runtime::Background, rebalance(term.clone()));
+        // So that the first creation need not wait for it.
+        let store = service.store.clone();
+        term.tasks.spawn(Runtime::Background, async move { _ = store.unused_epoch().await });
         term
     }
 }

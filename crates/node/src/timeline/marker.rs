@@ -61,12 +61,13 @@ pub(crate) async fn find_record(
         }
     };
     let unused = || Ok((DatabaseRecord::unused(account.database.clone()), Condition::Absent));
-    let (record, when) = join(unless(is_unused, found), notice_before_claim(&backend.cluster))
+    let (mut record, when) = join(unless(is_unused, found), notice_before_claim(&backend.cluster))
         .await
         .0
         .unwrap_or_else(unused)?;
     if when == Condition::Absent {
         backend.store.check_new_name(&record.name)?;
+        record.epoch = backend.store.unused_epoch().await;
     }
     Ok((record, when))
 }

@@ -139,7 +139,8 @@ async fn a_fleet_is_restored_after_a_drill() {
             fleet.run(&format!("INSERT INTO notes VALUES ('later{suffix}')")).await;
         }
         fleet.follow(BACK_UP).await;
-        let epoch = fleet.number("agent-7", "epoch").await;
+        fleet.db(0, "newer").create_notes().await;
+        let epochs = [fleet.number("agent-7", "epoch").await, fleet.number("newer", "epoch").await];
 
         fleet.kill_and_wipe(0).await;
         fleet.suffix = VAULT;
@@ -147,7 +148,10 @@ async fn a_fleet_is_restored_after_a_drill() {
         fleet.follow_with("roost tenant recount", &[("recount", "recount agent-7")]).await;
         fleet.follow(BACK_UP).await;
         fleet.expect_notes(&["kept", "later"]).await;
-        assert!(fleet.number("agent-7", "epoch").await > epoch + 16_000_000);
+        fleet.db(0, "newer").create_notes().await;
+        for (name, before) in ["agent-7", "newer"].into_iter().zip(epochs) {
+            assert!(fleet.number(name, "epoch").await > before + 16_000_000);
+        }
     })
     .await;
 }

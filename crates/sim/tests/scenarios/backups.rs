@@ -405,3 +405,20 @@ fn a_database_that_only_the_backup_has_is_reported_and_one_that_it_has_lost_is_c
         assert_eq!(sound_txid(&backup, 1).await, sound_txid(&stage, 1).await);
     });
 }
+
+#[test]
+fn a_name_that_the_backup_lacks_begins_above_its_epochs_in_each_earlier_fleet() {
+    play(1, sleepy(), async |stage| {
+        let (backup, second) = (fill(&stage, 1).await, stage.on_an_empty_bucket());
+        back_up(&stage, &backup, false).await.unwrap();
+        back_up(&backup, &second, false).await.unwrap();
+        let mut epochs = Vec::new();
+        for (fleet, machine) in [&*stage, &backup, &second].into_iter().zip((10..).map(Machine)) {
+            start_and_run(&stage, fleet, machine, "SELECT 1").await;
+            let body = r#"{"requests":[{"type":"execute","stmt":{"sql":"CREATE TABLE t (x)"}}]}"#;
+            fleet.request(machine, pipeline(1, body)).await.unwrap();
+            epochs.push(fleet.audit.record(&name(1)).unwrap().epoch.0);
+        }
+        assert!(epochs.is_sorted_by(|earlier, later| earlier + 1_000_000 < *later), "{epochs:?}");
+    });
+}

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use futures::future::{Either, join, select};
 use roost_format::keys::{self, Layout, Place, Shard};
-use roost_format::{Damage, FleetRecord, Format};
+use roost_format::{Damage, Epoch, FleetRecord, Format};
 use tokio::sync::{OnceCell, SetOnce};
 
 use super::Store;
@@ -34,6 +34,7 @@ pub(crate) struct FoundFleet {
 pub(super) struct LaidOut {
     /// It takes stored keys.
     pub raw: Arc<dyn Bucket>,
+    unused_epoch: OnceCell<Epoch>,
     /// See [`Store::settle_every_doubtful_key`].
     pub settles_every_key: AtomicBool,
     /// A node is told its layout before it writes anything.
@@ -46,6 +47,7 @@ impl LaidOut {
         Self {
             raw,
             settles_every_key: AtomicBool::new(false),
+            unused_epoch: OnceCell::new(),
             told: SetOnce::new(),
             found: OnceCell::new(),
         }
@@ -108,6 +110,16 @@ impl Store {
             self.wait_for_layout().await;
         }
         self.bucket.assumed()
+    }
+
+    /// The epoch after which a new name begins. It is zero unless the fleet began as a backup. Like the
+    /// layout, it is fixed before any node starts.
+    pub async fn unused_epoch(&self) -> Epoch {
+        let find = async || {
+            let listed = self.list(Purpose::Upkeep, keys::FLEET_JUMPS, None).await;
+            Epoch(listed.iter().filter_map(|key| keys::number_of(key)).max().unwrap_or(0))
+        };
+        *self.bucket.unused_epoch.get_or_init(|| Box::pin(find())).await
     }
 
     /// Returns once `key` can be spelt.
