@@ -72,7 +72,7 @@ impl world::Bucket for Bucket {
         prefix: &str,
         after: Option<&str>,
         limit: usize,
-        _: Progress,
+        _: roost_node::world::Progress,
     ) -> BoxFuture<'static, Result<Vec<Listed>, BucketError>> {
         let is_listed = |key: &&String| key.starts_with(prefix) && Some(key.as_str()) > after;
         self.answer(|objects| {
