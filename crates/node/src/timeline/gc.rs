@@ -180,6 +180,10 @@ impl GarbageCollector {
         loop {
             let carry_on = searches.by_ref().chain(stream::pending()).count();
             unless(self.wal.tasks.sleep_about(ROUND), carry_on).await;
+            // A search would wait for its own deletes, and keep its database in the list meanwhile.
+            if self.backend.store.is_failing_to_delete() {
+                continue;
+            }
             let now = self.wal.tasks.now();
             let begin_if_due = |gc_intent: &&GcIntent| {
                 let mut left = gc_intent.0.left.lock();

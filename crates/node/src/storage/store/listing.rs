@@ -5,17 +5,23 @@
 
 mod dots;
 
+use std::ops::ControlFlow;
+use std::time::Duration;
+
 use futures::future::join_all;
+use parking_lot::Mutex;
 use roost_format::keys::{Layout, Place, Shard};
 
 use super::Store;
 use super::retry::Cost;
 use crate::runtime::metrics::{Trip, Verb};
 use crate::runtime::purpose::Purpose;
-use crate::world::Listed;
+use crate::world::{Listed, Progress};
 
 /// What every store gives in one reply to a listing.
 pub(crate) const PAGE_KEYS: usize = 1000;
+/// How often a listing of many pages is looked at for progress.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Query<'a> {
@@ -199,9 +205,33 @@ impl Store {
         limit: usize,
     ) -> Vec<Listed> {
         let cost = Cost::new(Trip::For(why, Verb::List), place, 1, 0);
-        let send =
-            |progress| self.bucket.raw.list_objects(why.runtime(), prefix, after, limit, progress);
-        self.persist(why, prefix, cost, send).await
+        let mut unfinished = None;
+        loop {
+            let resumed = Mutex::new(unfinished);
+            // An attempt that has brought keys counts as answered, and the next goes on with its listing.
+            let send = |_| {
+                let (mut listing, progress) = resumed.lock().take().unwrap_or_else(|| {
+                    let (bucket, progress) = (&self.bucket.raw, Progress::default());
+                    (
+                        bucket.list_objects(why.runtime(), prefix, after, limit, progress.clone()),
+                        progress,
+                    )
+                });
+                let before = progress.bytes();
+                async move {
+                    while progress.bytes() == before {
+                        if let Some(listed) = self.tasks.within(LOOK_EVERY, &mut listing).await {
+                            return listed.map(ControlFlow::Break);
+                        }
+                    }
+                    Ok(ControlFlow::Continue((listing, progress)))
+                }
+            };
+            match self.persist(why, prefix, cost, send).await {
+                ControlFlow::Break(listed) => return listed,
+                ControlFlow::Continue(listing) => unfinished = Some(listing),
+            }
+        }
     }
 }
 
