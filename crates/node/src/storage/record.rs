@@ -78,10 +78,10 @@ pub(crate) async fn record_or_mark(
         found = Some(again.ok_or_else(|| Damaged::at(&key)(Damage::Missing))?);
     }
     match found {
-        Some((record, _)) if record.name != *name => {
-            Err(Damaged { key, damage: Damage::Misplaced })
+        Some((record, version)) => {
+            let record = store.expect_record_of(name, record).map_err(Damaged::at(&key))?;
+            Ok((record, Condition::Matches(version)))
         }
-        Some((record, version)) => Ok((record, Condition::Matches(version))),
         None => Ok((DatabaseRecord::unused(name.clone()), Condition::Absent)),
     }
 }
