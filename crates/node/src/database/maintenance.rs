@@ -98,8 +98,13 @@ fn plan(
     if term.service.cluster.format() >= Format::V4
         && databases.iter().any(|it| !it.timeline.has_life())
     {
-        // The fleet has been upgraded. Each database takes two writes, a release and a claim.
-        databases.iter().filter(|it| it.outdate()).take(moves_per_home(term, 3)).for_each(drop);
+        // The fleet has been upgraded. Each database takes two writes, a release and a claim. A bucket
+        // that is always busy must not put them off for ever.
+        databases
+            .iter()
+            .filter(|it| it.outdate())
+            .take(moves_per_home(term, 3).max(1))
+            .for_each(drop);
     }
     let standings = stocktaker.take(term, &databases, now);
     let uncheckpointed_bytes: u64 = standings.iter().map(|it| it.uncheckpointed_bytes).sum();

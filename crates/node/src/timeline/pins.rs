@@ -13,7 +13,7 @@ use crate::world::Instant;
 
 /// Transfers that began between the same two checkpoints share one.
 const MAX_PINS: usize = 64;
-/// Transfers that follow each other may keep one pin for ever, and must not keep the history so.
+/// A transfer that never ends must not keep the history for ever.
 const LONGEST_HOLD: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
@@ -84,7 +84,15 @@ impl Pins {
 
     /// How long the expiry of history should be put off.
     pub(super) fn held_for(&self, now: Instant) -> Duration {
-        self.open.iter().map(|it| now - it.began).max().unwrap_or_default().min(LONGEST_HOLD)
+        longest_hold(self.open.iter(), now)
+    }
+
+    /// The same, if a checkpoint were to end the pin on the `current` record. Transfers that follow each
+    /// other share that pin for as long as there is none, and together may last for ever.
+    pub(super) fn held_after_a_checkpoint(&self, current: Pin, now: Instant) -> Duration {
+        let is_shared_too_long =
+            |it: &&Held| Pin::to(&it.image.record) == current && now - it.began > Pin::LASTS;
+        longest_hold(self.open.iter().filter(|it| !is_shared_too_long(it)), now)
     }
 
     pub fn end_for(&mut self, key: RequestKey) {
@@ -108,4 +116,8 @@ impl Pins {
         self.open.retain(|it| now < it.until);
         !self.open.is_empty()
     }
+}
+
+fn longest_hold<'a>(pins: impl Iterator<Item = &'a Held>, now: Instant) -> Duration {
+    pins.map(|it| now - it.began).max().unwrap_or_default().min(LONGEST_HOLD)
 }

@@ -30,6 +30,7 @@ use super::history::{Archived, Unsaved};
 use super::pins::Pins;
 use super::wanted_pins::WantedPins;
 use super::writer::Writer;
+use crate::cluster::admin::Pin;
 use crate::replies::{Found, KeptReplies};
 use crate::request::Extent;
 use crate::storage::Storage;
@@ -390,9 +391,11 @@ impl Timeline {
 
     /// Whether history has waited too long for a checkpoint that would expire it.
     pub fn is_expiry_overdue(&self, backend: &Backend) -> bool {
-        let ended = first_end(self.state.lock().base.image.record.history());
-        ended.is_some_and(|ended| ended + backend.config.retain.step() <= self.horizon(backend))
-            && !self.image().record.history_expires_by_itself()
+        let (record, retain) = (&self.image().record, backend.config.retain);
+        let held_for = self.pins().held_after_a_checkpoint(Pin::to(record), backend.tasks.now());
+        let horizon = retain.horizon(backend.clock.passed() - held_for);
+        first_end(record.history()).is_some_and(|ended| ended + retain.step() <= horizon)
+            && !record.history_expires_by_itself()
     }
 
     /// Whether a checkpoint made now might write or drop a layer.

@@ -624,3 +624,16 @@ fn no_time_names_a_state_while_the_stamps_are_ahead() {
         assert_eq!(stage.version_at(wanted).await, Ok(1));
     });
 }
+
+#[test]
+fn exports_that_follow_each_other_do_not_keep_the_history() {
+    play(1, keeping(10), async |stage| {
+        let deleted = stage.write_version(0, 100).await;
+        stage.write_version(1, 100).await;
+        for _ in 0..15 {
+            stage.export(0).await.unwrap();
+            stage.sim.sleep(seconds(20)).await;
+        }
+        assert_eq!(stage.version_at(deleted).await, Err(Failure::HISTORY_EXPIRED.into()));
+    });
+}
