@@ -11,3 +11,5 @@
 **Test.** `a_sleeper_that_is_written_just_after_the_upgrade_has_a_history`, and the script of this name.
 
 **Cost.** Until the fleet is upgraded, a node has up to one more read in flight, and a wake may wait one more round trip.
+
+**Limits.** If that read takes over 2 s, the claim goes ahead in the format that the node knows. With no limit, a node that could not read `fleet` took over nothing.

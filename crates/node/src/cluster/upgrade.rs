@@ -22,6 +22,8 @@ use crate::runtime::purpose::Purpose;
 use crate::storage::store::Store;
 use crate::world::{Bucket, Condition, Host};
 
+/// A node that cannot read `fleet` must still take over databases, in the format that it knows.
+const CLAIM_WAITS: std::time::Duration = std::time::Duration::from_secs(2);
 const WHY: Purpose<'static> = Purpose::InTurn;
 
 /// Whether this node may write objects of format 3. Until it may, each call reads `fleet`.
@@ -43,12 +45,15 @@ pub(crate) async fn notice_before_claim(cluster: &Cluster) {
         return;
     }
     let called = cluster.tasks.now();
-    let mut last_sent = cluster.format_read.lock().await;
-    if *last_sent < Some(called) {
-        let sent = cluster.tasks.now();
-        Box::pin(notice(cluster)).await;
-        *last_sent = Some(sent);
-    }
+    let read = async {
+        let mut last_sent = cluster.format_read.lock().await;
+        if *last_sent < Some(called) {
+            let sent = cluster.tasks.now();
+            notice(cluster).await;
+            *last_sent = Some(sent);
+        }
+    };
+    cluster.tasks.within(CLAIM_WAITS, Box::pin(read)).await;
 }
 
 /// Until it has, each call reads `fleet`.

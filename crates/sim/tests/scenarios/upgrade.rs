@@ -164,10 +164,11 @@ fn a_commit_with_no_stamp_is_named_only_by_times_that_are_known_to_be_after_it()
             let export = node.export_at(&account, Some(Point::At(newest.at - seconds(3)))).await;
             Ok((newest.txid, export.map(|it| it.txid).map_err(|it| it.to_string())))
         };
-        let (unstamped, refusal) = stage.call(Machine(0), three_seconds_back).await.unwrap();
+        let (_, refusal) = stage.call(Machine(0), three_seconds_back).await.unwrap();
         assert!(refusal.unwrap_err().contains("is not kept"));
 
         stage.until_asleep(0).await;
+        let unstamped = stage.audit.record(&name(0)).unwrap().txid;
         stage.run(0, &["SELECT roost_owner()"]).await;
         stage.sim.sleep(seconds(5)).await;
         stage.run(0, &["CREATE TABLE mistake (x)"]).await;
