@@ -97,6 +97,16 @@ impl Caller {
         if self.subject == Subject::NOBODY { xxh3_64(payer.as_str().as_bytes()) } else { 0 }
     }
 
+    /// What is XORed into that hash, for a key of the client's own. It is zero for all but one kind of token.
+    ///
+    /// An admin token that names no tenant has the database pay, just as a token for that one database
+    /// does. So the [seed](Self::seed) cannot tell those two scopes apart.
+    pub fn scope_mark(self) -> u64 {
+        let has_token = self.admitted.is_some_and(|admitted| admitted.signer.is_some());
+        let is_plain_admin = has_token && self.subject == Subject::NOBODY && !self.has_tenant;
+        if is_plain_admin { xxh3_64(b"admin") } else { 0 }
+    }
+
     /// Of one length, so that it can be hashed with other things unambiguously.
     pub fn to_bytes(self) -> [u8; 17] {
         let mut bytes = [u8::from(self.read_only); 17];

@@ -137,9 +137,11 @@ impl Engine {
             None => Baton::default(),
         };
         // Whoever has the baton of a held stream is its client.
-        let seed = match baton.hold {
-            Hold::Connection { .. } => 0,
-            Hold::Nothing | Hold::LostTransaction => caller.seed(&holder.account().tenant),
+        let (seed, scope_mark) = match baton.hold {
+            Hold::Connection { .. } => (0, 0),
+            Hold::Nothing | Hold::LostTransaction => {
+                (caller.seed(&holder.account().tenant), caller.scope_mark())
+            }
         };
         Ok(Request {
             name: name.clone(),
@@ -149,7 +151,9 @@ impl Engine {
             finite_floats: pipeline.finite_floats,
             baton,
             requests: Arc::new(pipeline.requests),
-            body_hash: xxhash_rust::xxh3::xxh3_64_with_seed(body, seed ^ endpoint as u64),
+            body_hash: xxhash_rust::xxh3::xxh3_64_with_seed(body, seed ^ endpoint as u64)
+                ^ scope_mark,
+            scope_mark,
             expects_keys_off: false,
             durable: None,
             is_only_copy: false,
@@ -185,6 +189,7 @@ pub struct Request {
     pub(crate) baton: Baton,
     pub(crate) requests: Arc<Vec<StreamRequest>>,
     pub(crate) body_hash: u64,
+    scope_mark: u64,
     pub(crate) expects_keys_off: bool,
     pub(crate) durable: Option<TxId>,
     pub(crate) is_only_copy: bool,
@@ -198,6 +203,11 @@ impl Request {
     /// The same for all its repeats.
     pub fn body_hash(&self) -> u64 {
         self.body_hash
+    }
+
+    /// The [mark](Caller::scope_mark) that is in its [hash](Self::body_hash).
+    pub fn scope_mark(&self) -> u64 {
+        self.scope_mark
     }
 
     pub fn caller(&self) -> Caller {

@@ -63,8 +63,10 @@ pub struct View {
     pub is_unclaimed: bool,
     /// Something other than a DELETE has written since all changes were last published.
     pub may_have_added: bool,
-    /// The request has taken a snapshot.
-    pub has_read: bool,
+    /// How many the request has taken.
+    pub snapshots_taken: u64,
+    /// An earlier request has tried to write in the open transaction, which need not have changed a page.
+    pub came_with_write: bool,
     /// Its run could be given up and redone, and need not keep its stack to wait for the turn.
     pub may_step_aside: bool,
     /// It has been given up for that reason.
@@ -98,7 +100,8 @@ impl View {
             caller_is_read_only: false,
             is_unclaimed: false,
             may_have_added: false,
-            has_read: false,
+            snapshots_taken: 0,
+            came_with_write: false,
             may_step_aside: false,
             stepped_aside: false,
             gives_way_until: Duration::ZERO,
@@ -161,7 +164,7 @@ impl View {
             Some(earlier) => earlier.clone(),
             None => self.shared.state.lock().history.head().clone(),
         };
-        (self.seen, self.has_read) = (version.txid, true);
+        (self.seen, self.snapshots_taken) = (version.txid, self.snapshots_taken + 1);
         self.snapshot = Some(version);
     }
 

@@ -98,7 +98,7 @@ impl Context {
     pub fn begin_request(&mut self) {
         self.pace = Pace::new(&self.view);
         self.sandbox.temp_names.clear();
-        self.view.has_read = false;
+        self.view.snapshots_taken = 0;
     }
 
     pub fn begin_statement(&mut self) {

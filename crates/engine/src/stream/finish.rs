@@ -30,6 +30,9 @@ pub struct Executed {
     /// The newest published transaction that anything in the reply was computed from, errors
     /// included. `None` if it depends on no data, as with a bare BEGIN.
     pub saw: Option<TxId>,
+    /// The transaction whose state the reply shows. It is older than `saw` if the connection has looked
+    /// at the database since, for something that is not in the reply.
+    pub shown: Option<TxId>,
     /// Present if the request committed, or tried to write in a transaction that has ended. The
     /// reply is true only once this is published.
     pub write: Option<Write>,
@@ -38,8 +41,8 @@ pub struct Executed {
 }
 
 impl From<Answer> for Executed {
-    fn from(Answer { reply, saw }: Answer) -> Self {
-        Self { reply, saw, write: None, foreign_keys: None }
+    fn from(Answer { reply, saw, shown }: Answer) -> Self {
+        Self { reply, saw, shown, write: None, foreign_keys: None }
     }
 }
 
@@ -92,7 +95,7 @@ impl Write {
             {
                 state.past.list(txid, passable, undo);
             }
-            answer.saw = Some(txid);
+            (answer.saw, answer.shown) = (Some(txid), Some(txid));
             log(txid, changes);
             txid
         })
@@ -278,8 +281,9 @@ fn finish(
     let reply = Bytes::from(reply.finish(baton.as_deref()).into_boxed_slice());
     check_reply_size(&connection, reply.len())?;
     let saw = trace.touched_data.then(|| connection.context().view.seen());
+    let shown = saw.map(|saw| trace.shown.unwrap_or(saw));
 
-    let answer = Answer { reply: reply.clone(), saw };
+    let answer = Answer { reply: reply.clone(), saw, shown };
     let finished = Finished { connection, ticket, destination, answer };
     let write = if writes {
         Some(Write(Box::new(finished), None))
@@ -287,7 +291,7 @@ fn finish(
         finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
         None
     };
-    Ok(Executed { reply, saw, write, foreign_keys: trace.foreign_keys.news() })
+    Ok(Executed { reply, saw, shown, write, foreign_keys: trace.foreign_keys.news() })
 }
 
 fn keeps_temp(connection: &Connection, trace: Trace) -> bool {

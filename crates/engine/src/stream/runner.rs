@@ -37,6 +37,8 @@ pub struct Trace {
     pub ended_transaction: bool,
     /// Something in the reply may depend on the database.
     pub touched_data: bool,
+    /// The last transaction in the state that the client's latest statement saw.
+    pub shown: Option<TxId>,
     /// A copy of the request could commit: a statement wrote or was meant to, and its transaction
     /// has ended, or might have in that copy.
     pub tried_to_write: bool,
@@ -108,6 +110,7 @@ impl<'a> Runner<'a> {
             disowns_temp: lost_temp,
             ended_transaction: false,
             touched_data,
+            shown: None,
             tried_to_write: false,
             foreign_keys,
             unkept: None,
@@ -172,8 +175,8 @@ impl<'a> Runner<'a> {
                     reply.plain("sequence", script.and_then(|script| self.sequence(script)));
                 }
                 StreamRequest::Describe(sql) => {
-                    if let Err(error) = text(sql, stored).and_then(|sql| self.describe(sql, reply))
-                    {
+                    let describe = |sql| self.for_the_reply(|it| it.describe(sql, reply));
+                    if let Err(error) = text(sql, stored).and_then(describe) {
                         reply.plain("describe", Err(error));
                     }
                 }
@@ -205,6 +208,10 @@ impl<'a> Runner<'a> {
         if self.trace.tried_to_write || self.may_write_later() {
             self.trace.overtaken |= self.connection.context().view.is_in_the_past();
         }
+        let is_open = !self.connection.is_autocommit();
+        let has_written =
+            self.wrote_in_transaction || self.connection.context().view.came_with_write;
+        self.connection.context().view.came_with_write = is_open && has_written;
         if self.halted.is_some() {
             reply.add_notice(Notice::Halted);
         }
@@ -272,7 +279,7 @@ impl<'a> Runner<'a> {
         let shared = context.view.shared();
         let (now, state) = (shared.engine.env.now(), shared.state.lock());
         // Some statements read as they are compiled, and what they found must wait at the gate.
-        let may_pass = !context.view.has_read && context.is_current(&state.history);
+        let may_pass = context.view.snapshots_taken == 0 && context.is_current(&state.history);
         let earlier = may_pass.then(|| state.past.oldest(state.history.head(), durable, now));
         drop(state);
         earlier.flatten().into_iter().for_each(|earlier| context.view.read_from(earlier));
@@ -331,7 +338,9 @@ impl<'a> Runner<'a> {
         let connection = self.connection;
         vfs::note_activity(connection.context().trail.statement(sql));
         let out = Some((rows, *want_rows));
-        let outcome = self.statement(|| sql::compile(connection, sql), args, named_args, out);
+        let outcome = self.for_the_reply(|it| {
+            it.statement(|| sql::compile(connection, sql), args, named_args, out)
+        });
         if let Err(error) = &outcome {
             self.halt_if_unbegun(sql, error);
             if self.is_up_to_the_data(error) {
@@ -362,7 +371,7 @@ impl<'a> Runner<'a> {
                 (statement, rest) = sql::compile_first(connection, rest)?;
                 Ok(statement)
             };
-            match self.statement(compile, &[], &[], None) {
+            match self.for_the_reply(|it| it.statement(compile, &[], &[], None)) {
                 Err(error) if error.code == sql::NO_STATEMENT => break,
                 Err(error) => {
                     self.halt_if_unbegun(unfinished, &error);
@@ -458,6 +467,21 @@ impl<'a> Runner<'a> {
         self.trace.tried_to_write |= self.wrote_in_transaction;
         self.trace.foreign_keys.handle_close();
         self.trace.status = Status::Closed;
+    }
+
+    /// Does work whose result goes into the reply, and notes which state it saw.
+    ///
+    /// The connection also takes snapshots for Roost's own ends, as in [`Self::pass_over`]. Those may be
+    /// newer than anything in the reply, so they must not decide its txid.
+    fn for_the_reply<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let taken_before = self.connection.context().view.snapshots_taken;
+        let had_snapshot = self.connection.context().view.footprint().is_some();
+        let outcome = work(self);
+        let view = &self.connection.context().view;
+        if had_snapshot || view.snapshots_taken > taken_before || self.trace.shown.is_none() {
+            self.trace.shown = Some(view.seen());
+        }
+        outcome
     }
 
     /// The one path by which a client's statement runs.
@@ -630,6 +654,10 @@ impl<'a> Runner<'a> {
         self.may_have_rolled_back |= writes && self.has_begun;
         if connection.is_autocommit() {
             self.trace.ended_transaction = true;
+            // The COMMIT of a write leaves a record even if no page changed, so that a repeat finds it.
+            let came_with_write = std::mem::take(&mut connection.context().view.came_with_write);
+            self.trace.tried_to_write |=
+                came_with_write && outcome.is_ok() && kind != Kind::Rollback;
             self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
         }
         outcome

@@ -41,6 +41,7 @@ impl RequestId {
 pub struct Answer {
     pub reply: Bytes,
     pub saw: Option<TxId>,
+    pub shown: Option<TxId>,
 }
 
 /// A stream's latest request.
@@ -48,6 +49,7 @@ pub struct Latest {
     pub request: RequestId,
     pub answer: Answer,
     pub ended: Duration,
+    pub ended_transaction: bool,
     /// How many copies of the answer have yet to be sent. Until then its client cannot go on.
     pub withheld: usize,
 }
@@ -336,7 +338,9 @@ impl Streams {
                 None => return Ok(Found::New(None)),
             },
         };
-        if latest.request == request {
+        // The body has the baton, so a COMMIT that is sent again is known by that, under any key.
+        let is_same_end = latest.ended_transaction && latest.request.body_hash == request.body_hash;
+        if latest.request == request || is_same_end {
             return Ok(Found::Answered(latest.answer.clone()));
         }
         // This must not pass for a lost transaction: the baton's first use may have committed.

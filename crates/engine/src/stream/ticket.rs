@@ -119,8 +119,11 @@ impl Ticket {
         state.streams.land(self.request, Some(&answer));
         let engine = &self.shared.engine;
         let now = engine.env.now();
-        let latest = Latest { request: self.request, answer, ended: now, withheld: 0 };
         let before = self.resumed.and_then(|id| state.streams.remove(id));
+        let ended_transaction = before.as_ref().is_some_and(|it| it.transaction_began.is_some())
+            && !matches!(destination, Destination::Stream { ended_transaction: false, .. });
+        let latest =
+            Latest { request: self.request, answer, ended: now, ended_transaction, withheld: 0 };
 
         if let Destination::Stream { id, sequence, ended_transaction } = destination {
             let (opened_by, began) = match before {

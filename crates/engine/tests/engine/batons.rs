@@ -166,3 +166,25 @@ async fn an_old_owner_never_calls_its_successors_transaction_lost() {
     client.db = old_owner;
     assert_eq!(client.attempt(&["COMMIT"], 100).await.unwrap_err(), ExecuteError::Closed);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_changes_no_page_is_recorded_if_it_ends_a_write_and_repeats_under_any_key() {
+    let db = TestDatabase::with_table().await;
+    const IDLE_WRITE: &str = "DELETE FROM t WHERE x = 99";
+    for (sql, end, is_recorded) in [
+        (IDLE_WRITE, "COMMIT", true),
+        (IDLE_WRITE, "RELEASE s", true),
+        (IDLE_WRITE, "ROLLBACK", false),
+        ("SELECT x FROM t", "COMMIT", false),
+    ] {
+        let mut client = db.client();
+        client.all_ok(&["SAVEPOINT s", sql]).await;
+        client.all_ok(&["SELECT 1"]).await;
+        let retrier = client.clone();
+        let first = client.attempt(&[end], db.new_key()).await.unwrap();
+        assert_eq!(first.write.is_some(), is_recorded, "{sql}; {end}");
+        let reply = first.reply.clone();
+        client.accept(first);
+        assert_eq!(retrier.attempt(&[end], db.new_key()).await.unwrap().reply, reply);
+    }
+}

@@ -60,7 +60,8 @@ impl OpenDatabase {
             needs = needs.max(Some(Box::pin(remember).await?));
         }
         let Some(mut write) = executed.write else {
-            return Ok(Ungated::of_read(executed.reply, needs));
+            let txid = executed.shown.unwrap_or_else(|| self.timeline.gate.durable());
+            return Ok(Ungated::of_read(executed.reply, needs, Some(txid)));
         };
         if !first.may_commit {
             drop(write);
@@ -95,7 +96,7 @@ impl OpenDatabase {
         Ok(Ungated {
             reply: executed.reply,
             needs: Some(txid),
-            first_made: None,
+            txid: Some(txid),
             committed: true,
             passable,
         })

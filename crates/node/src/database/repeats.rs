@@ -28,8 +28,9 @@ use crate::world::{Instant, Runtime};
 pub(super) struct Ungated {
     pub reply: Bytes,
     pub needs: Option<TxId>,
-    /// For a repeat, the transaction that its first copy made.
-    pub first_made: Option<TxId>,
+    /// The last transaction that the request made or saw. `None` for a repeat whose record is from a
+    /// release that kept no txid there, since any stand-in would name another state.
+    pub txid: Option<TxId>,
     pub committed: bool,
     /// Reads pass over its commit for as long as this is kept.
     pub passable: Option<Passable>,
@@ -37,8 +38,8 @@ pub(super) struct Ungated {
 
 impl Ungated {
     /// For a request that has committed nothing.
-    pub fn of_read(reply: Bytes, needs: Option<TxId>) -> Self {
-        Self { reply, needs, first_made: None, committed: false, passable: None }
+    pub fn of_read(reply: Bytes, needs: Option<TxId>, txid: Option<TxId>) -> Self {
+        Self { reply, needs, txid, committed: false, passable: None }
     }
 }
 
@@ -202,10 +203,13 @@ pub(super) async fn recall(
         },
     );
     database.note_request(term.tasks.now());
-    let hash = request.body_hash();
+    // No other scope can share a key that was made up, so its record stays as every release writes it.
+    let mark = if sql.key_is_clients { request.scope_mark() } else { 0 };
+    let hash = request.body_hash() ^ request.scope_mark() ^ mark;
     let look_up = |key| database.timeline.look_up(key);
     let finder = Finder { held_bytes, ..finder(term, request.holder()) };
-    match finder.key_use(look_up, key, hash, call.former_key.as_deref()).await? {
+    let marking = (mark, database.timeline.gate.inherited);
+    match finder.marked_key_use(look_up, (key, hash), call.former_key.as_deref(), marking).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return repeat(database, record),
         KeyUse::AnotherRequest if key != sql.key => return Err(baton_reused()),
@@ -233,10 +237,11 @@ pub(super) async fn recall(
     }
     // In line for its first turn, a BEGIN whose reply was lost would be behind those who wait for it.
     if request.may_open_transaction()
-        && let Some(Executed { reply, saw, .. }) =
+        && let Some(Executed { reply, saw, shown, .. }) =
             database.engine.answer_again(request, u128::from_le_bytes(key.0))
     {
-        return Ok(Recalled::Repeat(Ungated::of_read(reply, saw)));
+        let txid = shown.unwrap_or_else(|| database.timeline.gate.durable());
+        return Ok(Recalled::Repeat(Ungated::of_read(reply, saw, Some(txid))));
     }
     // A step commits only in a transaction that this epoch has open, so no copy of it did before.
     let refusal = match step {
@@ -254,10 +259,7 @@ fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled
         return Err(Failure::reply_deleted());
     }
     let needs = Some(database.engine.txid());
-    Ok(Recalled::Repeat(Ungated {
-        first_made: record.txid,
-        ..Ungated::of_read(record.reply, needs)
-    }))
+    Ok(Recalled::Repeat(Ungated::of_read(record.reply, needs, record.txid)))
 }
 
 /// The latest record that `key` finds, with only such a reply as a key table keeps.

@@ -142,12 +142,11 @@ pub(super) async fn run(
     drop(request);
     let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
     let (outcome, needs, _passable) = match ungated {
-        Ok(Ungated { reply, needs, first_made, passable, .. }) => {
+        Ok(Ungated { reply, needs, txid, passable, .. }) => {
             // The SQL that built them has just given back as much.
             let kept_bytes = reply.len() + passable.as_ref().map_or(0, Passable::bytes);
             inside.memory.resize(inside.memory.bytes() + kept_bytes);
-            let txid = first_made.or(needs).unwrap_or_else(|| database.timeline.gate.durable());
-            (Outcome::Reply(reply, Some(txid)), needs, passable)
+            (Outcome::Reply(reply, txid), needs, passable)
         }
         // That a key is bound, or a baton has been used before, is news of a commit too.
         Err(bad @ Failure::BadRequest { .. }) => {

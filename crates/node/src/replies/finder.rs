@@ -4,7 +4,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, ready};
 use roost_engine::Offload;
 use roost_format::v1::FormerKey;
-use roost_format::{Damage, IdempotencyBlock, IdempotencyRecord, ReplyPlace, RequestKey};
+use roost_format::{Damage, IdempotencyBlock, IdempotencyRecord, ReplyPlace, RequestKey, TxId};
 use roost_protocol::idempotency::Kept;
 use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 
@@ -61,6 +61,26 @@ impl Finder<'_> {
         let Some(former) = former else { return Ok(KeyUse::Nothing) };
         let converted = self.read_for(former.request, look_up(former.key), former.key).await?;
         Ok(converted.map_or(KeyUse::Nothing, |record| KeyUse::of(record, former.request)))
+    }
+
+    /// The same for a `request` that has a [mark](roost_engine::Caller::scope_mark) in it.
+    ///
+    /// An earlier release marks no hash. So an unmarked record may be this very request's if another
+    /// owner wrote it, which is so up to the transaction that this one `inherited`.
+    pub async fn marked_key_use(
+        self,
+        look_up: impl Fn(RequestKey) -> Option<Found>,
+        (key, request): (RequestKey, u64),
+        former: Option<&FormerKey>,
+        (mark, inherited): (u64, TxId),
+    ) -> Result<KeyUse, Failure> {
+        match self.key_use(&look_up, key, request, former).await? {
+            KeyUse::AnotherRequest if mark != 0 => {}
+            used => return Ok(used),
+        }
+        let record = self.read_for(request ^ mark, look_up(key), key).await?;
+        let record = record.filter(|record| record.txid <= Some(inherited));
+        Ok(record.map_or(KeyUse::AnotherRequest, |record| KeyUse::of(record, request ^ mark)))
     }
 
     /// The record for `key`. It has its reply if it is of the request whose hash is `request`.

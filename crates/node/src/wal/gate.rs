@@ -15,7 +15,7 @@ pub(crate) const PASSED_OVER_FOR: Duration = Duration::from_secs(1);
 /// One epoch's progress through the log: how much of it is durable, and how much needs the log no more.
 pub(crate) struct Gate {
     /// The last transaction before the epoch.
-    pub(super) inherited: TxId,
+    pub inherited: TxId,
     state: Mutex<State>,
     /// More has become durable, or the epoch is over.
     pub changed: Notify,

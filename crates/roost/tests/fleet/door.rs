@@ -127,8 +127,9 @@ async fn a_key_under_another_scope_is_neither_applied_again_nor_taken_for_a_repe
         ("--db a.b", true, "1"),
         ("--db a.b --expires-in 2h", true, "1"),
         ("--prefix a.", false, "1"),
-        // It acts as the database's own tenant.
-        ("--admin", true, "1"),
+        // It acts as the database's own tenant, but has another scope.
+        ("--admin", false, "1"),
+        ("--db a.b", true, "1"),
         ("--db a.b --subject ann", true, "2"),
         ("--prefix a. --subject ann", true, "2"),
     ] {
