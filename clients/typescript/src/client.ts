@@ -13,10 +13,10 @@ export class Client {
     this.#fleet = new Fleet(urls, options);
   }
 
-  // `strict` gains reads that trust no clock. Off because each then waits for a write to the
-  // bucket. Turn it on if the nodes' clocks may stop, or differ in rate by a tenth.
-  // journal/model.md checks both kinds of read.
-  /** Costs nothing. With `strict`, reads trust no clock, and wait for the bucket instead. */
+  // `strict` gains reads that trust no clock even through a node with `--quick-reads`. Off because
+  // other nodes trust none anyway, and it makes each step of a transaction wait for the bucket. See
+  // journal/witnessed-reads.md.
+  /** Costs nothing. With `strict`, reads trust no clock, even with `--quick-reads`. */
   database(name: string, { strict = false }: { strict?: boolean } = {}): Database {
     return new Database(this.#fleet, name, strict);
   }

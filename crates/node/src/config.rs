@@ -8,6 +8,8 @@ use roost_protocol::packs::PackLimits;
 use roost_protocol::retention::Retention;
 use roost_protocol::scheduler::tuning;
 
+use crate::request::ReadMode;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Stable across restarts, because it decides which databases are at home here.
@@ -19,6 +21,8 @@ pub struct Config {
     /// The latest format that this node serves, and that of a fleet which it creates.
     pub format: Format,
     pub lease: Duration,
+    /// For the requests that this node takes, unless they name their own.
+    pub reads: ReadMode,
     pub ring: Ring,
     pub packs: PackLimits,
     /// The p99 of commits that the log aims for, with the fewest writes.
@@ -70,6 +74,7 @@ impl Config {
             zone: None,
             format: Format::RELEASED,
             lease: Duration::from_secs(10),
+            reads: ReadMode::Witnessed,
             ring: roost_protocol::log::RING,
             packs: PackLimits::default(),
             commit_target: None,

@@ -55,7 +55,7 @@ pub use inspector::{
     Details, Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState,
     TermVerdict, Verdict,
 };
-pub use request::{Damaged, Description, Extent, Failure, KeyStamp, Request, Response};
+pub use request::{Damaged, Description, Extent, Failure, KeyStamp, ReadMode, Request, Response};
 pub use roost_engine::{
     Admitted, Caller, Eraser, PURGE_PLAN, PURGE_SETTINGS, Signer, Subject, baton_holds_connection,
     continues_a_stream, initialize_sqlite, needs_purge,

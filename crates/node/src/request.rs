@@ -24,8 +24,20 @@ pub struct Request {
     /// The client's key behind its caller's name. A second line, if there is one, has the same as
     /// [format 1](roost_format::v1::FormerKey) spelt it.
     pub idempotency_key: Option<String>,
-    /// Trust no clock: answer only on a read lease that is newer than the request.
-    pub strict: bool,
+    /// `None` leaves it to the node that takes the request.
+    pub read: Option<ReadMode>,
+}
+
+/// How an owner makes sure, before it answers from its memory, that it has not been replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadMode {
+    /// By its read lease and a peer's word. A pause that its clock has not counted can defeat both.
+    Quick,
+    /// By the landing of a log segment that it sent after the request arrived. No clock is trusted.
+    /// A transaction needs that once, for the request that takes its snapshot.
+    Witnessed,
+    /// The same, for every request.
+    Strict,
 }
 
 #[derive(Clone, Debug)]

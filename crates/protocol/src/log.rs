@@ -86,7 +86,7 @@ pub struct Log<T> {
     next_slot: Slot,
     /// One past the newest slot that is known to have landed.
     landed_to: Slot,
-    /// A strict read waits until `landed_to` has come this far.
+    /// A read that trusts no clock waits until `landed_to` has come this far.
     wanted_to: Slot,
     /// When the newest segment that landed was first sent.
     read_lease: Option<Instant>,
@@ -212,8 +212,13 @@ impl<T> Log<T> {
 
     /// Asks for a segment that is first sent after now. It has landed once `landed_to` reaches the result.
     pub fn want_segment(&mut self) -> Slot {
-        self.wanted_to = self.next_slot.next();
+        self.want_landed_to(self.next_slot.next());
         self.wanted_to
+    }
+
+    /// Has segments sent, at the log's usual pace, until `landed_to` reaches `slot`.
+    pub fn want_landed_to(&mut self, slot: Slot) {
+        self.wanted_to = self.wanted_to.max(slot);
     }
 
     /// `budget_gap` is the least time between segments that the scheduler allows.

@@ -22,7 +22,7 @@ use roost_host::{
     TcpNetwork, machine_memory_bytes, memory_limit_bytes,
 };
 use roost_node::world::World;
-use roost_node::{Config, Node, Retention};
+use roost_node::{Config, Node, ReadMode, Retention};
 use roost_protocol::scheduler::tuning::memory::{
     default_cache_bytes, max_connections, most_default_disk_bytes,
 };
@@ -97,6 +97,13 @@ pub struct Args {
     /// Whether to pass databases to peers that have less load. Failovers and drains do not depend on it
     #[arg(long, env = "ROOST_REBALANCE", value_name = "on|off", default_value = "on", action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     rebalance: bool,
+    // Gains reads that do not wait for a write to the bucket. Off because a pause that an owner's
+    // clock has not counted can make one stale. Turn it on if your machines' clocks count every
+    // pause, or old answers do no harm. See journal/witnessed-reads.md.
+    /// Answer reads on the owner's lease, without a write to the bucket. One can then be stale if
+    /// that machine was paused together with its clock
+    #[arg(long, env = "ROOST_QUICK_READS", value_parser = BoolishValueParser::new())]
+    quick_reads: bool,
     // Gains vector search (`vec0` tables), whose speed was not measured. Off because plain SQL
     // crashed nodes through its 10,000 lines of C, and only the faults that we saw are patched.
     // Turn it on if you trust all who can send SQL or import a file. See journal/security-audit.md
@@ -292,6 +299,7 @@ impl Args {
             retain: self.retain.map_or(Retention::DEFAULT, Retention),
             is_retain_given: self.retain.is_some(),
             lease: self.lease,
+            reads: if self.quick_reads { ReadMode::Quick } else { ReadMode::Witnessed },
             commit_target: self.commit_target,
             bucket_writes_per_s: self.bucket_writes_per_s.unwrap_or(writes_per_s),
             bucket_reads_per_s: self.bucket_reads_per_s.unwrap_or(reads_per_s),

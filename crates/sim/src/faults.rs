@@ -8,6 +8,8 @@ use futures::future::join_all;
 use roost_layout as layout;
 use roost_node::world::Runtime;
 
+use roost_node::ReadMode;
+
 use crate::check::Moment;
 use crate::dice::Dice;
 use crate::record::Logs;
@@ -118,11 +120,16 @@ pub(crate) struct Faults {
     per_s: f64,
     /// Each run leaves some kinds out, so that the others meet more often.
     kinds: Vec<(Kind, f64)>,
-    /// Whether a frozen node's clock may stand still, against which only strict reads are safe.
+    /// Whether a frozen node's clock may stand still.
     pub clocks_stop: bool,
 }
 
 impl Faults {
+    /// If so, clients must ask for strict reads.
+    pub fn can_deceive(&self, reads: ReadMode) -> bool {
+        self.clocks_stop && reads == ReadMode::Quick
+    }
+
     pub fn draw(dice: &Dice) -> Self {
         let mut kinds = WEIGHTS.to_vec();
         dice.shuffle(&mut kinds);

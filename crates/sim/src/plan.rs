@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use roost_format::{Format, PART_BYTES, Ring};
-use roost_node::{Config, Retention};
+use roost_node::{Config, ReadMode, Retention};
 use roost_protocol::archiving::ArchiveLimits;
 use roost_protocol::packs::PackLimits;
 
@@ -96,9 +96,11 @@ impl Plan {
         let packs = draw_pack_limits(&Dice::new(cache_bytes));
         let format = Dice::new(!cache_bytes).pick(&[Format::V3, Format::V4, Format::V4]);
         let retain = Dice::new(cache_bytes << 1).pick(&[0, 4, 8, 8, 15, 30, 60, 86_400]);
+        let reads = Dice::new(cache_bytes << 3).pick(&[ReadMode::Quick, ReadMode::Witnessed]);
         Self {
             nodes,
             config: Config {
+                reads,
                 format: chosen_format().unwrap_or(format),
                 retain: Retention(Duration::from_secs(retain)),
                 archives: ArchiveLimits {
@@ -125,7 +127,7 @@ impl Plan {
                 threads: dice.magnitude(1.0..8.0) as usize,
                 ..default_config()
             },
-            load: Load::draw(dice, faults.clocks_stop),
+            load: Load::draw(dice, faults.can_deceive(reads)),
             hostile: None,
             faults,
             storm,

@@ -45,12 +45,13 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
         if let Some(hostile) = plan.hostile.clone() {
             sim.spawn(load, None, hostile.run(clients.clone(), load).boxed());
         }
-        let pair = Pair::draw(&fleet, plan.faults.clocks_stop).map(|pair| {
+        let all_strict = plan.faults.can_deceive(plan.config.reads);
+        let pair = Pair::draw(&fleet, all_strict).map(|pair| {
             let run = pair.clone().run(sim.now() + plan.storm);
             (pair, sim.call(sim.new_process("pair"), None, run))
         });
         let rewinder = (plan.config.format >= Format::V4).then(|| {
-            let rewinder = Rewinder::new(&fleet, plan.config.retain, plan.faults.clocks_stop);
+            let rewinder = Rewinder::new(&fleet, plan.config.retain, all_strict);
             let run = rewinder.clone().run(sim.now() + plan.storm);
             (rewinder, sim.call(sim.new_process("rewinder"), None, run))
         });

@@ -42,12 +42,11 @@ class Client:
         self._fleet = Fleet(urls, token, deadline_s, direct)
         self._http = BlockingHttp(ca)
 
-    # `strict` gains reads that trust no clock. Off because each then waits for a write to the
-    # bucket; that wait was not measured by itself. Turn it on if the nodes' clocks may stop, or
-    # differ in rate by a tenth. No journal entry covers the choice; journal/model.md checks both
-    # kinds of read.
+    # `strict` gains reads that trust no clock even through a node with `--quick-reads`. Off because
+    # other nodes trust none anyway, and it makes each step of a transaction wait for the bucket.
+    # See journal/witnessed-reads.md.
     def database(self, name: str, *, strict: bool = False) -> "Database":
-        """Costs nothing. With `strict`, reads trust no clock, and wait for the bucket instead."""
+        """Costs nothing. With `strict`, reads trust no clock, even with `--quick-reads`."""
         return Database(self, Operations(self._fleet, name, strict))
 
     def list_databases(self, prefix: str = "") -> Iterator[str]:

@@ -1,6 +1,7 @@
 //! Reading and checking the request headers that Roost defines.
 
 use http::{HeaderMap, HeaderName, HeaderValue};
+use roost_node::ReadMode;
 
 use crate::base::access::Access;
 use crate::base::limits::MAX_KEY_BYTES;
@@ -16,9 +17,9 @@ pub static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-ke
 // Off because it needs a client whose clock is right. If yours is, send it with every key. See
 // journal/bugs/copy_outlives_key.md.
 pub static ROOST_NOT_AFTER: HeaderName = HeaderName::from_static("roost-not-after");
-// `strict` gains reads that trust no clock. Off because each then waits for a write to the bucket;
-// that wait was not measured by itself. Send it if the nodes' clocks may stop, or differ in rate by
-// a tenth. No journal entry covers the choice; journal/model.md checks both kinds of read.
+// `quick` gains a read that does not wait for a write to the bucket. Off because a pause that the
+// owner's clock has not counted can make it stale. Send it where an old answer does no harm. See
+// journal/witnessed-reads.md.
 pub static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
 
 /// libSQL's Rust client sends it, and so do the Python and npm packages that wrap that client.
@@ -51,10 +52,11 @@ pub fn is_rust_client(headers: &HeaderMap) -> bool {
 }
 
 /// A misspelt value is refused, since ignoring it would silently give a weaker read.
-pub fn is_strict(headers: &HeaderMap) -> Result<bool, Problem> {
-    match headers.get(&ROOST_READ) {
-        None => Ok(false),
-        Some(mode) if mode.as_bytes().eq_ignore_ascii_case(b"strict") => Ok(true),
-        Some(_) => Err(Problem::BadReadMode),
-    }
+pub fn read_mode(headers: &HeaderMap) -> Result<Option<ReadMode>, Problem> {
+    let parse = |mode: &HeaderValue| match &*mode.as_bytes().to_ascii_lowercase() {
+        b"quick" => Ok(ReadMode::Quick),
+        b"strict" => Ok(ReadMode::Strict),
+        _ => Err(Problem::BadReadMode),
+    };
+    headers.get(&ROOST_READ).map(parse).transpose()
 }

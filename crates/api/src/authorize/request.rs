@@ -17,7 +17,7 @@ use roost_node::{Account, Attempt, Ruling};
 use serde_json::json;
 
 use super::authorizer::Authorizer;
-use super::headers::{IDEMPOTENCY_KEY, check_in_time, idempotency_key, is_rust_client, is_strict};
+use super::headers::{IDEMPOTENCY_KEY, check_in_time, idempotency_key, is_rust_client, read_mode};
 use super::origins::{self, Origin};
 use super::paths::Route;
 use super::waiting::wait_in;
@@ -145,13 +145,14 @@ impl Authorizer {
         };
         let route = Route::find(&head.method, head.uri.path())?;
         parts::check(&route, &head)?;
+        let read = read_mode(headers)?;
         Ok(match route {
             Route::Hrana(name, endpoint) => {
                 let pass = pass(name, Access::read)?;
                 let sql = SqlHead {
                     endpoint,
                     idempotency_key: idempotency_key(headers, &pass.access)?,
-                    strict: is_strict(headers)?,
+                    read,
                     wants_route: headers.contains_key(&ROOST_ROUTE),
                     finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
                     attempt: candidate.map_or_else(|| self.begin_attempt(headers), |it| it.attempt),
@@ -159,13 +160,13 @@ impl Authorizer {
                 Job::Sql(pass, sql)
             }
             Route::Describe(name) if socket::is_asked_for(&head) => {
-                Job::Answered(socket::accept(name, head, &connection)?)
+                Job::Answered(socket::accept(name, head, read, &connection)?)
             }
             Route::Describe(name) => {
                 let pass = pass(name, Access::read)?;
-                Job::Describe(pass, wait_in(head.uri.query().unwrap_or_default())?)
+                Job::Describe(pass, wait_in(head.uri.query().unwrap_or_default())?, read)
             }
-            Route::History(name) => Job::History(pass(name, Access::read)?),
+            Route::History(name) => Job::History(pass(name, Access::read)?, read),
             Route::Restore(name) => {
                 let pass = pass(name, Access::rewind)?;
                 let key = idempotency_key(headers, &pass.access)?;

@@ -25,6 +25,7 @@ use http_body_util::{Either, Full, StreamBody};
 use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, Tenant};
+use roost_node::ReadMode;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{
@@ -217,7 +218,7 @@ pub struct Connection {
 pub struct Upgrade {
     pub stream: OnUpgrade,
     pub name: DatabaseName,
-    pub strict: bool,
+    pub read: Option<ReadMode>,
 }
 
 impl Connection {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use http::{HeaderName, Method};
 use roost_format::{DatabaseName, Point, Tenant, TokenId, TxId};
 use roost_hrana::Endpoint;
-use roost_node::Attempt;
+use roost_node::{Attempt, ReadMode};
 use roost_protocol::scheduler::memory::Holder;
 
 use super::access::{Access, Denied};
@@ -19,8 +19,8 @@ pub static ROOST_ROUTE: HeaderName = HeaderName::from_static("roost-route");
 pub enum Job {
     Answered(Reply),
     Sql(Pass, SqlHead),
-    Describe(Pass, Option<Wait>),
-    History(Pass),
+    Describe(Pass, Option<Wait>, Option<ReadMode>),
+    History(Pass, Option<ReadMode>),
     /// With its idempotency key, as is the next.
     Restore(Pass, Option<String>),
     Whole(Pass, Operation, Option<String>),
@@ -42,7 +42,7 @@ pub struct Wait {
 pub struct SqlHead {
     pub endpoint: Endpoint,
     pub idempotency_key: Option<String>,
-    pub strict: bool,
+    pub read: Option<ReadMode>,
     pub wants_route: bool,
     pub finite_floats: bool,
     pub attempt: Attempt,

@@ -28,7 +28,7 @@ pub enum Problem {
     BadName(#[from] BadName),
     #[error("send one Idempotency-Key of 1 to {MAX_KEY_BYTES} ASCII characters, such as a UUID")]
     BadKey,
-    #[error("Roost-Read takes only the value strict")]
+    #[error("Roost-Read takes only the values quick and strict")]
     BadReadMode,
     #[error(
         "this request takes {}, and so not `{name:.64}`",

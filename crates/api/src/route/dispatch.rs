@@ -26,8 +26,8 @@ impl Routes {
             Job::Answered(reply) => Ok(reply),
             Job::Sql(pass, head) => self.hrana(pass, head, body, connection).await,
             // Boxed, so that its size is not added to that of every request's task.
-            Job::Describe(pass, wait) => Box::pin(self.describe(pass, wait)).await,
-            Job::History(pass) => Box::pin(self.history(pass)).await,
+            Job::Describe(pass, wait, read) => Box::pin(self.describe(pass, wait, read)).await,
+            Job::History(pass, read) => Box::pin(self.history(pass, read)).await,
             Job::Restore(pass, key) => {
                 Box::pin(self.restore(pass, key.as_deref(), body, connection)).await
             }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use roost_node::ReadMode;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -21,11 +22,15 @@ struct Restore {
 }
 
 impl Routes {
-    pub async fn history(&self, Pass { access, holder }: Pass) -> Result<Reply, Problem> {
+    pub async fn history(
+        &self,
+        Pass { access, holder }: Pass,
+        read: Option<ReadMode>,
+    ) -> Result<Reply, Problem> {
         let account = holder.account();
         self.node.count_request(account).await?;
         self.confirm(&access, Some(&account.database)).await?;
-        Ok(json_reply(&self.node.history(account).await?.to_json()))
+        Ok(json_reply(&self.node.history_by(account, read).await?.to_json()))
     }
 
     pub async fn restore(

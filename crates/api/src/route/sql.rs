@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use http::{HeaderValue, StatusCode};
 use roost_hrana::{Endpoint, with_finite_floats};
-use roost_node::{Account, Failure, Request, Response, Ruling};
+use roost_node::{Account, Failure, ReadMode, Request, Response, Ruling};
 use serde_json::json;
 
 use super::routes::Routes;
@@ -26,8 +26,14 @@ impl Routes {
         connection: &Connection,
     ) -> Result<Reply, Problem> {
         let Pass { access, holder } = pass;
-        let SqlHead { endpoint, idempotency_key, strict, wants_route, finite_floats, mut attempt } =
-            head;
+        let SqlHead {
+            endpoint,
+            idempotency_key,
+            read: mode,
+            wants_route,
+            finite_floats,
+            mut attempt,
+        } = head;
         let account @ Account { tenant, database: name } = holder.account();
         let read = {
             let read = pin!(self.count_while(account, body::read(&holder, connection, body)));
@@ -54,8 +60,15 @@ impl Routes {
         self.confirm(&access, Some(name)).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
         let (tenant, caller) = (tenant.clone(), access.caller());
-        let request =
-            Request { name: name.clone(), tenant, caller, endpoint, body, idempotency_key, strict };
+        let request = Request {
+            name: name.clone(),
+            tenant,
+            caller,
+            endpoint,
+            body,
+            idempotency_key,
+            read: mode,
+        };
         let answer = self.node.respond_after(attempt.take_arrival(), request).await;
         attempt.end();
         let Response { body, txid } = answer?;
@@ -72,15 +85,20 @@ impl Routes {
         Ok(body::in_pieces(holder, reply))
     }
 
-    pub async fn describe(&self, pass: Pass, wait: Option<Wait>) -> Result<Reply, Problem> {
+    pub async fn describe(
+        &self,
+        pass: Pass,
+        wait: Option<Wait>,
+        read: Option<ReadMode>,
+    ) -> Result<Reply, Problem> {
         let Pass { access, holder } = pass;
         let account @ Account { database: name, .. } = holder.account();
         self.node.count_request(account).await?;
         self.confirm(&access, Some(name)).await?;
         let found = match wait {
-            None => self.node.describe(account).await?,
+            None => self.node.describe_by(account, read).await?,
             Some(Wait { after, limit }) => {
-                let found = self.node.wait_for_change(account, after, limit).await?;
+                let found = self.node.wait_for_change(account, after, limit, read).await?;
                 self.confirm(&access, Some(name)).await?;
                 found
             }

@@ -33,6 +33,11 @@ pub struct Executed {
     /// The transaction whose state the reply shows. It is older than `saw` if the connection has looked
     /// at the database since, for something that is not in the reply.
     pub shown: Option<TxId>,
+    /// False if the reply depends on no data, or only on the snapshot that its transaction came with.
+    /// It is then as fresh as the reply to the request that took the snapshot, for which this was true.
+    pub reads_afresh: bool,
+    /// If so, its reply may acknowledge a write, even though that changed nothing and needs no commit.
+    pub tried_to_write: bool,
     /// Present if the request committed, or tried to write in a transaction that has ended. The
     /// reply is true only once this is published.
     pub write: Option<Write>,
@@ -42,7 +47,15 @@ pub struct Executed {
 
 impl From<Answer> for Executed {
     fn from(Answer { reply, saw, shown }: Answer) -> Self {
-        Self { reply, saw, shown, write: None, foreign_keys: None }
+        Self {
+            reply,
+            saw,
+            shown,
+            reads_afresh: true,
+            tried_to_write: false,
+            write: None,
+            foreign_keys: None,
+        }
     }
 }
 
@@ -291,7 +304,16 @@ fn finish(
         finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
         None
     };
-    Ok(Executed { reply, saw, shown, write, foreign_keys: trace.foreign_keys.news() })
+    let Trace { reads_afresh, tried_to_write, .. } = trace;
+    Ok(Executed {
+        reply,
+        saw,
+        shown,
+        reads_afresh,
+        tried_to_write,
+        write,
+        foreign_keys: trace.foreign_keys.news(),
+    })
 }
 
 fn keeps_temp(connection: &Connection, trace: Trace) -> bool {

@@ -39,6 +39,8 @@ pub struct Trace {
     pub touched_data: bool,
     /// The last transaction in the state that the client's latest statement saw.
     pub shown: Option<TxId>,
+    /// See [`Executed::reads_afresh`](crate::Executed::reads_afresh).
+    pub reads_afresh: bool,
     /// A copy of the request could commit: a statement wrote or was meant to, and its transaction
     /// has ended, or might have in that copy.
     pub tried_to_write: bool,
@@ -111,6 +113,7 @@ impl<'a> Runner<'a> {
             ended_transaction: false,
             touched_data,
             shown: None,
+            reads_afresh: true,
             tried_to_write: false,
             foreign_keys,
             unkept: None,
@@ -146,6 +149,7 @@ impl<'a> Runner<'a> {
         stored: &mut BTreeMap<i32, String>,
         reply: &mut Reply,
     ) -> Trace {
+        let came_with_snapshot = self.connection.context().view.footprint().is_some();
         let close = requests.iter().position(|request| matches!(request, StreamRequest::Close));
         let last = close.and_then(|close| requests[..close].iter().rposition(has_statements));
         self.leftovers.is_close_unasked = self.is_rust_client
@@ -226,6 +230,9 @@ impl<'a> Runner<'a> {
             }
             reply.add_unkept(unkept);
         }
+        let view = &self.connection.context().view;
+        self.trace.reads_afresh = (self.trace.touched_data || view.footprint().is_some())
+            && (view.snapshots_taken > 0 || !came_with_snapshot);
         self.trace
     }
 

@@ -98,7 +98,7 @@ pub fn request(name: &str, body: impl Into<Bytes>) -> Request {
         endpoint: Endpoint::PipelineV3,
         body,
         idempotency_key: None,
-        strict: false,
+        read: None,
     }
 }
 

@@ -19,7 +19,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::admin::{AdminOp, Answer};
 use super::policy::revoking::Revocation;
-use crate::request::{Description, Failure};
+use crate::request::{Description, Failure, ReadMode};
 use crate::storage::store::{Excerpt, Parcel, Sprint, TimeLimit};
 use crate::storage::warm::Wanted;
 use crate::world::{Instant, Version};
@@ -177,6 +177,9 @@ pub(crate) struct Call {
     /// A description is wanted only once a later transaction is durable, or after some seconds.
     #[serde(deserialize_with = "roost_format::appended")]
     pub waits_after: Option<Box<TxId>>,
+    /// A sender of an earlier build leaves it out.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub read: Option<ReadMode>,
 }
 
 /// For a field that an older sender leaves out, and whose safe value is true.
@@ -185,6 +188,12 @@ fn true_unless_said<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error
 }
 
 impl Call {
+    /// `default` is the receiver's, and stands for that of a sender which has none.
+    pub fn read_mode(&self, default: ReadMode) -> ReadMode {
+        let is_strict = matches!(self.work, Work::Sql(Sql { strict: true, .. }));
+        self.read.unwrap_or(if is_strict { ReadMode::Strict } else { default })
+    }
+
     pub fn account(&self) -> Account {
         Account { tenant: self.tenant.clone(), database: self.name.clone() }
     }
@@ -225,6 +234,7 @@ pub(crate) struct Sql {
     pub key: RequestKey,
     /// Otherwise the node that took the request made it up.
     pub key_is_clients: bool,
+    /// True unless [`Call::read`] is quick. It is all that an earlier build sends or heeds.
     pub strict: bool,
 }
 

@@ -7,12 +7,13 @@ use roost_format::{DatabaseRecord, PAGE_BYTES, TxId};
 use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
 
 use super::Term;
+use super::freshness::Freshness;
 use super::open::OpenDatabase;
 use super::serve::{Origin, admit, pass_gate};
 use super::table::{Absent, IfUnused};
 use super::wake::confirm_unused;
 use crate::cluster::messages::{Call, Outcome};
-use crate::request::{Description, Failure};
+use crate::request::{Description, Failure, ReadMode};
 use crate::runtime::tasks::{unless, until};
 use crate::timeline::marker;
 use crate::world::Condition;
@@ -26,6 +27,8 @@ pub(super) async fn describe(
     origin: Origin,
 ) -> Result<Outcome, Absent> {
     let (account, after) = (&call.account(), call.waits_after.as_deref().copied());
+    let mode = call.read_mode(term.service.config.reads);
+    let on_arrival = Freshness::of(&term.wal, call, mode);
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if let Some(wreck) = term.databases.wreck(&account.database) {
         // Its deletion may be on its way to the bucket, and this call may be the look that settles a 504.
@@ -62,8 +65,14 @@ pub(super) async fn describe(
     // First, so that the gate covers its newest transaction.
     let extent = Some(database.timeline.extent(&term.service.backend));
     let (page_count, txid) = database.engine.page_count_and_txid();
-    let read_lease = term.wal.log.need_read_lease(false);
-    pass_gate(term, &database, Some(txid), read_lease, call.needs_confirmation).await;
+    let freshness = match mode {
+        ReadMode::Quick => Freshness::of(&term.wal, call, mode),
+        // No client is told that nothing has changed yet: the sender just asks again.
+        _ if after >= Some(txid) && database.exists() => on_arrival.without_witness(),
+        _ => on_arrival,
+    };
+    pass_gate(term, &database, Some(txid), freshness.read_lease, freshness.needs_confirmation)
+        .await;
     let exists = database.timeline.image().record.exists_with(page_count);
     Ok(Outcome::Described(Description {
         owner: Some(term.service.config.name.clone()),

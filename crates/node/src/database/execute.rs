@@ -12,7 +12,7 @@ use super::open::{OpenDatabase, Runner};
 use super::repeats::{FirstCopy, Ungated, read_for_next_copy};
 use super::{Term, foreign_keys};
 use crate::cluster::messages::{Call, Sql};
-use crate::request::Failure;
+use crate::request::{Failure, ReadMode};
 use crate::runtime::scheduler::Permit;
 use crate::tenants::SizeChange;
 use crate::wal::PASSED_OVER_FOR;
@@ -20,9 +20,15 @@ use crate::world::Instant;
 
 impl OpenDatabase {
     /// Tells the engine which waits for the log the request can be spared.
-    pub fn spare_waits(&self, request: &mut roost_engine::Request, call: &Call, sql: &Sql) {
-        // Whether a commit may still be passed over is a matter of clocks, and a strict read trusts none.
-        if !sql.strict {
+    pub fn spare_waits(
+        &self,
+        request: &mut roost_engine::Request,
+        call: &Call,
+        sql: &Sql,
+        mode: ReadMode,
+    ) {
+        // Whether a commit may still be passed over is a matter of clocks, which only a quick read trusts.
+        if mode == ReadMode::Quick {
             request.pass_over_commits_after(self.timeline.gate.durable());
         }
         // Only its router has copies of a keyless request, and sends one more only if this answer never
@@ -61,7 +67,9 @@ impl OpenDatabase {
         }
         let Some(mut write) = executed.write else {
             let txid = executed.shown.unwrap_or_else(|| self.timeline.gate.durable());
-            return Ok(Ungated::of_read(executed.reply, needs, Some(txid)));
+            let read = Ungated::of_read(executed.reply, needs, Some(txid));
+            let (reads_afresh, tried_to_write) = (executed.reads_afresh, executed.tried_to_write);
+            return Ok(Ungated { reads_afresh, tried_to_write, ..read });
         };
         if !first.may_commit {
             drop(write);
@@ -98,6 +106,8 @@ impl OpenDatabase {
             needs: Some(txid),
             txid: Some(txid),
             committed: true,
+            reads_afresh: true,
+            tried_to_write: true,
             passable,
         })
     }

@@ -31,6 +31,7 @@ mod enter;
 mod execute;
 mod foreign_keys;
 pub(crate) mod forks;
+mod freshness;
 mod glance;
 mod glanced;
 pub(crate) mod handover;

@@ -32,6 +32,9 @@ pub(super) struct Ungated {
     /// release that kept no txid there, since any stand-in would name another state.
     pub txid: Option<TxId>,
     pub committed: bool,
+    /// See [`Executed::reads_afresh`]. It is true of a repeat, whose first copy may not have passed the gate.
+    pub reads_afresh: bool,
+    pub tried_to_write: bool,
     /// Reads pass over its commit for as long as this is kept.
     pub passable: Option<Passable>,
 }
@@ -39,7 +42,15 @@ pub(super) struct Ungated {
 impl Ungated {
     /// For a request that has committed nothing.
     pub fn of_read(reply: Bytes, needs: Option<TxId>, txid: Option<TxId>) -> Self {
-        Self { reply, needs, txid, committed: false, passable: None }
+        Self {
+            reply,
+            needs,
+            txid,
+            committed: false,
+            reads_afresh: true,
+            tried_to_write: false,
+            passable: None,
+        }
     }
 }
 

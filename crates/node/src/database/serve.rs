@@ -17,13 +17,14 @@ use roost_protocol::scheduler::tuning::cpu::{
 };
 use roost_protocol::scheduler::{Account, End};
 
+use super::freshness::Freshness;
 use super::job::Job;
 use super::open::OpenDatabase;
 use super::repeats::{Recalled, Ungated, key_of, recall};
 use super::table::{Absent, IfUnused};
 use super::{Service, Term, foreign_keys, glance};
 use crate::cluster::messages::{Call, Outcome, Sql};
-use crate::request::Failure;
+use crate::request::{Failure, ReadMode};
 use crate::runtime::scheduler::{Run, Scheduler, Ticket};
 use crate::runtime::tasks::unless;
 use crate::world::HangUp;
@@ -65,7 +66,8 @@ pub(super) async fn run(
     let held_bytes = body_bytes + charged_bytes;
     request.note_body_charge(held_bytes);
     admit(term, call, request.in_transaction()).await?;
-    let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
+    let mode = call.read_mode(term.service.config.reads);
+    let freshness = Freshness::of(&term.wal, call, mode);
     let (database, ungated) = {
         let if_unused = match () {
             () if sql.caller.read_only => IfUnused::Refuse,
@@ -88,7 +90,7 @@ pub(super) async fn run(
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
                 request.date_next_baton(in_use.age(term.tasks.now()));
-                in_use.spare_waits(&mut request, call, sql);
+                in_use.spare_waits(&mut request, call, sql, mode);
                 if foreign_keys::are_expected_off(term, &in_use, &request).await? {
                     request.expect_foreign_keys_off();
                 }
@@ -141,6 +143,14 @@ pub(super) async fn run(
     let _withheld = database.engine.withhold(&request, key()).map(Box::new);
     drop(request);
     let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
+    let freshness = match &ungated {
+        // A commit waits for a segment of its own, which a sealed log refuses.
+        Ok(it) if it.committed => freshness.without_witness(),
+        // A write that changes nothing here might have changed a successor's state, and no write trusts a clock.
+        Ok(it) if it.tried_to_write => Freshness::of(&term.wal, call, ReadMode::Strict),
+        Ok(it) if mode == ReadMode::Witnessed && !it.reads_afresh => freshness.without_witness(),
+        _ => freshness,
+    };
     let (outcome, needs, _passable) = match ungated {
         Ok(Ungated { reply, needs, txid, passable, .. }) => {
             // The SQL that built them has just given back as much.
@@ -154,11 +164,9 @@ pub(super) async fn run(
         }
         Err(failure) => return Err(failure.into()),
     };
-    // A commit and a strict read each wait for a segment of their own, which a sealed log refuses.
-    let needs_confirmation = call.needs_confirmation && !committed && !sql.strict;
     // Now, while the account's counts are still in the processor's cache.
     metrics.by_account.count(&account, |it| it.requests += 1);
-    pass_gate(term, &database, needs, read_lease, needs_confirmation).await;
+    pass_gate(term, &database, needs, freshness.read_lease, freshness.needs_confirmation).await;
     let waits = if committed { &metrics.commit_waits } else { &metrics.read_waits };
     waits.observe((term.tasks.now() - arrived).as_secs_f64());
     Ok(outcome)
@@ -251,6 +259,7 @@ pub(super) async fn pass_gate(
     read_lease: read_lease::Needed,
     needs_confirmation: bool,
 ) {
+    term.wal.log.call_witness(read_lease);
     let was_marked = database.timeline.marked.is_cancelled();
     if needs_confirmation {
         // Boxed, or every request's task would have room for it.

@@ -195,7 +195,7 @@ impl Ledgers for Frontend {
             endpoint: Endpoint::PipelineV3,
             body: r#"{"requests":[]}"#.into(),
             idempotency_key: None,
-            strict: false,
+            read: None,
         };
         Box::pin(async move { self.request(request, None).await.is_ok() })
     }
@@ -330,7 +330,7 @@ impl Frontend {
         name: DatabaseName,
     ) -> Result<Vec<Value>, Failure> {
         let account = Account { tenant: quota.tenant.clone(), database: name.clone() };
-        let found = self.measure(&account, None).await?;
+        let found = self.measure(&account, None, None).await?;
         let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
         let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
         Ok([SET, SETTLE].map(|sql| statement(sql, row(&entry))).into())
@@ -369,7 +369,7 @@ async fn send(
         endpoint: Endpoint::PipelineV3,
         body: json!({ "requests": requests }).to_string().into(),
         idempotency_key: None,
-        strict: false,
+        read: None,
     };
     let reply = frontend.request(request, None).await.map_err(|failure| match failure {
         Failure::Damaged(why) => Failure::Damaged(format!(

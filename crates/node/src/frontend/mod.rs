@@ -25,7 +25,7 @@ use crate::cluster::messages::{Outcome, Sql, Work};
 use crate::cluster::policy::Policy;
 use crate::config::Config;
 use crate::database::Service;
-use crate::request::{Description, Failure, KeyStamp, Request, Response};
+use crate::request::{Description, Failure, KeyStamp, ReadMode, Request, Response};
 use crate::runtime::scheduler::Admission;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
@@ -106,15 +106,16 @@ impl Frontend {
         let keys = self.request_keys(request.idempotency_key.as_deref());
         let former_key =
             keys.former.map(|key| FormerKey::new(key, request.endpoint as u64, &request.body));
+        let read = request.read.unwrap_or(self.config.reads);
         let sql = Sql {
             caller: request.caller,
             endpoint: request.endpoint,
             body: request.body.clone(),
             key: keys.current,
             key_is_clients: request.idempotency_key.is_some(),
-            strict: request.strict,
+            strict: read != ReadMode::Quick,
         };
-        router::route(self, account, Work::Sql(sql), former_key, arrival).await
+        router::route(self, account, (Work::Sql(sql), read), former_key, arrival).await
     }
 
     async fn reply(
@@ -139,16 +140,18 @@ impl Frontend {
     pub async fn describe(
         self: &Arc<Self>,
         account: &Account,
+        read: Option<ReadMode>,
     ) -> Result<Option<Description>, Failure> {
-        Ok(Some(self.measure(account, None).await?).filter(|found| found.exists))
+        Ok(Some(self.measure(account, None, read).await?).filter(|found| found.exists))
     }
 
     async fn measure(
         self: &Arc<Self>,
         account: &Account,
         after: Option<TxId>,
+        read: Option<ReadMode>,
     ) -> Result<Description, Failure> {
-        let work = Work::Describe { after };
+        let work = (Work::Describe { after }, read.unwrap_or(self.config.reads));
         match router::route(self, account.clone(), work, None, Arrival::at(self.tasks.now())).await
         {
             Ok(Outcome::Described(description)) => Ok(description),

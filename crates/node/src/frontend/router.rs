@@ -20,7 +20,7 @@ use crate::cluster::probe::note_overdue;
 use crate::cluster::roster::Peer;
 use crate::database::Origin;
 use crate::replies::key_is_busy;
-use crate::request::Failure;
+use crate::request::{Failure, ReadMode};
 use crate::runtime::scheduler::{Place, Throttle};
 use crate::runtime::tasks::unless;
 use crate::world::{BoxFuture, CallError, Instant, Line, Runtime};
@@ -70,6 +70,7 @@ struct Journey<'a> {
     frontend: &'a Arc<Frontend>,
     account: Account,
     work: Work,
+    read: ReadMode,
     former_key: Option<FormerKey>,
     arrival: Arrival,
     void_at: Instant,
@@ -95,7 +96,7 @@ impl Drop for Journey<'_> {
 pub(crate) fn route(
     frontend: &Arc<Frontend>,
     account: Account,
-    work: Work,
+    (work, read): (Work, ReadMode),
     former_key: Option<FormerKey>,
     arrival: Arrival,
 ) -> impl Future<Output = Result<Outcome, Failure>> {
@@ -107,6 +108,7 @@ pub(crate) fn route(
         frontend,
         account,
         work,
+        read,
         former_key,
         arrival,
         void_at: now + patience.saturating_sub(VOID_EARLY),
@@ -317,6 +319,7 @@ impl Journey<'_> {
             needs_confirmation: is_local || !self.frontend.service.is_serving(),
             former_key: self.former_key.map(Box::new),
             waits_after: self.work.waits_after().map(Box::new),
+            read: Some(self.read),
         };
         if is_local {
             let outcome;

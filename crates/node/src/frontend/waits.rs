@@ -13,7 +13,7 @@ use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
 use super::Frontend;
-use crate::request::{Description, Failure};
+use crate::request::{Description, Failure, ReadMode};
 use crate::runtime::tasks::unless;
 
 /// Half of the calls that may be under way to one peer, so that waits cannot crowd out commits.
@@ -66,15 +66,16 @@ impl Frontend {
         account: &Account,
         after: TxId,
         limit: Duration,
+        read: Option<ReadMode>,
     ) -> Result<Option<Description>, Failure> {
         let crowded = || Failure::overloaded("This tenant has too many waits on this node");
         let _place = self.waits.take_place(&account.tenant).ok_or_else(crowded)?;
         let holder = self.service.memory.holder(account);
         let _inside = self.clients.admit(&self.tasks, &holder, 0, 0).await?;
-        let changed = self.tasks.within(limit, self.until_changed(account, after));
+        let changed = self.tasks.within(limit, self.until_changed(account, after, read));
         let found = match unless(self.waits.ended.cancelled(), changed).await {
             Some(Some(changed)) => changed?,
-            Some(None) => self.measure(account, None).await?,
+            Some(None) => self.measure(account, None, read).await?,
             None => return Err(Failure::retry("This node is stopping")),
         };
         Ok(Some(found).filter(|found| found.exists))
@@ -84,11 +85,12 @@ impl Frontend {
         self: &Arc<Self>,
         account: &Account,
         after: TxId,
+        read: Option<ReadMode>,
     ) -> Result<Description, Failure> {
         let mut was_refused = false;
         loop {
             let asked = self.tasks.now();
-            match self.measure(account, Some(after)).await {
+            match self.measure(account, Some(after), read).await {
                 Ok(found) if found.exists && found.txid <= after => was_refused = false,
                 // The owner may have held a call for much of its time, so only the next has enough for a
                 // failover. If that fails too and this node is in trouble itself, another may do better.

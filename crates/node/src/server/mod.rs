@@ -37,7 +37,7 @@ use crate::frontend::door::{Arrival, Attempt};
 use crate::frontend::files::Export;
 use crate::inspector;
 use crate::inspector::{Listing, ListingQuery, Outline};
-use crate::request::{Description, Extent, Failure, Request, Response};
+use crate::request::{Description, Extent, Failure, ReadMode, Request, Response};
 use crate::runtime::metrics::Metrics;
 use crate::runtime::scheduler::watch_load;
 use crate::runtime::tasks::Tasks;
@@ -164,7 +164,16 @@ impl Node {
 
     /// `None` if the database has never been used, or is deleted. One that is asleep stays so.
     pub async fn describe(&self, account: &Account) -> Result<Option<Description>, Failure> {
-        self.0.frontend.describe(account).await
+        self.describe_by(account, None).await
+    }
+
+    /// The same, by another mode of reading than this node's own, if given one.
+    pub async fn describe_by(
+        &self,
+        account: &Account,
+        read: Option<ReadMode>,
+    ) -> Result<Option<Description>, Failure> {
+        self.0.frontend.describe(account, read).await
     }
 
     /// The same, once a transaction after `after` is durable or `limit` has passed. It wakes a sleeper.
@@ -173,8 +182,9 @@ impl Node {
         account: &Account,
         after: TxId,
         limit: Duration,
+        read: Option<ReadMode>,
     ) -> Result<Option<Description>, Failure> {
-        self.0.frontend.wait_for_change(account, after, limit).await
+        self.0.frontend.wait_for_change(account, after, limit, read).await
     }
 
     /// The text, with each key in it spelt as it is in this fleet's bucket.
@@ -194,7 +204,7 @@ impl Node {
 
     async fn list_in_turn(&self, query: &ListingQuery) -> Result<Listing, Failure> {
         let exists = |name| async move {
-            match self.describe(&Account::own(&name)).await {
+            match self.describe_by(&Account::own(&name), Some(ReadMode::Strict)).await {
                 // Whoever repairs it must be able to find it.
                 Err(Failure::Damaged(_)) => Some(true),
                 answer => answer.ok().map(|found| found.is_some()),
@@ -262,7 +272,16 @@ impl Node {
 
     /// How far back the database can be restored. One that is asleep stays so.
     pub async fn history(&self, account: &Account) -> Result<Extent, Failure> {
-        self.0.frontend.history(account).await
+        self.history_by(account, None).await
+    }
+
+    /// The same, by another mode of reading than this node's own, if given one.
+    pub async fn history_by(
+        &self,
+        account: &Account,
+        read: Option<ReadMode>,
+    ) -> Result<Extent, Failure> {
+        self.0.frontend.history(account, read).await
     }
 
     /// Puts an earlier state back, as one more transaction, and returns that.

@@ -1,4 +1,4 @@
-//! A second check on reads, which uses no clock: a peer confirms that it knows of no seal of this term.
+//! A second check on quick reads, which uses no clock: a peer confirms that it knows of no seal of this term.
 //!
 //! A read lease is measured on this node's clock. If a hypervisor pauses the machine and hides the
 //! pause, the node wakes with a lease that looks fresh, although its term may be sealed and its
@@ -25,7 +25,7 @@ use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
 use crate::cluster::roster::Peer;
 use crate::runtime::tasks::{unless, until};
-use crate::world::Instant;
+use crate::world::{CallError, Instant};
 
 /// A question that is not answered in this time is put to the next peer in line as well.
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(25);
@@ -34,7 +34,7 @@ const PEERS_IN_LINE: usize = 6;
 /// A read that no peer has confirmed in this time asks for a log segment, whose landing settles it too.
 /// That covers a pause during which every peer that this node knew was restarted.
 const ASK_BUCKET_AFTER: Duration = Duration::from_millis(75);
-/// After this long the lease alone decides.
+/// After this long the lease alone decides, if the peers have only been silent.
 const LONGEST_WAIT: Duration = Duration::from_millis(300);
 /// How long peers that did not answer are passed over. The watcher is preferred because it is
 /// usually the sealer, and so needs no announcement.
@@ -57,6 +57,8 @@ struct Questions {
     answered: u64,
     /// Answered by a peer that does not know this term to be open.
     doubted: u64,
+    /// Put to a peer that has stopped or been restarted, perhaps after it sealed this term.
+    refused: u64,
 }
 
 impl Wal {
@@ -81,6 +83,9 @@ impl Wal {
         if self.tasks.within(ASK_BUCKET_AFTER, answer()).await.is_none() {
             let either = unless(new_segment(), answer());
             if self.tasks.within(LONGEST_WAIT - ASK_BUCKET_AFTER, either).await.is_none() {
+                if questions.lock().refused >= number {
+                    return new_segment().await;
+                }
                 self.cluster.metrics.unconfirmed_reads.inc();
             }
         }
@@ -111,8 +116,12 @@ impl Wal {
         let (relay, question) = (peer.route().relay, Message::Silent(self.id));
         let asked =
             ask::<Option<Duration>>(&self.cluster, &peer.member, relay.as_deref(), &question);
-        let Some(Ok(heard)) = self.tasks.within(LONGEST_WAIT, asked).await else { return };
+        let answer = self.tasks.within(LONGEST_WAIT, asked).await;
         let mut questions = self.confirmations.questions.lock();
+        if let Some(Err(CallError::Refused | CallError::Replaced)) = answer {
+            questions.refused = questions.refused.max(number);
+        }
+        let Some(Ok(heard)) = answer else { return };
         questions.answered = questions.answered.max(number);
         if heard.is_none() {
             questions.doubted = questions.doubted.max(number);

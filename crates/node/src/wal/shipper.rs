@@ -148,6 +148,19 @@ impl Shipper {
         Needed { arrived: self.tasks.now(), landed_to }
     }
 
+    /// The same as a strict need, but no segment is asked for yet. Most requests commit, and an empty
+    /// segment just ahead of a commit would only make it wait for the log's next beat.
+    pub fn need_witness(&self) -> Needed {
+        Needed { arrived: self.tasks.now(), landed_to: self.state.lock().log.next_slot().next() }
+    }
+
+    /// Asks for the segment that `needed` waits for. One segment serves all the requests that arrived before it.
+    pub fn call_witness(&self, needed: Needed) {
+        if self.landed_to() < needed.landed_to {
+            self.give_work(|state| state.log.want_landed_to(needed.landed_to));
+        }
+    }
+
     /// Sends no further segment, though those in flight still open gates. Returns what a last pack would hold.
     pub fn hush(&self) -> Vec<LogRecord> {
         let mut state = self.state.lock();

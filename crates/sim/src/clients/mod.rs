@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use roost_format::{DatabaseName, Epoch};
 use roost_hrana::Endpoint;
 use roost_node::world::Runtime;
-use roost_node::{Account, Caller, Failure, Request};
+use roost_node::{Account, Caller, Failure, ReadMode, Request};
 
 pub(crate) use self::hostile::Hostile;
 pub(crate) use self::load::Load;
@@ -216,7 +216,7 @@ impl Clients {
             endpoint: Endpoint::PipelineV3,
             body,
             idempotency_key: manner.keyed.then(|| format!("key-{}", self.sim().new_id())),
-            strict: manner.strict,
+            read: manner.strict.then_some(ReadMode::Strict),
         }
     }
 

@@ -6,7 +6,7 @@ use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Machine};
 use serde_json::{Value, json};
 
-use crate::stage::{ROUND_TRIP, ROW, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, config, name, pipeline, play, seconds, with_quick_reads};
 
 #[test]
 fn a_crowd_that_a_failover_holds_up_is_delayed_and_not_refused() {
@@ -46,7 +46,7 @@ fn a_crowd_that_waits_for_a_transaction_holds_up_neither_its_end_nor_other_datab
 #[test]
 fn a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction() {
     for writers in [70, 2_000] {
-        play(4, config(), move |stage| async move {
+        play(4, with_quick_reads(config()), move |stage| async move {
             stage.write(0, ROW).await;
             let (busy, manner) = (name(0), Manner::once_via(stage.all_but(stage.owner(0))[0]));
             let write = async |_| stage.clients.write(&busy, ROW, manner).await.unwrap();

@@ -6,7 +6,7 @@ use roost_node::Config;
 use roost_sim::clients::Effect;
 use roost_sim::world::{Machine, Verb};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, play, seconds, with_quick_reads};
 use crate::upgrade::of_format_4;
 
 const NODE: Machine = Machine(0);
@@ -43,7 +43,7 @@ async fn layer_reads(stage: &Stage, work: impl Future<Output = ()>) -> usize {
 
 #[test]
 fn a_wake_reads_a_layer_once_and_no_later_request_waits_for_the_bucket() {
-    play(1, Config { cache_bytes: 64 << 20, ..small() }, async |stage| {
+    play(1, with_quick_reads(Config { cache_bytes: 64 << 20, ..small() }), async |stage| {
         put_to_sleep(&stage, 1).await;
         stage.wipe(NODE);
         restart(&stage).await;
@@ -59,7 +59,7 @@ fn a_wake_reads_a_layer_once_and_no_later_request_waits_for_the_bucket() {
 
 #[test]
 fn the_disk_keeps_what_a_sleep_wrote_for_the_next_wake_and_the_next_process() {
-    play(1, small(), async |stage| {
+    play(1, with_quick_reads(small()), async |stage| {
         put_to_sleep(&stage, 1).await;
         for _ in 0..2 {
             assert_eq!(layer_reads(&stage, stage.run(0, &[SCAN])).await, 1, "only the head");

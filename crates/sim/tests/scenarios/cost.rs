@@ -11,7 +11,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketRequest, Climate, Machine, Verb};
 
-use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds, sleepy};
+use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds, sleepy, with_quick_reads};
 
 /// What is not a round trip: the wait for the next segment, and transfers.
 const SLACK: Duration = Duration::from_millis(60);
@@ -107,7 +107,7 @@ fn a_database_that_lacks_its_marker_is_not_created_anew() {
 
 #[test]
 fn a_warm_read_waits_for_no_round_trip_and_a_strict_one_for_one() {
-    play(3, config(), async |stage| {
+    play(3, with_quick_reads(config()), async |stage| {
         stage.write(0, ROW).await;
         let read = async |strict| {
             let manner = Manner { strict, ..Manner::DOGGED };

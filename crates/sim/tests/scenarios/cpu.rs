@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Either, join, join_all, select};
 use parking_lot::Mutex;
-use roost_node::{Account, Caller, Config, Failure, Request};
+use roost_node::{Account, Caller, Config, Failure, ReadMode, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
@@ -15,7 +15,9 @@ use roost_sim::world::{BucketFault, Dropped, Machine};
 use roost_sim::{CpuCost, Process, Unanswered};
 use serde_json::json;
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, name, pipeline, play, play_seeds, seconds, with_quick_reads,
+};
 
 /// Several times a real machine's, so that a few hundred requests a second are too many.
 const COST: CpuCost = CpuCost {
@@ -28,6 +30,11 @@ const QUICK: u64 = 1_000;
 const SLOW: u64 = 100_000;
 const ENDLESS: u64 = 1 << 60;
 pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// These stories measure an owner's CPU by the time that its reads take, so those must not wait for the bucket.
+fn config() -> Config {
+    with_quick_reads(crate::stage::config())
+}
 
 /// Databases stay where they are, however busy.
 pub fn fixed() -> Config {
@@ -105,7 +112,8 @@ async fn flood(stage: &Stage, databases: &[usize], per_s: u32, time: Duration) -
 async fn capacity_per_s(stage: &Stage, databases: &[usize]) -> u32 {
     let client = async |&database| {
         for _ in 0..25 {
-            insist(stage, &count_to(QUICK, None, database)).await;
+            let query = Request { read: Some(ReadMode::Quick), ..count_to(QUICK, None, database) };
+            insist(stage, &query).await;
         }
     };
     let (_, took) = stage.timed(join_all(databases.iter().cycle().take(8).map(&client))).await;
@@ -114,6 +122,11 @@ async fn capacity_per_s(stage: &Stage, databases: &[usize]) -> u32 {
 
 /// Offers the owner three times what it can do, over `count` databases that are each a tenant.
 async fn overload(stage: &Stage, count: usize) {
+    let wait = neighbours_wait_in_an_overload(stage, count).await;
+    assert!(wait < ROUND_TRIP * 2, "{wait:?}");
+}
+
+async fn neighbours_wait_in_an_overload(stage: &Stage, count: usize) -> Duration {
     let (owned, time) = (prepare(stage, count + 1).await, seconds(8));
     let (&neighbour, crowd) = owned.split_first().unwrap();
     let capacity = capacity_per_s(stage, crowd).await;
@@ -126,8 +139,8 @@ async fn overload(stage: &Stage, count: usize) {
     let work = seconds(answered.len() as u64) / capacity;
     let last = *answered.last().unwrap();
     assert!(last < work * 11 / 10, "{work:?} of work took {last:?}");
-    assert!(wait < ROUND_TRIP * 2, "{wait:?}");
     assert_eq!(stage.times(Moment::SealBegun), 0);
+    wait
 }
 
 #[test]
@@ -168,6 +181,16 @@ fn an_overloaded_database_keeps_its_owner_at_useful_work_and_spares_its_neighbou
 #[test]
 fn an_overload_of_many_databases_ends_when_its_work_is_done_and_spares_their_neighbour() {
     play(4, fixed(), async |stage| overload(&stage, 60).await);
+}
+
+#[test]
+fn so_does_an_overload_of_reads_that_wait_for_a_witness() {
+    let config = Config { reads: ReadMode::Witnessed, ..fixed() };
+    play(4, config, async |stage| {
+        // The reads keep the log busy, so the neighbour's commit also waits for its beat.
+        let wait = neighbours_wait_in_an_overload(&stage, 60).await;
+        assert!(wait < ROUND_TRIP * 3, "{wait:?}");
+    });
 }
 
 /// Sends queries of so many `rows` at twice the rate that the owner can answer, and each is another

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use roost_node::{Account, Node};
+use roost_node::{Account, Config, Node};
 use roost_sim::Unanswered;
-use roost_sim::world::{BucketFault, Cut, InForce, Machine};
+use roost_sim::world::{BucketFault, Cut, InForce, Machine, Verb};
 use serde_json::{Value, json};
 
-use crate::stage::{ROUND_TRIP, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, Stage, config, name, pipeline, play, seconds, with_quick_reads};
 
 const READ: &str = "SELECT x FROM t";
 
@@ -72,7 +72,7 @@ fn value_in(reply: &Value) -> Value {
 #[test]
 fn a_replaced_owner_answers_no_read_from_its_old_state() {
     for nodes in [2, 3, 5] {
-        play(nodes, config(), async |stage| {
+        play(nodes, with_quick_reads(config()), async |stage| {
             let owner = stage.store_old_value().await;
             let begun = stage.execute(owner, &Value::Null, "BEGIN").await.unwrap();
             let pause = stage.pause_unseen(owner);
@@ -100,24 +100,28 @@ fn a_replaced_owner_answers_no_read_from_its_old_state() {
 
 #[test]
 fn a_read_is_fresh_although_every_peer_was_restarted_during_the_pause() {
-    play(3, config(), async |stage| {
-        let owner = stage.store_old_value().await;
-        let pause = stage.pause_unseen(owner);
-        stage.store_new_value_without(owner).await;
-        for peer in stage.all_but(owner) {
-            stage.crash(peer);
-            stage.start(peer);
-            stage.sim.sleep(seconds(10)).await;
-        }
-        assert_eq!(stage.wake_to(pause, stage.read_value(owner)).await, "new");
-    });
+    for delay in [None, Some(seconds(1))] {
+        play(3, with_quick_reads(config()), move |stage| async move {
+            let owner = stage.store_old_value().await;
+            let pause = stage.pause_unseen(owner);
+            stage.store_new_value_without(owner).await;
+            for peer in stage.all_but(owner) {
+                stage.crash(peer);
+                stage.start(peer);
+                stage.sim.sleep(seconds(10)).await;
+            }
+            let slow = |by| BucketFault::SlowRoute { by, over: Duration::from_millis(1) };
+            let _slow = delay.map(|by| stage.bucket.inject(Some(owner), slow(by)));
+            assert_eq!(stage.wake_to(pause, stage.read_value(owner)).await, "new");
+        });
+    }
 }
 
 /// Seals are announced only to nodes that hold a term.
 #[test]
 fn a_node_that_has_drained_confirms_no_read() {
     for is_forwarded in [false, true] {
-        play(4, config(), move |stage| async move {
+        play(4, with_quick_reads(config()), move |stage| async move {
             let owner = stage.store_old_value().await;
             let drained = stage.all_but(owner)[2];
             stage.read_value(drained).await;
@@ -135,7 +139,7 @@ fn a_node_that_has_drained_confirms_no_read() {
 #[test]
 fn a_dead_or_frozen_watcher_delays_one_read_a_little() {
     for (peer, is_dead) in [(0, false), (0, true), (1, false), (1, true)] {
-        play(3, config(), move |stage| async move {
+        play(3, with_quick_reads(config()), move |stage| async move {
             let owner = stage.store_old_value().await;
             let peer = stage.all_but(owner)[peer];
             let _frozen = stage.host(peer).unwrap().freeze(None);
@@ -150,7 +154,7 @@ fn a_dead_or_frozen_watcher_delays_one_read_a_little() {
 
 #[test]
 fn the_lease_alone_decides_if_neither_a_peer_nor_the_bucket_answers() {
-    play(2, config(), async |stage| {
+    play(2, with_quick_reads(config()), async |stage| {
         let owner = stage.store_old_value().await;
         let _frozen = stage.host(stage.all_but(owner)[0]).unwrap().freeze(None);
         let _stall = stage.bucket.inject(None, BucketFault::Stall);
@@ -161,7 +165,7 @@ fn the_lease_alone_decides_if_neither_a_peer_nor_the_bucket_answers() {
 
 #[test]
 fn forwarded_reads_ask_no_question_and_direct_reads_share_theirs() {
-    play(3, config(), async |stage| {
+    play(3, with_quick_reads(config()), async |stage| {
         let owner = stage.store_old_value().await;
         let before = stage.network.short_messages();
         join_all((0..200).map(|_| stage.read_value(owner))).await;
@@ -173,5 +177,76 @@ fn forwarded_reads_ask_no_question_and_direct_reads_share_theirs() {
         let _cannot_ask = Vec::from_iter(peers.iter().map(mute));
         let times = stage.read_times(peers[0]).await;
         assert!(times[39] < ROUND_TRIP / 5, "{times:?}");
+    });
+}
+
+/// No peer can tell the owner of its seal, and the bucket is too slow for a quick read to wait for.
+#[test]
+fn only_a_quick_read_is_stale_when_the_owner_wakes_with_no_peer() {
+    for (config, is_quick) in [(config(), false), (with_quick_reads(config()), true)] {
+        play(3, config, move |stage| async move {
+            let owner = stage.store_old_value().await;
+            let begun = stage.execute(owner, &Value::Null, "BEGIN").await.unwrap();
+            let pause = stage.pause_unseen(owner);
+            stage.store_new_value_without(owner).await;
+            let mute = |peer| stage.network.block_dials(owner, peer, Cut::Silent);
+            let _alone = Vec::from_iter(stage.all_but(owner).into_iter().map(mute));
+            let slow = BucketFault::SlowRoute { by: seconds(2), over: Duration::from_millis(1) };
+            let _slow = stage.bucket.inject(Some(owner), slow);
+            let is_old = async |baton: &Value| {
+                stage.execute(owner, baton, READ).await.is_ok_and(|reply| value_in(&reply) == "old")
+            };
+            let as_a_writer = async {
+                let begun = stage.execute(owner, &Value::Null, "BEGIN IMMEDIATE").await;
+                is_old(&begun.unwrap_or_default()["baton"]).await
+            };
+            let described = async {
+                let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+                stage.call(owner, describe).await.is_ok_and(|found| found.unwrap().txid.0 < 2)
+            };
+            let reads = async {
+                futures::join!(
+                    is_old(&Value::Null),
+                    is_old(&begun["baton"]),
+                    as_a_writer,
+                    described
+                )
+            };
+            let is_stale = <[bool; 4]>::from(stage.wake_to(pause, reads).await);
+            assert_eq!(is_stale, [is_quick; 4]);
+        });
+    }
+}
+
+#[test]
+fn a_transaction_waits_for_a_witness_only_when_it_takes_its_snapshot() {
+    play(3, config(), async |stage| {
+        let owner = stage.store_old_value().await;
+        for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
+            let steps = [begin, READ, "UPDATE t SET x = 'new'", READ, READ, "ROLLBACK"];
+            let ((), took) = stage.timed(stage.step_by_step(owner, &steps, Duration::ZERO)).await;
+            assert!((ROUND_TRIP..ROUND_TRIP * 3 / 2).contains(&took), "{begin}: {took:?}");
+        }
+    });
+}
+
+/// One node's part of 13,000 reads a second on 80 nodes, with its part of the bucket's writes.
+#[test]
+fn reads_share_their_witnesses_within_the_budget_for_writes() {
+    const WRITES_PER_S: f64 = 3500.0 / 80.0;
+    play(1, Config { bucket_writes_per_s: WRITES_PER_S, ..config() }, async |stage| {
+        let owner = stage.store_old_value().await;
+        let read = async |number| {
+            stage.sim.sleep(seconds(80) * number / 13_000).await;
+            stage.timed(stage.read_value(owner)).await.1
+        };
+        let mut waits = Vec::new();
+        let read_all = async { waits = join_all((0..1000).map(&read)).await };
+        let (requests, took) = stage.timed(stage.bucket.requests_during(read_all)).await;
+        let per_s =
+            requests.iter().filter(|it| it.verb == Verb::Put).count() as f64 / took.as_secs_f64();
+        let longest = waits.into_iter().max().unwrap();
+        println!("{per_s} segments a second, {longest:?}");
+        assert!(per_s < WRITES_PER_S && longest < ROUND_TRIP * 2, "{per_s}, {longest:?}");
     });
 }

@@ -4,15 +4,20 @@ use std::time::Duration;
 
 use futures::future::join;
 use roost_layout as layout;
-use roost_node::Request;
+use roost_node::{Config, Request};
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::StallUnder;
 use roost_sim::world::{Cut, Machine};
 use serde_json::{Value, json};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, name, pipeline, play, seconds, with_quick_reads};
 
 const OVERFLOWS: Effect = Effect::Blob { bytes: 400_000 };
+
+/// Only a quick read passes over a commit.
+fn config() -> Config {
+    with_quick_reads(crate::stage::config())
+}
 
 /// How many writes a read shows, and how long it takes.
 async fn read(stage: &Stage, manner: Manner) -> (u64, Duration) {
@@ -94,15 +99,20 @@ async fn result(stage: &Stage, via: Machine, request: Request) -> Value {
 }
 
 #[test]
-fn a_statement_that_changes_nothing_waits_for_the_log_only_if_it_has_a_key() {
+fn a_statement_that_changes_nothing_waits_for_the_log_but_commits_only_if_it_has_a_key() {
     play(2, config(), async |stage| {
         let create = "CREATE TABLE IF NOT EXISTS t(x)";
         stage.run(0, &[create]).await;
+        let mut txid = 1;
         for via in stage.running() {
-            let (_, wait) = stage.timed(result(&stage, via, statement(create))).await;
-            assert!(wait < ROUND_TRIP / 5, "{wait:?}");
-            let keyed = Request { idempotency_key: Some(format!("{via:?}")), ..statement(create) };
-            assert!(stage.timed(result(&stage, via, keyed)).await.1 >= ROUND_TRIP);
+            for idempotency_key in [None, Some(format!("{via:?}"))] {
+                txid += u64::from(idempotency_key.is_some());
+                let request = Request { idempotency_key, ..statement(create) };
+                let send = async move |node: roost_node::Node| node.respond(request).await;
+                let (response, wait) = stage.timed(stage.call(via, send)).await;
+                assert_eq!(response.unwrap().txid.unwrap().0, txid);
+                assert!((ROUND_TRIP..ROUND_TRIP * 3 / 2).contains(&wait), "{wait:?}");
+            }
         }
     });
 }
@@ -125,7 +135,7 @@ fn a_keyless_statement_that_changes_nothing_is_recorded_if_an_earlier_attempt_is
         // For all that the router knows, the attempt whose answer is lost has yet to arrive.
         let lost_answers = stage.network.cut(owner, other, Cut::Refused);
         let heal = async {
-            stage.sim.sleep(ROUND_TRIP / 10).await;
+            stage.sim.sleep(ROUND_TRIP * 3 / 2).await;
             drop(lost_answers);
         };
         join(result(&stage, other, delete()), heal).await;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
-use roost_node::{Caller, Config, Request, Retention};
+use roost_node::{Caller, Config, ReadMode, Request, Retention};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Clients, Effect, Manner};
 use roost_sim::world::{Climate, Machine};
@@ -30,6 +30,11 @@ pub fn name(number: usize) -> DatabaseName {
 
 pub fn config() -> Config {
     roost_sim::default_config()
+}
+
+/// For the stories of reads that rest on a lease.
+pub fn with_quick_reads(config: Config) -> Config {
+    Config { reads: ReadMode::Quick, ..config }
 }
 
 pub fn sleepy() -> Config {
@@ -55,7 +60,7 @@ pub fn pipeline(database: usize, body: impl Into<Bytes>) -> Request {
         endpoint: Endpoint::PipelineV3,
         body: body.into(),
         idempotency_key: None,
-        strict: false,
+        read: None,
     }
 }
 

@@ -17,7 +17,7 @@ async fn wait(
     limit: Duration,
 ) -> Result<Option<TxId>, Unanswered> {
     let account = Account::own(&name(0));
-    let wait = async move |node: Node| node.wait_for_change(&account, after, limit).await;
+    let wait = async move |node: Node| node.wait_for_change(&account, after, limit, None).await;
     Ok(stage.call(via, wait).await?.map(|found| found.txid))
 }
 

@@ -65,10 +65,9 @@ class RoostSession(SessionABC):
         client: Client | AsyncClient,
         *,
         prefix: str = "session.",
-        # `strict` gains reads that trust no clock. Off because each then waits for a write to the
-        # bucket; that wait was not measured by itself. Turn it on if the nodes' clocks may stop, or
-        # differ in rate by a tenth. No journal entry covers the choice; journal/model.md checks
-        # both kinds of read.
+        # `strict` gains reads that trust no clock even through a node with `--quick-reads`. Off
+        # because other nodes trust none anyway, and it makes each step of a transaction wait for
+        # the bucket. See journal/witnessed-reads.md.
         strict: bool = False,
         session_settings: SessionSettings | dict[str, Any] | None = None,
     ) -> None:

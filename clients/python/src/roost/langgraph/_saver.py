@@ -36,7 +36,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         client: A `Client` serves `invoke`, and `ainvoke` through worker threads. An `AsyncClient`
             serves only `ainvoke` and its kin, and needs no threads.
         prefix: What the databases' names start with, and so what a token must cover.
-        strict: Whether reads trust no clock, and wait for the bucket instead.
+        strict: Whether reads trust no clock, even with `--quick-reads`.
         serde: LangGraph's serializer, if not its default.
     """
 
@@ -45,10 +45,9 @@ class RoostSaver(BaseCheckpointSaver[str]):
         client: Client | AsyncClient,
         *,
         prefix: str = "thread.",
-        # `strict` gains reads that trust no clock. Off because each then waits for a write to the
-        # bucket; that wait was not measured by itself. Turn it on if the nodes' clocks may stop, or
-        # differ in rate by a tenth. No journal entry covers the choice; journal/model.md checks
-        # both kinds of read.
+        # `strict` gains reads that trust no clock even through a node with `--quick-reads`. Off
+        # because other nodes trust none anyway, and it makes each step of a transaction wait for
+        # the bucket. See journal/witnessed-reads.md.
         strict: bool = False,
         serde: SerializerProtocol | None = None,
     ) -> None:

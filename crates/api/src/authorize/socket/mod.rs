@@ -19,6 +19,7 @@ use http_body_util::{Either, Full};
 use hyper_util::rt::TokioIo;
 use roost_format::DatabaseName;
 use roost_hrana::socket::SUBPROTOCOLS;
+use roost_node::ReadMode;
 use sha1::{Digest, Sha1};
 use tokio_util::sync::CancellationToken;
 
@@ -26,7 +27,7 @@ use self::conversation::Conversation;
 use self::wire::Wire;
 use self::work::Work;
 use super::authorizer::Authorizer;
-use super::headers::{IDEMPOTENCY_KEY, is_strict};
+use super::headers::IDEMPOTENCY_KEY;
 use crate::base::connections::{Connection, Upgrade};
 use crate::base::problem::Problem;
 use crate::base::reply::Reply;
@@ -42,7 +43,7 @@ pub async fn serve(
 ) {
     let Ok(stream) = upgrade.stream.await else { return };
     let wire = Wire::new(TokioIo::new(stream));
-    let work = Work::new(authorizer, upgrade.name, upgrade.strict, connection.clone());
+    let work = Work::new(authorizer, upgrade.name, upgrade.read, connection.clone());
     Conversation::new(wire, work, connection).run(draining).await;
 }
 
@@ -55,6 +56,7 @@ pub fn is_asked_for(head: &Parts) -> bool {
 pub fn accept(
     name: DatabaseName,
     mut head: Parts,
+    read: Option<ReadMode>,
     connection: &Connection,
 ) -> Result<Reply, Problem> {
     let (headers, bad) = (&head.headers, Problem::BadHandshake);
@@ -71,9 +73,8 @@ pub fn accept(
     if chosen.is_none() && !offered.is_empty() {
         return Err(bad("offer the subprotocol hrana3, hrana2 or hrana1"));
     }
-    let strict = is_strict(headers)?;
     let stream = head.extensions.remove().ok_or(bad("use HTTP/1.1"))?;
-    *connection.upgrade.lock() = Some(Upgrade { stream, name, strict });
+    *connection.upgrade.lock() = Some(Upgrade { stream, name, read });
 
     let proof = STANDARD.encode(Sha1::new_with_prefix(key).chain_update(KEY_SUFFIX).finalize());
     let mut reply = Response::new(Either::Left(Full::default()));

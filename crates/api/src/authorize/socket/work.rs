@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_format::{DatabaseName, Tenant};
 use roost_hrana::socket::{Call, MissedPong, Session, StreamId, has_unkept};
-use roost_node::{Account, Caller, Failure, Request, baton_holds_connection};
+use roost_node::{Account, Caller, Failure, ReadMode, Request, baton_holds_connection};
 use roost_protocol::scheduler::memory::Holder;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -20,7 +20,7 @@ use crate::base::problem::Problem;
 pub struct Work<'a> {
     authorizer: &'a Authorizer,
     name: DatabaseName,
-    strict: bool,
+    read: Option<ReadMode>,
     connection: Arc<Connection>,
     /// From the latest hello, once there has been one.
     pub token: Option<Option<String>>,
@@ -44,11 +44,11 @@ impl<'a> Work<'a> {
     pub fn new(
         authorizer: &'a Authorizer,
         name: DatabaseName,
-        strict: bool,
+        read: Option<ReadMode>,
         connection: Arc<Connection>,
     ) -> Self {
         let (session, echo, calls, holders) = Default::default();
-        Self { authorizer, name, strict, connection, token: None, session, echo, calls, holders }
+        Self { authorizer, name, read, connection, token: None, session, echo, calls, holders }
     }
 
     pub fn memory_of(&self, tenant: Tenant) -> Holder {
@@ -94,8 +94,8 @@ impl<'a> Work<'a> {
                 holder.map(|(caller, tenant)| (Caller { admitted: None, ..caller }, tenant));
             match holder.map_or_else(|| self.caller(), Ok) {
                 Ok((caller, tenant)) => {
-                    let (node, name, strict) =
-                        (self.authorizer.node.clone(), self.name.clone(), self.strict);
+                    let (node, name, read) =
+                        (self.authorizer.node.clone(), self.name.clone(), self.read);
                     let memory = self.memory_of(tenant.clone());
                     let request = Request {
                         name,
@@ -104,7 +104,7 @@ impl<'a> Work<'a> {
                         endpoint,
                         body,
                         idempotency_key: None,
-                        strict,
+                        read,
                     };
                     let echo = self.echo.clone();
                     self.calls.spawn(async move {

@@ -29,7 +29,7 @@ pub(super) use self::space::Space;
 use super::{Frontend, router};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::cluster::messages::{Outcome, Work};
-use crate::request::Failure;
+use crate::request::{Failure, ReadMode};
 use crate::tenants::Ledgers;
 use crate::world::Runtime;
 
@@ -98,8 +98,14 @@ async fn ask(
     }
     let former_key = what.replacement().and_then(|it| it.former_key);
     let work = Work::Admin(Box::new(what));
-    let routed =
-        router::route(frontend, account.clone(), work, former_key, super::Arrival::at(now)).await;
+    let routed = router::route(
+        frontend,
+        account.clone(),
+        (work, ReadMode::Strict),
+        former_key,
+        super::Arrival::at(now),
+    )
+    .await;
     if changes {
         let recounted = frontend.clone().recount_soon(&account.database);
         if routed.is_ok() {

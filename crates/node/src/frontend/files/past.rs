@@ -9,17 +9,21 @@ use roost_protocol::scheduler::memory::{Holder, Use};
 use super::export::{STALLED, stalled};
 use crate::cluster::upgrade::has_reached;
 use crate::frontend::Frontend;
-use crate::request::{Extent, Failure};
+use crate::request::{Extent, Failure, ReadMode};
 use crate::runtime::purpose::Purpose;
 use crate::storage::history::HistoryReader;
 use crate::storage::record::read_record;
 
 impl Frontend {
     /// A database that is asleep stays so.
-    pub async fn history(self: &Arc<Self>, account: &Account) -> Result<Extent, Failure> {
+    pub async fn history(
+        self: &Arc<Self>,
+        account: &Account,
+        read: Option<ReadMode>,
+    ) -> Result<Extent, Failure> {
         let deadline = self.tasks.now() + self.config.patience;
         self.check_has_history(account).await?;
-        let found = self.describe(account).await?;
+        let found = self.describe(account, read).await?;
         let found = found.ok_or_else(|| Failure::no_database(&account.database))?;
         let extent = found.extent.ok_or_else(Failure::no_history)?;
         let narrow = async {

@@ -7,7 +7,7 @@ use futures::{TryStreamExt, stream};
 use roost_format::{DatabaseName, Point};
 use roost_hrana::Endpoint;
 pub use roost_node::Response as Told;
-use roost_node::{Account, Caller, Failure, Node, Request};
+use roost_node::{Account, Caller, Failure, Node, ReadMode, Request};
 
 use crate::record::Logs;
 use crate::{Fleet, Unanswered};
@@ -86,7 +86,7 @@ impl Errand {
                         endpoint,
                         body,
                         idempotency_key,
-                        strict,
+                        read: strict.then_some(ReadMode::Strict),
                     })
                     .await;
             }
