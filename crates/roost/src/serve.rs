@@ -63,7 +63,7 @@ pub struct Args {
     /// Where this node is, such as its availability zone. A node of another zone watches it first
     #[arg(long, env = "ROOST_ZONE", value_name = "NAME", value_parser = zone)]
     zone: Option<String>,
-    /// How long a silent node keeps its databases
+    /// The longest that a node may still answer once it is cut off from the bucket. Peers replace a silent one sooner
     #[arg(long, env = "ROOST_LEASE", value_name = "TIME", default_value = "10s", value_parser = lease)]
     lease: Duration,
     /// How to write logs to standard error; ROOST_LOG=debug writes more
