@@ -44,6 +44,7 @@ When you add a file, add its line here.
 - [archives](archives.md): Sleepers' history shares objects that expire whole, so that they need no visit.
 - [history](history.md): Keeping every commit for a day: where the code left the design, and what it costs.
 - [large-transfers](large-transfers.md): Exports, imports and restores of 50 MB, timed and made wider.
+- [limits-by-progress](limits-by-progress.md): Long work is given up when it makes no progress, and not after a fixed time.
 
 ## Failover
 
@@ -54,6 +55,7 @@ When you add a file, add its line here.
 - [overlapping-faults](overlapping-faults.md): A sick node is judged and sealed in time although its peers are sick or throttled too.
 - [cannot-dial](cannot-dial.md): How a node knows that it, and not its peers, is the one that cannot connect.
 - [confirmed-reads](confirmed-reads.md): Beside its lease, a read needs a peer that knows of no seal.
+- [witnessed-reads](witnessed-reads.md): A default read waits for a write to the bucket, and trusts no clock.
 - [passing-reads](passing-reads.md): Reads that pass over commits, statements that change nothing, and batches between interactive transactions.
 - [glances](glances.md): One read of a sleeper, with no claim.
 - [quick-seals](quick-seals.md): Fewer round trips to fence a dead node's log.

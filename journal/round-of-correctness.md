@@ -2,15 +2,15 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 154 bugs here, 94 are fixed, 11 fixed in part and 49 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 168 bugs here, 125 are fixed, 24 fixed in part and 19 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
 | [backup_overwrites_sound_layer](bugs/backup_overwrites_sound_layer.md) | lost data | an independent tester | at its start | fixed |
 | [backup_keeps_other_timeline](bugs/backup_keeps_other_timeline.md) | lost data | an independent tester | at its start | fixed |
 | [new_secret_hides_databases](bugs/new_secret_hides_databases.md) | wrong answer | an independent tester | at its start | fixed |
-| `azure_dot_deletes_another` | lost data | an independent tester | at its start | open |
-| `azure_dot_not_backed_up` | lost data | an independent tester | at its start | open |
+| [azure_dot_deletes_another](bugs/azure_dot_deletes_another.md) | lost data | an independent tester | at its start | fixed |
+| [azure_dot_not_backed_up](bugs/azure_dot_not_backed_up.md) | lost data | an independent tester | at its start | fixed |
 | [job_commits_cut_script](bugs/job_commits_cut_script.md) | lost data | an independent tester | at its start | fixed |
 | [misplaced_txid_ignored](bugs/misplaced_txid_ignored.md) | lost data | an independent tester | at its start | fixed |
 | [open_transaction_called_done](bugs/open_transaction_called_done.md) | lost data | an independent tester | at its start | fixed |
@@ -18,14 +18,14 @@ Of the 154 bugs here, 94 are fixed, 11 fixed in part and 49 open. Earlier bugs t
 | [repair_from_backup_cuts_history](bugs/repair_from_backup_cuts_history.md) | lost history | an independent tester | at its start | fixed |
 | [import_over_damage_drops_history](bugs/import_over_damage_drops_history.md) | lost history | an independent tester | at its start | fixed |
 | [damaged_fleet_hides_backup](bugs/damaged_fleet_hides_backup.md) | wrong answer | an independent tester | at its start | fixed |
-| `restored_epoch_starts_again` | wrong answers | an independent tester | at its start | open |
+| [restored_epoch_starts_again](bugs/restored_epoch_starts_again.md) | wrong answer | an independent tester | at its start | fixed |
 | [repaired_state_has_no_time](bugs/repaired_state_has_no_time.md) | wrong answer | an independent tester | at its start | fixed |
-| `commit_again_no_reply` | wrong answers | an independent tester | at its start | open |
-| `strict_describe_ignored` | wrong answers | an independent tester | at its start | open |
+| [commit_again_no_reply](bugs/commit_again_no_reply.md) | wrong answer | an independent tester | at its start | fixed in part |
+| [strict_describe_ignored](bugs/strict_describe_ignored.md) | broken promise | an independent tester | at its start | fixed |
 | [job_failed_but_applied](bugs/job_failed_but_applied.md) | wrong answer | an independent tester | at its start | fixed |
 | [restored_quota_counts_ghosts](bugs/restored_quota_counts_ghosts.md) | broken promise | an independent tester | at its start | fixed |
 | `dev_cannot_open_format_1` | other broken promises | an independent tester | at its start | open |
-| `txid_newer_than_reply` | wrong answers | an independent tester | at its start | open |
+| [txid_newer_than_reply](bugs/txid_newer_than_reply.md) | wrong answer | an independent tester | at its start | fixed |
 | [js_commonjs_has_no_gate](bugs/js_commonjs_has_no_gate.md) | wrong answer | an independent tester | at its start | fixed |
 | [overtaken_subgraph_takes_approval](bugs/overtaken_subgraph_takes_approval.md) | lost data | an independent tester | at its start | fixed |
 | [js_bytes_edit_lost](bugs/js_bytes_edit_lost.md) | lost data | an independent tester | at its start | fixed |
@@ -52,8 +52,8 @@ Of the 154 bugs here, 94 are fixed, 11 fixed in part and 49 open. Earlier bugs t
 | [rename_after_off_orphans](bugs/rename_after_off_orphans.md) | wrong answer | an independent tester | at its start | fixed |
 | [job_ignores_foreign_keys_off](bugs/job_ignores_foreign_keys_off.md) | wrong answer | an independent tester | at its start | fixed |
 | `refused_write_lifts_off` | lost data | an independent tester | at its start | open |
-| `repeated_on_applies` | lost data | an independent tester | at its start | open |
-| `restore_forgets_off` | lost data | an independent tester | at its start | open |
+| `repeated_on_applies` |  | an independent tester | at its start | fixed |
+| [restore_forgets_off](bugs/restore_forgets_off.md) | lost data | an independent tester | at its start | fixed |
 | [dry_run_blocks_cascades](bugs/dry_run_blocks_cascades.md) | broken promise | an independent tester | at its start | fixed |
 | [alter_leaves_search_stale](bugs/alter_leaves_search_stale.md) | wrong answer | an independent tester | at its start | fixed |
 | [alter_breaks_vector_index](bugs/alter_breaks_vector_index.md) | broken promise | an independent tester | at its start | fixed |
@@ -61,31 +61,31 @@ Of the 154 bugs here, 94 are fixed, 11 fixed in part and 49 open. Earlier bugs t
 | [drop_keeps_violations](bugs/drop_keeps_violations.md) | wrong error | an independent tester | at its start | fixed |
 | [libsql_function_edges](bugs/libsql_function_edges.md) | wrong answer | an independent tester | at its start | fixed |
 | [regexp_splits_character](bugs/regexp_splits_character.md) | wrong answer | an independent tester | at its start | fixed |
-| `long_listing_stops_deletions` | security and leaks | an independent tester | at its start | open |
-| `admin_key_shared_with_agent` | wrong answers | an independent tester | at its start | open |
+| [long_listing_stops_deletions](bugs/long_listing_stops_deletions.md) | hang | an independent tester | at its start | fixed |
+| [admin_key_shared_with_agent](bugs/admin_key_shared_with_agent.md) | wrong answer | an independent tester | at its start | fixed in part |
 | [saved_keys_file_drops_keys](bugs/saved_keys_file_drops_keys.md) | other broken promise | an independent tester | at its start | fixed |
 | [backup_voids_quarantine](bugs/backup_voids_quarantine.md) | other broken promise | an independent tester | at its start | fixed |
 | [google_rule_passes_doctor](bugs/google_rule_passes_doctor.md) | other broken promise | an independent tester | at its start | fixed |
-| `exports_keep_history` | security and leaks | an independent tester | at its start | open |
+| [exports_keep_history](bugs/exports_keep_history.md) | broken promise | an independent tester | at its start | fixed |
 | [hot_database_starved](bugs/hot_database_starved.md) | hang | an independent tester | at its start | fixed |
 | [backlog_jams_hot_database](bugs/backlog_jams_hot_database.md) | hang | an independent tester | at its start | fixed |
 | [sweep_outgrows_node](bugs/sweep_outgrows_node.md) | other | an independent tester | at its start | fixed |
 | [replay_outgrows_node](bugs/replay_outgrows_node.md) | other | an independent tester | at its start | fixed |
-| `expired_token_is_kept` | crashes and hangs | an independent tester | at its start | open |
-| `copied_address_says_ready` | crashes and hangs | an independent tester | at its start | open |
-| `small_transfer_hangs` | crashes and hangs | an independent tester | at its start | open |
-| `joined_retry_hangs` | crashes and hangs | an independent tester | at its start | open |
-| `socket_commit_unread` | crashes and hangs | an independent tester | at its start | open |
-| `keyed_write_dropped_unclosed` | crashes and hangs | an independent tester | at its start | open |
-| `long_wait_is_cut` | crashes and hangs | an independent tester | at its start | open |
-| `wait_ends_in_failover` | crashes and hangs | an independent tester | at its start | open |
+| [expired_token_is_kept](bugs/expired_token_is_kept.md) | other broken promise | an independent tester | at its start | fixed |
+| [copied_address_says_ready](bugs/copied_address_says_ready.md) | other broken promise | an independent tester | at its start | fixed |
+| [small_transfer_hangs](bugs/small_transfer_hangs.md) | hang | an independent tester | at its start | fixed |
+| [joined_retry_hangs](bugs/joined_retry_hangs.md) | hang | an independent tester | at its start | fixed |
+| [socket_commit_unread](bugs/socket_commit_unread.md) | hang | an independent tester | at its start | fixed |
+| [keyed_write_dropped_unclosed](bugs/keyed_write_dropped_unclosed.md) | other broken promise | an independent tester | at its start | fixed |
+| [long_wait_is_cut](bugs/long_wait_is_cut.md) | other broken promise | an independent tester | at its start | fixed |
+| [wait_ends_in_failover](bugs/wait_ends_in_failover.md) | other broken promise | an independent tester | at its start | fixed |
 | `listing_outlasts_20_s` | crashes and hangs | an independent tester | at its start | open |
 | `ready_while_draining` | crashes and hangs | an independent tester | at its start | open |
-| `lost_data_folder_stops_transfers` | crashes and hangs | an independent tester | at its start | open |
-| `full_disk_stops_exports` | other broken promises | an independent tester | at its start | open |
-| `short_lease_flaps_ready` | crashes and hangs | an independent tester | at its start | open |
+| [lost_data_folder_stops_transfers](bugs/lost_data_folder_stops_transfers.md) | other broken promise | an independent tester | at its start | fixed |
+| [full_disk_stops_exports](bugs/full_disk_stops_exports.md) | other broken promise | an independent tester | at its start | fixed |
+| [short_lease_flaps_ready](bugs/short_lease_flaps_ready.md) | other broken promise | an independent tester | at its start | fixed |
 | [paced_backup_gives_up](bugs/paced_backup_gives_up.md) | broken promise | an independent tester | at its start | fixed |
-| `large_repeat_never_answered` | crashes and hangs | an independent tester | at its start | open |
+| [large_repeat_never_answered](bugs/large_repeat_never_answered.md) | hang | an independent tester | at its start | fixed |
 | [console_acts_on_another](bugs/console_acts_on_another.md) | lost data | an independent tester | at its start | fixed |
 | [console_applies_twice](bugs/console_applies_twice.md) | wrong answer | an independent tester | at its start | fixed |
 | [console_hides_what_was_saved](bugs/console_hides_what_was_saved.md) | wrong answer | an independent tester | at its start | fixed |
@@ -93,36 +93,46 @@ Of the 154 bugs here, 94 are fixed, 11 fixed in part and 49 open. Earlier bugs t
 | [console_time_names_earlier](bugs/console_time_names_earlier.md) | wrong answer | an independent tester | at its start | fixed |
 | [console_alters_values](bugs/console_alters_values.md) | wrong answer | an independent tester | at its start | fixed |
 | [console_small_faults](bugs/console_small_faults.md) | wrong answer | an independent tester | at its start | fixed |
+| [foreign_keys_off](bugs/foreign_keys_off.md) | lost data | the review of `b536d18` | earlier | fixed in part |
 | [forgotten_state](bugs/forgotten_state.md) | lost data | the review of `d96828e8` | earlier | fixed in part |
 | [slow_pong_tells_another_task](bugs/slow_pong_tells_another_task.md) | lost data | the review of `f8073616` | earlier | fixed in part |
 | [refill_from_another_task](bugs/refill_from_another_task.md) | lost data | an attack on keys, tokens and clients | earlier | fixed in part |
 | [shortest_retention_wins](bugs/shortest_retention_wins.md) | lost data | a review of the limits that the manual admitted | earlier | fixed in part |
+| [stock_python_drops_errors](bugs/stock_python_drops_errors.md) | lost data | the review of `f8073616` | earlier | open |
 | [import_without_its_wal](bugs/import_without_its_wal.md) | lost data (the source file keeps it) | a reader of the documents | earlier | open |
+| [stale_read_after_hidden_pause](bugs/stale_read_after_hidden_pause.md) | wrong answer | a reader of the code | earlier | fixed |
 | [look_does_not_settle_a_504](bugs/look_does_not_settle_a_504.md) | wrong answer | a reader of the code | earlier | fixed in part |
 | [js_agent_acts_on_unsaved_result](bugs/js_agent_acts_on_unsaved_result.md) | lost data | a reader of the code | earlier | fixed |
 | [tool_runs_twice](bugs/tool_runs_twice.md) | wrong answer | the developer of the waits | earlier | open |
 | [job_recreates_or_skips](bugs/job_recreates_or_skips.md) | wrong answer | a reader of the code | earlier | fixed in part |
+| [time_is_inexact](bugs/time_is_inexact.md) | wrong answer | a reader of the code | earlier | fixed in part |
 | [history_names_an_expired_state](bugs/history_names_an_expired_state.md) | wrong answer | a reader of the code | earlier | fixed |
+| [txid_wrong_in_a_deploy](bugs/txid_wrong_in_a_deploy.md) | wrong answer | a reader of the code | earlier | fixed in part |
 | [recount_called_unexecuted](bugs/recount_called_unexecuted.md) | wrong answer | a reader of the code | earlier | fixed |
 | [bucket_reader_becomes_a_node](bugs/bucket_reader_becomes_a_node.md) | security | a review of the limits that the manual admitted | earlier | fixed in part |
 | [one_keyless_node_opens_the_fleet](bugs/one_keyless_node_opens_the_fleet.md) | security | a review of the limits that the manual admitted | earlier | fixed in part |
 | [backup_revives_revoked_tokens](bugs/backup_revives_revoked_tokens.md) | security | a review of the limits that the manual admitted | earlier | fixed in part |
 | [bad_keys_file_keeps_old_keys](bugs/bad_keys_file_keeps_old_keys.md) | security | a review of the limits that the manual admitted | earlier | fixed |
 | [deleted_data_lingers](bugs/deleted_data_lingers.md) | leak | a review of the limits that the manual admitted | earlier | fixed in part |
+| [long_fork_given_up](bugs/long_fork_given_up.md) | hang | a tester of the operator's tools | earlier | fixed in part |
 | [borrowers_fill_memory](bugs/borrowers_fill_memory.md) | refusal | `garbage_merges.py`, when format 4 became the default | earlier | fixed |
+| [too_many_small](bugs/too_many_small.md) | hang | the review of `b536d18` | earlier | fixed in part |
+| [history_begins_late](bugs/history_begins_late.md) | refusal | `tests/promises/past.py --seed 205 --older` | earlier | fixed |
 | [one_slow_begin_marks_all](bugs/one_slow_begin_marks_all.md) | false refusal (D12) | the check of the promises | earlier | fixed |
+| [binding_takes_the_turn](bugs/binding_takes_the_turn.md) | broken promise (D3, D16) | a tester of SQL | earlier | fixed in part |
+| [long_list_erases_index](bugs/long_list_erases_index.md) | lost data, wrong answer | a tester of SQL | earlier | fixed in part |
 | [content_taken_for_inner](bugs/content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | a tester of SQL and streams | earlier | fixed |
 | [backup_called_unexecuted](bugs/backup_called_unexecuted.md) | wrong answer | an independent tester | during it | fixed |
-| `backup_hangs_on_full_vault` | crashes and hangs | an independent tester | during it | open |
+| [backup_hangs_on_full_vault](bugs/backup_hangs_on_full_vault.md) | hang | an independent tester | during it | fixed |
 | [check_all_spreads_damage](bugs/check_all_spreads_damage.md) | lost data | an independent tester | during it | fixed |
-| `clock_step_ends_keys_lost` | wrong answers | an independent tester | during it | open |
+| [clock_step_ends_keys_lost](bugs/clock_step_ends_keys_lost.md) | wrong answer | an independent tester | during it | open |
 | [compaction_revives_removed_turns](bugs/compaction_revives_removed_turns.md) | lost data (an acknowledged removal) | an independent tester | during it | fixed |
 | `copied_thread_takes_no_turn` | wrong answers | an independent tester | during it | open |
-| `damage_called_too_busy` | other broken promises | an independent tester | during it | open |
+| [damage_called_too_busy](bugs/damage_called_too_busy.md) | wrong answer | an independent tester | during it | fixed |
 | `expired_items_hide_removal` | wrong answers | an independent tester | during it | open |
 | `failed_run_starts_queued_nodes` | wrong answers | an independent tester | during it | open |
 | [fast_clock_drops_revocations](bugs/fast_clock_drops_revocations.md) | security | an independent tester | during it | fixed |
-| `first_write_after_upgrade_has_no_before` | lost data | an independent tester | during it | open |
+| [first_write_after_upgrade_has_no_before](bugs/first_write_after_upgrade_has_no_before.md) | wrong answer | an independent tester | during it | fixed |
 | [handled_cert_error_denies_write](bugs/handled_cert_error_denies_write.md) | wrong answer | an independent tester | during it | fixed |
 | [job_applies_again](bugs/job_applies_again.md) | lost data | an independent tester | during it | fixed |
 | [job_cannot_free_full_tenant](bugs/job_cannot_free_full_tenant.md) | needless refusal | an independent tester | during it | fixed |
@@ -137,20 +147,23 @@ Of the 154 bugs here, 94 are fixed, 11 fixed in part and 49 open. Earlier bugs t
 | `messages_stream_shows_unsaved` | wrong answers | an independent tester | during it | open |
 | [negative_limit_hides_session](bugs/negative_limit_hides_session.md) | lost data | an independent tester | during it | fixed |
 | [quota_forgets_prefix](bugs/quota_forgets_prefix.md) | wrong answer | an independent tester | during it | fixed |
-| `restarted_peer_confirms_nothing` | wrong answers | an independent tester | during it | open |
+| [restarted_peer_confirms_nothing](bugs/restarted_peer_confirms_nothing.md) | wrong answer | an independent tester | during it | fixed |
 | [shell_fails_open_read](bugs/shell_fails_open_read.md) | wrong answer | an independent tester | during it | fixed |
-| `sleeper_claimed_without_history` | lost data | an independent tester | during it | open |
+| [sleeper_claimed_without_history](bugs/sleeper_claimed_without_history.md) | lost history | an independent tester | during it | fixed in part |
 | [slow_pipe_keeps_returns](bugs/slow_pipe_keeps_returns.md) | wrong answer | an independent tester | during it | fixed |
-| `sprints_starve_commits` | crashes and hangs | an independent tester | during it | open |
-| `store_clock_sticks_in_stamps` | wrong answers | an independent tester | during it | open |
+| [sprints_starve_commits](bugs/sprints_starve_commits.md) | hang | an independent tester | during it | fixed |
+| [store_clock_sticks_in_stamps](bugs/store_clock_sticks_in_stamps.md) | wrong answer | an independent tester | during it | fixed in part |
 | `subgraph_takes_answer_for_unshown_question` | wrong answers | an independent tester | during it | open |
 | [tls_refusal_crashes_async_call](bugs/tls_refusal_crashes_async_call.md) | crash | an independent tester | during it | fixed |
 | [token_error_hides_write](bugs/token_error_hides_write.md) | wrong answer | an independent tester | during it | fixed |
-| `unchanged_write_trusts_clock` | wrong answers | an independent tester | during it | open |
+| [unchanged_write_trusts_clock](bugs/unchanged_write_trusts_clock.md) | lost data | an independent tester | during it | fixed |
 | [bare_name_wins](bugs/bare_name_wins.md) | wrong error | the review of `f8073616` | during it | fixed |
 | [copied_checkpoints_conflict](bugs/copied_checkpoints_conflict.md) | broken promise (D92) | an independent tester | during it | fixed |
 | [dump_shifts_search_rows](bugs/dump_shifts_search_rows.md) | wrong answer | the differential test of dumps | during it | fixed in part |
+| [expired_span_called_lost](bugs/expired_span_called_lost.md) | false alarm | the simulator, with seed 41000093 and `--lasting` | during it | fixed |
 | [fork_inherits_held_lock](bugs/fork_inherits_held_lock.md) | hang | a reader of the code | during it | fixed |
+| [gave_up_then_peers_died](bugs/gave_up_then_peers_died.md) | other broken promise | an independent tester | during it | fixed in part |
+| [ignored_on_lifts_off](bugs/ignored_on_lifts_off.md) | lost data | the author of the differential test of foreign keys | during it | fixed |
 | [js_refused_update_applies](bugs/js_refused_update_applies.md) | wrong answer | an independent tester | during it | fixed |
 | [large_writes_hang_on_a_slow_bucket](bugs/large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | a review of the tests | during it | open |
 | [new_commits_wait_behind_retries](bugs/new_commits_wait_behind_retries.md) | broken promise (D70) | a review of the tests | during it | open |
@@ -160,3 +173,4 @@ Of the 154 bugs here, 94 are fixed, 11 fixed in part and 49 open. Earlier bugs t
 | [prune_called_unexecuted](bugs/prune_called_unexecuted.md) | wrong answer | a reader of the code | during it | fixed |
 | [replay_exceeds_small_node](bugs/replay_exceeds_small_node.md) | other | trying other forms of replay_outgrows_node | during it | open |
 | [rival_inserts](bugs/rival_inserts.md) | refusal | an independent tester | during it | fixed |
+| [three_nodes_all_cut](bugs/three_nodes_all_cut.md) | hang | an independent tester | during it | fixed in part |

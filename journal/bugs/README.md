@@ -9,12 +9,15 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 
 | bug | kind | what went wrong |
 |---|---|---|
+| [admin_key_shared_with_agent](admin_key_shared_with_agent.md) | wrong answer | An agent was given an admin's reply (fixed in part) |
 | [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed in part) |
 | [backup_revives_revoked_tokens](backup_revives_revoked_tokens.md) | security | A restored fleet accepted tokens that had been revoked (fixed in part) |
 | [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) |
 | [binding_takes_the_turn](binding_takes_the_turn.md) | broken promise (D3, D16) | A TEMP table or a failed pragma ended another stream's transaction (fixed for the writer's turn; open for a request that is refused after it has begun to run) |
 | [bucket_reader_becomes_a_node](bucket_reader_becomes_a_node.md) | security | Reading the bucket was enough to pass for a node (fixed in part) |
+| [clock_step_ends_keys_lost](clock_step_ends_keys_lost.md) | wrong answer | After a repair by a node with a slow clock, a keyed write applies twice |
 | [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes (fixed in part) |
+| [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost (fixed in part) |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) |
@@ -24,7 +27,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed by the last fix, which names what is left. The sections before it describe mechanisms that have been removed) |
 | [forgotten_state](forgotten_state.md) | lost data | A BEGIN, a TEMP table or a setting succeeded although the same pipeline's close dropped it (fixed in part) |
-| [history_begins_late](history_begins_late.md) | refusal | after an upgrade, a busy database lacked a state that was within the retention |
+| [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed for peers that are killed; open for those that fall silent) |
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) |
 | [import_without_its_wal](import_without_its_wal.md) | lost data (the source file keeps it) | An import of a file that is open in WAL mode leaves out its latest commits (open for `PUT` and the TypeScript client, which are given bytes and no path) |
 | [job_recreates_or_skips](job_recreates_or_skips.md) | wrong answer | A job brought a deleted database back (fixed, apart from the skip) |
@@ -32,8 +35,8 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
-| [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed in the command; open for a node on a narrow link) |
-| [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed for the lost data; open in that such a table refuses writes) |
+| [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed, first in the command and later in the node) |
+| [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed in part) |
 | [look_does_not_settle_a_504](look_does_not_settle_a_504.md) | wrong answer | A look missed a change that landed after its 504 (fixed for damaged layers; open for the rest) |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) |
@@ -58,16 +61,22 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) |
 | [shortest_retention_wins](shortest_retention_wins.md) | lost data | One node's `--retain` destroyed the fleet's history (fixed in part) |
 | [silent_fleet_replaced_late](silent_fleet_replaced_late.md) | broken promise | A fleet that fell silent, and was replaced at new addresses, was back after 21 s (fixed in part) |
+| [sleeper_claimed_without_history](sleeper_claimed_without_history.md) | lost history | A mistake just after `roost upgrade` could not be undone (fixed in part) |
 | [slow_pong_tells_another_task](slow_pong_tells_another_task.md) | lost data | On a slow socket a lone `BEGIN` succeeded, and another task got its refusal (fixed, but for a socket's very first pong) |
 | [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota) |
+| [stock_python_drops_errors](stock_python_drops_errors.md) | lost data | Python's `libsql` discards the errors of `Connection.executescript` (open, in the client) |
+| [store_clock_sticks_in_stamps](store_clock_sticks_in_stamps.md) | wrong answer | After the store's clock had been fast, a restore by time undid too much (partly fixed) |
 | [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor (fixed in part) |
 | [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed in part) |
 | [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault |
 | [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation (fixed in part) |
+| [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases (fixed in part) |
+| [time_is_inexact](time_is_inexact.md) | wrong answer | A commit's stamp can be wrong by seconds (partly fixed) |
 | [token_ids_foreseen](token_ids_foreseen.md) | security | A thief revoked the operator's tokens before they were made (fixed in part) |
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
 | [tool_runs_twice](tool_runs_twice.md) | wrong answer | A worker that resumes runs the node that another is still in (open; no saver can fix it) |
 | [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches (fixed; open for a database whose commits take over about 6 s to read) |
+| [txid_wrong_in_a_deploy](txid_wrong_in_a_deploy.md) | wrong answer | A repeat bore a later txid than its commit's (fixed in part) |
 | [unlisted_owner](unlisted_owner.md) | lost data | An owner whose entry in `members/` was removed acknowledged writes to a deleted database (fixed; open if its term's record is removed too) |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) |
@@ -86,9 +95,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [async_client_takes_all_descriptors](async_client_takes_all_descriptors.md) | broken promise (N61) | `AsyncClient` took all of a process's file descriptors |
 | [authorizer_off](authorizer_off.md) | security, lost data, crash | A read-only token switched the sandbox off and wrote a file on the node |
 | [automerge_after_rename](automerge_after_rename.md) | wrong answer | A COMMIT failed after a search table was written to and renamed |
+| [azure_dot_deletes_another](azure_dot_deletes_another.md) | lost data | On Azure, deleting `acme-1.` destroyed `acme-1` |
+| [azure_dot_not_backed_up](azure_dot_not_backed_up.md) | lost data | On Azure, listings and backups passed over a name that ends in a dot |
 | [b_tree_never_stops](b_tree_never_stops.md) | hang | A statement with thousands of cursors held its thread for seconds after it was stopped |
 | [backlog_jams_hot_database](backlog_jams_hot_database.md) | hang | Waiting requests held the memory that the first of them needed |
 | [backup_called_unexecuted](backup_called_unexecuted.md) | wrong answer | `roost backup` exited 5, "not executed", after it had changed the backup |
+| [backup_hangs_on_full_vault](backup_hangs_on_full_vault.md) | hang | A backup to a store that had filled up never ended |
 | [backup_keeps_other_timeline](backup_keeps_other_timeline.md) | lost data | A backup exited 0 with abandoned rows in the place of acknowledged ones |
 | [backup_overwrites_sound_layer](backup_overwrites_sound_layer.md) | lost data | A backup replaced its sound copy of a layer with the original's damaged one |
 | [backup_voids_quarantine](backup_voids_quarantine.md) | other broken promise | A restored fleet ran SQL that it showed as held |
@@ -126,8 +138,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [console_small_faults](console_small_faults.md) | wrong answer | A false database, rows shown twice, and tables that could not be browsed |
 | [console_time_names_earlier](console_time_names_earlier.md) | wrong answer | A transaction's time named the one before |
 | [content_taken_for_inner](content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | A search table's external content could not be written if it was called `NAME_content` |
+| [copied_address_says_ready](copied_address_says_ready.md) | other broken promise | A node with another's `--advertise` sealed that node, and said that it was ready |
 | [copied_checkpoints_conflict](copied_checkpoints_conflict.md) | broken promise (D92) | Checkpoints could not be copied in newest first |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
+| [damage_called_too_busy](damage_called_too_busy.md) | wrong answer | `export --bucket` called a damaged state too busy to read |
 | [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
 | [damaged_fleet_hides_backup](damaged_fleet_hides_backup.md) | wrong answer | One bad bit in a backup's `fleet` made it look empty |
 | [damaged_ledger](damaged_ledger.md) | hang | A tenant whose ledger was damaged could never grow or restore a database again |
@@ -144,13 +158,17 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [epoch_goes_back](epoch_goes_back.md) | wrong answer | A database that was restored twice could get a lower epoch and txid |
 | [error_echo](error_echo.md) | security, crash | Unread errors that quoted their requests filled a node |
 | [escaped_text_memory](escaped_text_memory.md) | security, crash | A reply took six times a text before anyone was asked |
+| [expired_span_called_lost](expired_span_called_lost.md) | false alarm | A node logged that history was lost, of a span that had expired |
+| [expired_token_is_kept](expired_token_is_kept.md) | other broken promise | A node kept credentials that the store refused |
 | [export_never_ends](export_never_ends.md) | hang | Beside a busy node, `export --bucket` and `verify` could read its log for ever |
+| [exports_keep_history](exports_keep_history.md) | broken promise | Exports that followed each other kept deleted rows for an hour |
 | [failed_batch_applies](failed_batch_applies.md) | wrong answer | A batch was reported as rolled back, and an earlier copy of it then committed |
 | [failed_query_writes](failed_query_writes.md) | broken promise | A query of an R-tree with a wrong column ended another stream's transaction |
 | [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
 | [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
 | [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
 | [fast_clock_drops_revocations](fast_clock_drops_revocations.md) | security | An edit through a node with a fast clock revived tokens |
+| [first_write_after_upgrade_has_no_before](first_write_after_upgrade_has_no_before.md) | wrong answer | No time could undo a database's first write after an upgrade |
 | [fleet_version_not_raised](fleet_version_not_raised.md) | availability, in a mixed fleet or after a rollback | An earlier build started on a bucket that held objects which it could not read |
 | [follower_stalls](follower_stalls.md) | security | While listings hung, a node stopped reading the rules |
 | [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet got a sender held in another |
@@ -164,6 +182,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [fts4_automerge](fts4_automerge.md) | wrong answer | A full-text table merged its segments by a setting that another stream had rolled back |
 | [fts5_counters](fts5_counters.md) | wrong answer | A full-text table told how often other streams had searched it |
 | [fts5_locale](fts5_locale.md) | wrong answer | A text with a locale was indexed as a blob if its stream had changed connections |
+| [full_disk_stops_exports](full_disk_stops_exports.md) | other broken promise | A full disk stopped the export of a database with a search table |
 | [garbage_merges](garbage_merges.md) | crash | Databases that had shrunk took a node past its memory as they fell asleep |
 | [garbled_chunks_cached](garbled_chunks_cached.md) | false alarm | A garbled reply was kept on the disk, and the disk was blamed |
 | [gc_intents_full](gc_intents_full.md) | hang | Refused imports stopped every tenant's checkpoints on their node |
@@ -178,6 +197,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [handled_cert_error_denies_write](handled_cert_error_denies_write.md) | wrong answer | The caller's own certificate error made a write pass for unsent |
 | [heads_refused_at_once](heads_refused_at_once.md) | wasted work under overload | A request with no memory for its head got 429 without the usual delay |
 | [heap_disclosure](heap_disclosure.md) | security | `concat()` in a UTF-16 database returned other tenants' rows |
+| [history_begins_late](history_begins_late.md) | refusal | After an upgrade, a state within the retention was refused |
 | [history_names_an_expired_state](history_names_an_expired_state.md) | wrong answer | `roost history` could name as the oldest a state that then got 410 |
 | [hoarder_cannot_be_read](hoarder_cannot_be_read.md) | broken promise | A sleeping database with large kept replies was refused even a read |
 | [hot_database_starved](hot_database_starved.md) | hang | A hot database took no write beside its tenant's other databases |
@@ -185,6 +205,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [idle_drop_applies](idle_drop_applies.md) | lost data | A DROP ... IF EXISTS that found nothing bound no key, and a late copy dropped what was made since |
 | [idle_sockets_are_a_backlog](idle_sockets_are_a_backlog.md) | availability, of that tenant alone | A node took more of a tenant's WebSockets than it would run requests for |
 | [idle_sockets_fill_the_node](idle_sockets_fill_the_node.md) | broken promise (P6) | The idle WebSockets of twenty tenants got another refused |
+| [ignored_on_lifts_off](ignored_on_lifts_off.md) | lost data | An `ON` that SQLite ignored ended an earlier `OFF` |
 | [import_applies_after_its_504](import_applies_after_its_504.md) | lost data | An import that was told 504 applied afterwards, and erased an acknowledged write |
 | [import_drops_objects](import_drops_objects.md) | lost data | An import left out a table, or renumbered its rows, and said nothing |
 | [import_outlasts_key](import_outlasts_key.md) | lost data | A slow copy of an import applied again, and erased later writes |
@@ -200,6 +221,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [job_failed_but_applied](job_failed_but_applied.md) | wrong answer | A job printed FAILED for a database that it had changed |
 | [job_ignores_foreign_keys_off](job_ignores_foreign_keys_off.md) | wrong answer | A job ignored its script's `PRAGMA foreign_keys` |
 | [job_vacuum_revives_deleted](job_vacuum_revives_deleted.md) | wrong answer | A `VACUUM` of many databases brought a deleted one back |
+| [joined_retry_hangs](joined_retry_hangs.md) | hang | A repeat that waited for its first copy got 504 in place of a refusal |
 | [joiner_misses_edit](joiner_misses_edit.md) | security | A node that was starting during a revocation admitted the token for 5 s |
 | [js_agent_acts_on_unsaved_result](js_agent_acts_on_unsaved_result.md) | lost data | Task results and streamed state came before their saves |
 | [js_answer_by_id_lost](js_answer_by_id_lost.md) | broken promise (N68) | An approval by interrupt id did not outlive its worker |
@@ -216,9 +238,11 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_slow_clock_branch_hidden](js_slow_clock_branch_hidden.md) | wrong answer | A slow clock's branch was acknowledged and never shown |
 | [js_stall_multiplies_node](js_stall_multiplies_node.md) | wrong answer | A stall made a node with a timeout run three times |
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
+| [keyed_write_dropped_unclosed](keyed_write_dropped_unclosed.md) | other broken promise | A keyed write that left its stream open was dropped when its client hung up |
 | [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
 | [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
 | [large_messages_hang](large_messages_hang.md) | hang | A node that only large messages did not reach kept its databases |
+| [large_repeat_never_answered](large_repeat_never_answered.md) | hang | The repeat of a very large request got 504 every time |
 | [largest_requests](largest_requests.md) | broken promise | On a small node, a value of 15 MiB got 429 however often it was sent |
 | [late_answer_empties_thread](late_answer_empties_thread.md) | lost data | After a prune, a repeated answer to a subgraph emptied its LangGraph thread |
 | [late_import_misses_its_key](late_import_misses_its_key.md) | lost data | A slow copy of an import that arrived just in time applied again |
@@ -230,8 +254,11 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [limit_passes_for_whole_history](limit_passes_for_whole_history.md) | lost data | A summary of a limited view replaced the whole session |
 | [listing_is_no_look](listing_is_no_look.md) | wrong answer | After a deletion's 504 the listing still had the database, and then the deletion landed |
 | [long_lease_stops_salvage](long_lease_stops_salvage.md) | hang | With a long `--lease`, a database whose term's record was lost could never be replaced |
+| [long_listing_stops_deletions](long_listing_stops_deletions.md) | hang | A long listing stopped a node's garbage collector |
 | [long_numbers](long_numbers.md) | hang | Reading long texts as numbers could not be paused or stopped |
 | [long_paths](long_paths.md) | security, crash | The URLs of requests that waited were charged to nobody |
+| [long_wait_is_cut](long_wait_is_cut.md) | other broken promise | A wait of five minutes lost its connection after four |
+| [lost_data_folder_stops_transfers](lost_data_folder_stops_transfers.md) | other broken promise | Imports failed for good once `--data` was removed |
 | [lost_policy](lost_policy.md) | security | If `policy` was lost while no node ran, every revoked token worked again |
 | [lost_replies_excuse_an_owner](lost_replies_excuse_an_owner.md) | broken promise (P5) | An owner that was cut off from the bucket was not replaced while the bucket lost replies |
 | [lost_transaction_commits](lost_transaction_commits.md) | wrong answer | The Python client called a transaction lost, and it committed |
@@ -309,7 +336,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md) | lost data | An owner acknowledged a write to a database that had been deleted |
 | [replay_outgrows_node](replay_outgrows_node.md) | other | A successor held seven times the commits that it replayed (fixed, but see replay_exceeds_small_node) |
 | [request_heads](request_heads.md) | security, crash | The headers of requests that waited were charged to nobody |
+| [restarted_peer_confirms_nothing](restarted_peer_confirms_nothing.md) | wrong answer | A restarted peer's refusal was taken for silence |
+| [restore_forgets_off](restore_forgets_off.md) | lost data | A restore or an import forgot an unused `OFF` |
 | [restore_in_run_cuts_delta](restore_in_run_cuts_delta.md) | lost data | A restore took a run's write, and the run succeeded |
+| [restored_epoch_starts_again](restored_epoch_starts_again.md) | wrong answer | In a restored fleet, a newer database's `roost_epoch()` began again at 1 |
 | [restored_quota_counts_ghosts](restored_quota_counts_ghosts.md) | broken promise | A restored tenant was refused for databases that it did not have |
 | [reused_key_applies](reused_key_applies.md) | wrong answer, lost data | A request was refused for reusing a key, and a copy of it applied a minute later |
 | [revocation_forestalled](revocation_forestalled.md) | security | A thief revoked its own token first, for a time that had passed |
@@ -341,6 +371,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [seek_never_stops](seek_never_stops.md) | hang | One tenant took all the threads for slow SQL with queries that could not be stopped |
 | [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |
 | [shell_fails_open_read](shell_fails_open_read.md) | wrong answer | A piped script that only read exited 1 |
+| [short_lease_flaps_ready](short_lease_flaps_ready.md) | other broken promise | An idle node with `--lease 1s` was often not ready |
 | [silent_rollback](silent_rollback.md) | lost data | SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself |
 | [sixteenth_message_wedges_thread](sixteenth_message_wedges_thread.md) | broken promise (D92) | A large thread took no sixteenth message |
 | [sleep_after_use](sleep_after_use.md) | broken promise (D51) | A database that had just been used was put to sleep, with a new TEMP table |
@@ -352,11 +383,15 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [slowed_statement](slowed_statement.md) | wrong answer | A statement that others' SQL had slowed was stopped as a runaway |
 | [small_blocks_memory](small_blocks_memory.md) | crash | Small blocks took eight times what they were charged |
 | [small_request_flood](small_request_flood.md) | hang | One tenant's flood of small requests delayed the others, and got a healthy node sealed |
+| [small_transfer_hangs](small_transfer_hangs.md) | hang | A small transfer hung for minutes on a node that was cut off from the bucket |
 | [snapshot_outlives_rollback](snapshot_outlives_rollback.md) | wrong answer | After a failed write to an R-tree, a stream's next read missed others' commits |
 | [socket_behind_begin](socket_behind_begin.md) | lost data, wrong answer | On a WebSocket, statements behind a `STREAM_EXPIRED` ran before the client could read it |
 | [socket_busy_begin](socket_busy_begin.md) | wrong answer | Statements behind a BEGIN that had failed each committed by themselves |
+| [socket_commit_unread](socket_commit_unread.md) | hang | Writes that waited for a transaction kept its `COMMIT` from being read |
+| [sprints_starve_commits](sprints_starve_commits.md) | hang | On a narrow bucket, the tests of health kept large commits from landing |
 | [stacks_keep_memory](stacks_keep_memory.md) | crash | Stacks kept the pages that a deep recursion had touched |
 | [stale_index](stale_index.md) | wrong answer | SQL could leave an index that disagreed with its table |
+| [stale_read_after_hidden_pause](stale_read_after_hidden_pause.md) | wrong answer | An owner that was paused with its clock answered from its old state |
 | [stale_statistics](stale_statistics.md) | wrong answer | The plan of a query depended on which pooled connection it got |
 | [stale_view](stale_view.md) | wrong answer | A view that reads no table kept its old rows after it had been replaced |
 | [stalled_link_applies](stalled_link_applies.md) | wrong answer | A batch that was sent once and had failed committed later, through the router's first attempt |
@@ -368,6 +403,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [strangers_fill_read_buffers](strangers_fill_read_buffers.md) | security, one client harms all | A stranger got every tenant's HTTP/1 requests of over 8 KiB cut |
 | [stray_transaction](stray_transaction.md) | lost data | A stopped query left its stream in a transaction that nobody had begun |
 | [streams_cut](streams_cut.md) | fairness between tenants | A stranger's hoard of streams got an honest proxy cut |
+| [strict_describe_ignored](strict_describe_ignored.md) | broken promise | `Roost-Read` was ignored on a description |
 | [stuck_interrupt](stuck_interrupt.md) | hang | After a write to an R-tree, one stopped query made every later statement fail |
 | [stuck_predecessor](stuck_predecessor.md) | hang | A process that was stuck in a hung disk kept its successor from starting |
 | [subclass_compaction](subclass_compaction.md) | lost data | A subclass of `RoostSession` lost every turn if its worker died during a compaction |
@@ -397,6 +433,8 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [trials_fill_the_link](trials_fill_the_link.md) | other promise | A node on a narrow link filled it with its own trials, and gave up its databases |
 | [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads were stuck could keep its databases |
 | [two_workers](two_workers.md) | lost data | Of two workers' acknowledged turns on one LangGraph thread, one dropped out of its state |
+| [txid_newer_than_reply](txid_newer_than_reply.md) | wrong answer | A reply bore the txid of a state that it did not show |
+| [unchanged_write_trusts_clock](unchanged_write_trusts_clock.md) | lost data | A replaced owner acknowledged a write that changed nothing there |
 | [unfenced_owner](unfenced_owner.md) | lost data | A deleted database's old owner went on acknowledging writes |
 | [unfinished_bodies_collapse](unfinished_bodies_collapse.md) | availability, collapse under overload | A tenant that sent more large bodies than fit had next to none of them run |
 | [unfinished_heads](unfinished_heads.md) | security, crash | A stranger filled a node with HTTP/2 heads that never ended |
@@ -415,6 +453,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [very_large_write_swallowed](very_large_write_swallowed.md) | hang | A route that swallowed only very large writes was found out after more than 20 s |
 | [virtual_keys_tell](virtual_keys_tell.md) | wrong answer | Another stream's read changed what pragmas said of a virtual table's key |
 | [virtual_parent_called_corrupt](virtual_parent_called_corrupt.md) | wrong answer | A foreign key to a virtual table had a sound database called corrupt |
+| [wait_ends_in_failover](wait_ends_in_failover.md) | other broken promise | A wait got 503 in a failover of 15 s |
 | [waited_behind_migration](waited_behind_migration.md) | wrong answer | A BEGIN IMMEDIATE that waited behind a migration went on with the schema from before it |
 | [waiting_drop_cascades](waiting_drop_cascades.md) | lost data | A DROP that waited behind a migration passed the guard against cascades |
 | [waiting_imports_keep_memory](waiting_imports_keep_memory.md) | broken promise (P6) | Imports that waited for their turns got another tenant refused |
