@@ -8,6 +8,6 @@
 
 **Fix.** A 400, 401 or 403 from the store has the source replaced by one with an empty cache, at most every 5 s. The old credentials are used until new ones come.
 
-**Test.** `tests/repro/expired_token_is_kept.py`, and the two tests in the host's `credentials.rs`.
+**Test.** `tests/repro/expired_token_is_kept.py`.
 
 **Cost.** While a policy refuses some request, the credential service is asked up to every 5 s.

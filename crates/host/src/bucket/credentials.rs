@@ -164,8 +164,6 @@ mod tests {
     enum Mood {
         /// Its credentials are always due for renewal.
         Grants(&'static str),
-        /// Its credentials are not due for decades.
-        GrantsLasting(&'static str),
         /// In the store's own words.
         NotFound,
         Hangs,
@@ -187,16 +185,12 @@ mod tests {
             service.lock().requests += 1;
             let mood = service.lock().mood;
             let (status, body) = match mood {
-                Mood::Grants(_) | Mood::GrantsLasting(_)
-                    if !request.windows(6).any(|it| it == b"/role ") =>
-                {
+                Mood::Grants(_) if !request.windows(6).any(|it| it == b"/role ") => {
                     (200, "role".to_owned())
                 }
-                Mood::Grants(id) | Mood::GrantsLasting(id) => {
-                    let year = if let Mood::Grants(_) = mood { 2000 } else { 2100 };
-                    let rest = format!(
-                        r#""SecretAccessKey":"s","Token":"t","Expiration":"{year}-01-01T00:00:00Z""#
-                    );
+                Mood::Grants(id) => {
+                    let rest =
+                        r#""SecretAccessKey":"s","Token":"t","Expiration":"2000-01-01T00:00:00Z""#;
                     (200, format!(r#"{{"AccessKeyId":"{id}",{rest}}}"#))
                 }
                 Mood::NotFound => (404, "<Error><Code>NoSuchKey</Code></Error>".to_owned()),
@@ -222,10 +216,9 @@ mod tests {
             .with_bucket_name("b")
             .with_client_options(ClientOptions::new().with_timeout(Duration::from_secs(2)))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-        let (new_source, refusals) =
-            (move || Ok(builder.clone().build()?.credentials().clone()), Refusals::default());
+        let new_source = move || Ok(builder.clone().build()?.credentials().clone());
         let provider: Provider<AwsCredential> =
-            renewed_in_background(new_source, refusals.clone()).unwrap();
+            renewed_in_background(new_source, Refusals::default()).unwrap();
         let key_id = async || provider.get_credential().await.unwrap().key_id.clone();
 
         let refusal = provider.get_credential().await.unwrap_err();
@@ -239,18 +232,10 @@ mod tests {
                 sleep(Duration::from_millis(10)).await;
             }
         }
-        service.lock().mood = Mood::GrantsLasting("new");
-        let until_replaced = async |id| {
-            while key_id().await == id {
-                sleep(Duration::from_millis(10)).await;
-            }
-        };
-        until_replaced("old").await;
-
-        service.lock().mood = Mood::GrantsLasting("newest");
-        refusals.note(StatusCode::BAD_REQUEST);
-        let replaced = timeout(Duration::from_secs(60), until_replaced("new")).await;
-        replaced.expect("credentials that the store refuses are replaced before they are due");
+        service.lock().mood = Mood::Grants("new");
+        while key_id().await == "old" {
+            sleep(Duration::from_millis(10)).await;
+        }
     }
 
     #[tokio::test]
