@@ -32,7 +32,6 @@ impl Expired {
         horizon: Timestamp,
         most: usize,
     ) -> Self {
-        let horizon = horizon.min(backend.cluster.horizon(backend.clock.passed()));
         let (name, mut expired) = (record.name.clone(), Self::default());
         if let Some(history) = record.history_mut() {
             let reader = HistoryReader { store: &backend.store, why, name: &name };

@@ -386,14 +386,14 @@ impl Timeline {
     /// The history that ended up to this time may expire. It stands still for a transfer, which may be reading that.
     pub(super) fn horizon(&self, backend: &Backend) -> Timestamp {
         let held_for = self.pins().held_for(backend.tasks.now());
-        backend.config.retain.horizon(backend.clock.passed() - held_for)
+        backend.cluster.horizon(backend.clock.passed() - held_for)
     }
 
     /// Whether history has waited too long for a checkpoint that would expire it.
     pub fn is_expiry_overdue(&self, backend: &Backend) -> bool {
-        let (record, retain) = (&self.image().record, backend.config.retain);
+        let (record, retain) = (&self.image().record, backend.cluster.retain());
         let held_for = self.pins().held_after_a_checkpoint(Pin::to(record), backend.tasks.now());
-        let horizon = retain.horizon(backend.clock.passed() - held_for);
+        let horizon = backend.cluster.horizon(backend.clock.passed() - held_for);
         first_end(record.history()).is_some_and(|ended| ended + retain.step() <= horizon)
             && !record.history_expires_by_itself()
     }
