@@ -383,6 +383,7 @@ impl From<Damaged> for Failure {
     fn from(damaged: Damaged) -> Self {
         match damaged.damage {
             Damage::Changing => Self::retry(damaged),
+            Damage::FinalDots => Self::bad_request("BAD_REQUEST", format!("{damaged}.")),
             damage if damage.is_of_version() || damage == Damage::Unread => {
                 Self::Damaged(format!("{damaged}."))
             }

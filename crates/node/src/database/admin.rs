@@ -136,13 +136,16 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
     let has_marker = timeline.image().record.has_marker;
     lost_keys::note_replacement(&term.service.backend, &call.account(), has_marker, replacement)
         .await;
-    let failure = match lost_keys::refusal(finder, timeline, call, replacement.key).await? {
-        Some(refusal) => refusal,
-        None => match work(key.clone()).await {
-            Ok(answer) => return Ok(answer),
-            Err(failure) => failure,
-        },
-    };
+    let failure =
+        match lost_keys::refusal(&term.service.backend, finder, timeline, call, replacement.key)
+            .await?
+        {
+            Some(refusal) => refusal,
+            None => match work(key.clone()).await {
+                Ok(answer) => return Ok(answer),
+                Err(failure) => failure,
+            },
+        };
     let Some(record) = failure.record(replacement.key, replacement.request) else {
         return Err(failure);
     };

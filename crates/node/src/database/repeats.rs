@@ -257,7 +257,16 @@ pub(super) async fn recall(
     // A step commits only in a transaction that this epoch has open, so no copy of it did before.
     let refusal = match step {
         Some(_) => None,
-        None => Box::pin(lost_keys::refusal(finder, &database.timeline, call, key)).await?,
+        None => {
+            Box::pin(lost_keys::refusal(
+                &term.service.backend,
+                finder,
+                &database.timeline,
+                call,
+                key,
+            ))
+            .await?
+        }
     };
     Ok(Recalled::First(Arc::new(FirstCopy { key, hash, step, may_commit, refusal, held })))
 }

@@ -27,12 +27,11 @@ use crate::cluster::admin::Replacement;
 use crate::cluster::messages::Call;
 use crate::replies::Finder;
 use crate::request::Failure;
-use crate::runtime::tasks::Tasks;
 use crate::timeline::{Backend, Timeline, marker};
 
 const NOTICE: RequestKey = RequestKey(*b"records are lost");
-/// A database's age stands still while it sleeps, so the wall clock ends a notice too. This is twice
-/// what keys are promised, for clocks that disagree.
+/// A database's age stands still while it sleeps, so the store's clock ends a notice too. This is twice
+/// what keys are promised, since a node knows that clock only roughly.
 const NOTICE_LASTS: Duration = Duration::from_secs(1200);
 /// An import may apply long after its key was first noted, and the note must outlast its record.
 const NOTE_RENEWED_AFTER: Duration = Duration::from_secs(60);
@@ -41,7 +40,11 @@ const NOTE_RENEWED_AFTER: Duration = Duration::from_secs(60);
 ///
 /// A transaction is called lost only while the record of its commit would still be kept. So the
 /// database is also made older than that for every baton there is, but not for the records that are left.
-pub(super) fn leave_notice(tasks: &Tasks, record: &mut DatabaseRecord, jumped_to: Option<Epoch>) {
+pub(super) fn leave_notice(
+    backend: &Backend,
+    record: &mut DatabaseRecord,
+    jumped_to: Option<Epoch>,
+) {
     // Each jump is by more epochs than a database is ever awake for seconds.
     let past_the_unknown = Duration::from_secs(jumped_to.map_or(0, |epoch| epoch.0));
     let older_by = past_the_unknown.saturating_sub(record.age.0).max(LIFETIME * 2);
@@ -49,13 +52,14 @@ pub(super) fn leave_notice(tasks: &Tasks, record: &mut DatabaseRecord, jumped_to
     for Age(age) in ages.chain([&mut record.age]) {
         *age = age.saturating_add(older_by);
     }
-    let written_ms = tasks.wall_clock().as_millis() as u64;
+    let written_ms = backend.clock.now().since_1970().as_millis() as u64;
     let notice = IdempotencyRecord::new(NOTICE, written_ms, Bytes::new());
     record.idempotency_records.push(IdempotencyBlock::pack(&[notice], record.age));
 }
 
 /// For a request whose key has no record. `Some` is what it must be told in place of a commit.
 pub(crate) async fn refusal(
+    backend: &Backend,
     finder: Finder<'_>,
     timeline: &Timeline,
     call: &Call,
@@ -69,7 +73,7 @@ pub(crate) async fn refusal(
         return Ok(None);
     };
     let (written, stamp) = (Duration::from_millis(notice.request), notice.request as u32);
-    let is_over = finder.tasks.wall_clock().saturating_sub(written) > NOTICE_LASTS;
+    let is_over = backend.clock.now().since_1970().saturating_sub(written) > NOTICE_LASTS;
     // A client that has sent only one copy would take a stamp as leave to send another.
     let refusal = || if call.is_in_doubt { in_doubt() } else { Failure::keys_lost(stamp) };
     Ok((!is_over && key.stamp() != stamp).then(refusal))
@@ -81,7 +85,7 @@ fn in_doubt() -> Failure {
 
 /// What takes the place of a creation marker that is lost.
 pub(super) fn marker_with_notice(backend: &Backend) -> CreationMarker {
-    let replacements = vec![(NOTICE, backend.tasks.wall_clock().as_secs())];
+    let replacements = vec![(NOTICE, backend.clock.now().since_1970().as_secs())];
     CreationMarker { replacements, ..CreationMarker::default() }
 }
 
@@ -102,7 +106,7 @@ pub(crate) async fn note_replacement(
             (Err(Damage::Missing), when) if !has_marker => (CreationMarker::default(), when),
             (Err(_), when) => (marker_with_notice(backend), when),
         };
-        let now = backend.tasks.wall_clock();
+        let now = backend.clock.now().since_1970();
         if noted_at(&marker, *key, now, NOTE_RENEWED_AFTER).is_some() {
             return;
         }
@@ -135,7 +139,7 @@ pub(super) async fn check_replacement(
             break marker;
         }
     };
-    let noted_at = |key| noted_at(&marker, key, backend.tasks.wall_clock(), NOTICE_LASTS);
+    let noted_at = |key| noted_at(&marker, key, backend.clock.now().since_1970(), NOTICE_LASTS);
     if noted_at(key).is_some() {
         return Err(Failure::Damaged(
             "The database is damaged, and an earlier copy of this request may have applied before \

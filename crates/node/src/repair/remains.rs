@@ -189,7 +189,7 @@ impl Remains {
         let Self { record: mut old, when, lost, lacks_keys } = self;
         if lacks_keys || jump.is_some() {
             lost_keys::leave_notice(
-                &writer.tasks,
+                backend,
                 &mut old,
                 jump.as_ref().map(|jump| jump.marker.jumped_to),
             );
