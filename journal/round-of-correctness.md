@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 168 bugs here, 125 are fixed, 24 fixed in part and 19 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 168 bugs here, 126 are fixed, 24 fixed in part and 18 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -125,7 +125,7 @@ Of the 168 bugs here, 125 are fixed, 24 fixed in part and 19 open. Earlier bugs 
 | [backup_called_unexecuted](bugs/backup_called_unexecuted.md) | wrong answer | an independent tester | during it | fixed |
 | [backup_hangs_on_full_vault](bugs/backup_hangs_on_full_vault.md) | hang | an independent tester | during it | fixed |
 | [check_all_spreads_damage](bugs/check_all_spreads_damage.md) | lost data | an independent tester | during it | fixed |
-| [clock_step_ends_keys_lost](bugs/clock_step_ends_keys_lost.md) | wrong answer | an independent tester | during it | open |
+| [clock_step_ends_keys_lost](bugs/clock_step_ends_keys_lost.md) | wrong answer | an independent tester | during it | fixed |
 | [compaction_revives_removed_turns](bugs/compaction_revives_removed_turns.md) | lost data (an acknowledged removal) | an independent tester | during it | fixed |
 | `copied_thread_takes_no_turn` | wrong answers | an independent tester | during it | open |
 | [damage_called_too_busy](bugs/damage_called_too_busy.md) | wrong answer | an independent tester | during it | fixed |
