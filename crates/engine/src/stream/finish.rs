@@ -38,8 +38,8 @@ pub struct Executed {
     pub reads_afresh: bool,
     /// If so, its reply may acknowledge a write, even though that changed nothing and needs no commit.
     pub tried_to_write: bool,
-    /// Present if the request committed, or tried to write in a transaction that has ended. The
-    /// reply is true only once this is published.
+    /// Present if the request committed, tried to write in a transaction that has ended, or has news
+    /// of foreign keys. The reply is true only once this is published.
     pub write: Option<Write>,
     /// What must be remembered for [`Request::expect_foreign_keys_off`].
     pub foreign_keys: Option<KeysNews>,
@@ -74,6 +74,18 @@ impl Write {
     /// compiled, only deleted too. That does not bound what it wrote.
     pub fn only_deletes(&self) -> bool {
         !self.0.connection.context().view.may_have_added
+    }
+
+    /// Whether it is there only for the request's news of foreign keys. If that changes nothing, it
+    /// may be [skipped](Self::skip).
+    pub fn is_only_for_news(&self) -> bool {
+        !self.0.writes
+    }
+
+    /// Ends the request as a read.
+    pub fn skip(self) -> Result<(), ExecuteError> {
+        assert!(self.is_only_for_news(), "a write must be published or dropped");
+        self.0.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))
     }
 
     /// Of the pages that it changes.
@@ -128,6 +140,8 @@ struct Finished {
     ticket: Ticket,
     destination: Destination,
     answer: Answer,
+    /// It committed, or another copy of it could.
+    writes: bool,
 }
 
 impl Finished {
@@ -135,7 +149,7 @@ impl Finished {
         self,
         first: impl FnOnce(&mut State, &Connection, &mut Answer) -> T,
     ) -> Result<T, Closed> {
-        let Self { connection, mut ticket, destination, mut answer } = self;
+        let Self { connection, mut ticket, destination, mut answer, .. } = self;
         let shared = ticket.shared.clone();
         let mut state = shared.state.lock();
         if state.closed {
@@ -297,23 +311,16 @@ fn finish(
     let shown = saw.map(|saw| trace.shown.unwrap_or(saw));
 
     let answer = Answer { reply: reply.clone(), saw, shown };
-    let finished = Finished { connection, ticket, destination, answer };
-    let write = if writes {
+    let finished = Finished { connection, ticket, destination, answer, writes };
+    let foreign_keys = trace.foreign_keys.news().filter(|_| !request.caller.read_only);
+    let write = if writes || foreign_keys.is_some() {
         Some(Write(Box::new(finished), None))
     } else {
         finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
         None
     };
     let Trace { reads_afresh, tried_to_write, .. } = trace;
-    Ok(Executed {
-        reply,
-        saw,
-        shown,
-        reads_afresh,
-        tried_to_write,
-        write,
-        foreign_keys: trace.foreign_keys.news(),
-    })
+    Ok(Executed { reply, saw, shown, reads_afresh, tried_to_write, write, foreign_keys })
 }
 
 fn keeps_temp(connection: &Connection, trace: Trace) -> bool {

@@ -27,6 +27,21 @@ pub(super) struct Room {
     pub deadline: Instant,
 }
 
+/// Records that are committed with a request's own or not at all, each as a transaction with no pages.
+#[derive(Default)]
+pub(super) struct Companions {
+    pub records: Vec<IdempotencyRecord>,
+    /// Otherwise they follow the request's own.
+    pub go_first: bool,
+}
+
+impl Companions {
+    /// The request's own transaction, if the `latest` stays so until then.
+    pub fn own_txid(&self, latest: TxId) -> TxId {
+        self.records.iter().filter(|_| self.go_first).fold(latest.next(), |txid, _| txid.next())
+    }
+}
+
 /// A reply is kept for repeats, and is in the commit both before and after that is compressed.
 pub(super) fn commit_bytes(page_bytes: usize, reply: &[u8]) -> usize {
     page_bytes + 3 * reply.len()
@@ -43,7 +58,8 @@ impl OpenDatabase {
     ) -> Result<TxId, Failure> {
         let _not_asking = self.asking_quota.lock().await;
         let room = Room { caller, page_bytes: 0, memory: holder.charge(Use::Writes, 0), deadline };
-        self.commit(term, idempotency_record, room, |log| self.engine.publish_nothing(log))
+        let records = (idempotency_record, Companions::default());
+        self.commit(term, records, room, |log| self.engine.publish_nothing(log))
     }
 
     /// Waits for a commit of `bytes` to have room, but only `until` then.
@@ -66,7 +82,7 @@ impl OpenDatabase {
     pub fn commit(
         &self,
         term: &Term,
-        idempotency_record: IdempotencyRecord,
+        (idempotency_record, companions): (IdempotencyRecord, Companions),
         Room { caller, page_bytes, mut memory, deadline }: Room,
         publish: impl FnOnce(Box<dyn FnOnce(TxId, Changes) + '_>) -> Result<TxId, Closed>,
     ) -> Result<TxId, Failure> {
@@ -78,26 +94,42 @@ impl OpenDatabase {
         if now >= deadline {
             return Err(Failure::retry("The request ran out of time"));
         }
-        let (holder, reply_bytes) = (memory.holder().clone(), idempotency_record.reply.len());
+        let replies = || companions.records.iter().chain([&idempotency_record]).map(|it| &it.reply);
+        let holder = memory.holder().clone();
+        let reply_bytes = replies().map(|reply| reply.len()).sum();
         if !charges.admits(&holder, append.footprint(), reply_bytes) {
             return Err(Failure::overloaded("This database has too many recent commits"));
         }
         // This stands in for what the commit will leave in memory, until that is known.
-        let bytes = commit_bytes(page_bytes, &idempotency_record.reply);
+        let bytes = replies().fold(page_bytes, |bytes, reply| commit_bytes(bytes, reply));
         memory.try_resize(bytes).map_err(Failure::out_of_memory)?;
         charges.set_writer(&holder);
         // The log's copy of the pages, before another can be given the room that was left for it.
         memory.resize(bytes + page_bytes);
         let age = self.age(now);
         let mut written_bytes = 0;
-        let published = publish(Box::new(|txid, changes| {
+        let mut push = |idempotency_record: IdempotencyRecord,
+                        txid,
+                        changes: Changes,
+                        memory: Option<Charge>| {
             let changes = changes.as_bytes().clone();
-            written_bytes = (changes.len() + reply_bytes) as u64;
+            written_bytes += (changes.len() + idempotency_record.reply.len()) as u64;
             append.push(&term.writer, txid, &Commit { age, idempotency_record, changes });
             drop(memory);
             charges.set_writes(append.footprint());
-        }));
-        let txid = published.map_err(|_| ExecuteError::Closed)?;
+        };
+        let Companions { records, go_first } = companions;
+        let (before, after) = if go_first { (records, Vec::new()) } else { (Vec::new(), records) };
+        for record in before {
+            let log = |txid, changes| push(record, txid, changes, None);
+            self.engine.publish_nothing(log).map_err(|_| ExecuteError::Closed)?;
+        }
+        let log = |txid, changes| push(idempotency_record, txid, changes, Some(memory));
+        let txid = publish(Box::new(log)).map_err(|_| ExecuteError::Closed)?;
+        for record in after {
+            // If the database has just closed, the request has been executed all the same.
+            self.engine.publish_nothing(|txid, changes| push(record, txid, changes, None)).ok();
+        }
         drop((append, charges));
         let by_account = &term.service.metrics.by_account;
         by_account.count(holder.account(), |it| it.written_bytes += written_bytes);

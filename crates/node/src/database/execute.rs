@@ -56,15 +56,7 @@ impl OpenDatabase {
         // As long as it would wait for CPU, which leaves it time to run.
         let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
         let executed = self.engine.execute_in(running, patience, request, key, offload).await?;
-        let mut needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
-        if let Some(news) = executed.foreign_keys.filter(|_| !request.caller().read_only) {
-            if !first.may_commit {
-                drop(executed);
-                return Err(read_for_next_copy(term, self, request.holder()).await);
-            }
-            let remember = foreign_keys::remember(term, self, request, news, deadline);
-            needs = needs.max(Some(Box::pin(remember).await?));
-        }
+        let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
         let Some(mut write) = executed.write else {
             let txid = executed.shown.unwrap_or_else(|| self.timeline.gate.durable());
             let read = Ungated::of_read(executed.reply, needs, Some(txid));
@@ -75,6 +67,19 @@ impl OpenDatabase {
             drop(write);
             return Err(read_for_next_copy(term, self, request.holder()).await);
         }
+        let planned = match executed.foreign_keys {
+            Some(news) => Box::pin(foreign_keys::Update::plan(term, self, request, news)).await?,
+            None => None,
+        };
+        if planned.is_none() && write.is_only_for_news() {
+            write.skip()?;
+            // That the list needs no change may be news of a commit.
+            let latest = Some(self.engine.txid());
+            let read = Ungated::of_read(executed.reply, latest, executed.shown.or(latest));
+            return Ok(Ungated { tried_to_write: true, ..read });
+        }
+        let (offs, companions) = planned.unzip();
+        let companions = companions.unwrap_or_default();
         if let Some(refusal) = &first.refusal {
             return Err(refusal.clone());
         }
@@ -89,21 +94,25 @@ impl OpenDatabase {
         // A write that changes no page need not have the writer's turn, and another may be asking.
         let asking = self.asking_quota.lock().await;
         if change.is_rise() {
-            let txid = self.engine.txid().next();
+            let txid = companions.own_txid(self.engine.txid());
             Box::pin(self.quota.raise(change, txid, &account.tenant, deadline)).await?;
         }
-        let idempotency_record = first.record(executed.reply.clone());
+        let records = (first.record(executed.reply.clone()), companions);
         let room =
             Room { caller: request.caller(), page_bytes: write.page_bytes(), memory, deadline };
         // The deadline is when its sender may be told to look.
         let passable =
             write.let_reads_pass(deadline.min(term.tasks.now() + PASSED_OVER_FOR).since_origin());
-        let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;
+        let txid = self.commit(term, records, room, |log| write.publish(log))?;
+        let last = offs.map_or(txid, |offs| {
+            offs.handle_commit(self);
+            self.engine.txid()
+        });
         drop(asking);
         self.quota.give_back(change);
         Ok(Ungated {
             reply: executed.reply,
-            needs: Some(txid),
+            needs: Some(last),
             txid: Some(txid),
             committed: true,
             reads_afresh: true,

@@ -5,18 +5,21 @@
 //! an unused `OFF`, we add its caller to the database's [`UnusedOffs`]. Until the caller's `ON`, the
 //! engine refuses its statements whose actions would change rows.
 //!
+//! A request changes the list in the [same step](OpenDatabase::commit) as its own commit, after all that
+//! could refuse it. So a refusal leaves the list alone, and a repeat finds the request's key bound.
+//!
 //! The list is committed as an idempotency record, and so outlasts a failover or a sleep. Such a record
 //! expires once its database has been awake for ten minutes. From format 4 on the database's life keeps
 //! the last list for good. Until it has one, the owner [renews](renew) the record.
 
 use futures::FutureExt;
 use roost_engine::{Caller, KeysNews, Request};
-use roost_format::TxId;
 use roost_protocol::scheduler::memory::Holder;
 
+use super::commit::Companions;
 use super::open::OpenDatabase;
 use super::{Term, repeats};
-use crate::replies::UnusedOffs;
+use crate::replies::{HeldKey, UnusedOffs};
 use crate::request::Failure;
 use crate::world::Instant;
 
@@ -29,27 +32,42 @@ pub(super) async fn are_expected_off(
     read(term, database, request.holder(), |offs| offs.has(request.caller())).await
 }
 
-/// Records what a request has said of them, and returns the commit that its reply must wait for.
-/// No layer may be unread.
-pub(super) async fn remember(
-    term: &Term,
-    database: &OpenDatabase,
-    request: &Request,
-    news: KeysNews,
-    deadline: Instant,
-) -> Result<TxId, Failure> {
-    let by @ (caller, holder) = (request.caller(), request.holder());
-    let _held = database.keys.hold(&term.tasks, UnusedOffs::key()).await?;
-    let before = read(term, database, holder, UnusedOffs::clone).await?;
-    let after = before.after(caller, news)?;
-    if after != before {
-        if news.left_off && !database.timeline.has_life() {
-            let record = UnusedOffs::record_for_older_nodes(caller, database.age(term.tasks.now()));
-            database.bind_key(term, record, by, deadline).await?;
+/// A new list that is about to be committed. Until it is dropped, no other request can change the list.
+pub(super) struct Update {
+    offs: UnusedOffs,
+    _held: HeldKey,
+}
+
+impl Update {
+    /// Also returns the records to commit with the request. `None` if its news changes nothing.
+    /// No layer may be unread.
+    pub async fn plan(
+        term: &Term,
+        database: &OpenDatabase,
+        request: &Request,
+        news: KeysNews,
+    ) -> Result<Option<(Box<Self>, Companions)>, Failure> {
+        let (caller, holder) = (request.caller(), request.holder());
+        let held = database.keys.hold(&term.tasks, UnusedOffs::key()).await?;
+        let before = read(term, database, holder, UnusedOffs::clone).await?;
+        let mut offs = before.after(caller, news)?;
+        if offs == before {
+            return Ok(None);
         }
-        commit(term, database, after, by, deadline).await?;
+        let age = database.age(term.tasks.now());
+        let mut records = vec![offs.record_at(age)];
+        if news.left_off && !database.timeline.has_life() {
+            records.push(UnusedOffs::record_for_older_nodes(caller, age));
+        }
+        // A failover may keep only the first of the commits. Either way the caller is then on the
+        // list, which may cost it an `ON`, but no row.
+        let companions = Companions { records, go_first: offs.has(caller) };
+        Ok(Some((Box::new(Self { offs, _held: held }), companions)))
     }
-    Ok(database.engine.txid())
+
+    pub fn handle_commit(self, database: &OpenDatabase) {
+        *database.unused_offs.lock() = Some(self.offs);
+    }
 }
 
 /// For the maintenance round, before it lets records expire. If this fails, the next round tries again.
@@ -69,9 +87,12 @@ pub(super) fn renew(term: &Term, database: &OpenDatabase, now: Instant) {
     let holder = term.service.memory.holder(&database.account);
     let renewal = async {
         let _held = database.keys.hold(&term.tasks, UnusedOffs::key()).await.ok()?;
-        let offs = read(term, database, &holder, UnusedOffs::clone).await.ok().filter(is_due)?;
+        let mut offs =
+            read(term, database, &holder, UnusedOffs::clone).await.ok().filter(is_due)?;
         let deadline = now + term.service.config.patience;
-        commit(term, database, offs, (Caller::ANY_WRITER, &holder), deadline).await.ok()
+        let record = offs.record_at(database.age(now));
+        database.bind_key(term, record, (Caller::ANY_WRITER, &holder), deadline).await.ok()?;
+        database.unused_offs.lock().replace(offs)
     };
     renewal.now_or_never();
 }
@@ -96,18 +117,4 @@ async fn read<T>(
         None => UnusedOffs::default(),
     };
     Ok(ask(database.unused_offs.lock().get_or_insert(offs)))
-}
-
-/// The list's key must be held.
-async fn commit(
-    term: &Term,
-    database: &OpenDatabase,
-    mut offs: UnusedOffs,
-    by: (Caller, &Holder),
-    deadline: Instant,
-) -> Result<(), Failure> {
-    let record = offs.record_at(database.age(term.tasks.now()));
-    database.bind_key(term, record, by, deadline).await?;
-    *database.unused_offs.lock() = Some(offs);
-    Ok(())
 }
