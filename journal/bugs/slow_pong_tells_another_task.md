@@ -14,4 +14,7 @@ and if a close then follows, every later stream of that socket is refused. No ta
 
 **Test.** `a_slow_pong_fails_the_statement_itself_and_no_other_stream` and `a_client_that_answers_no_ping_runs_nothing_more_once_it_has_been_misled` in the engine's `unkept.rs`; `the_answer_to_a_lone_begin_waits_for_a_close_that_is_on_its_way` on a real node.
 
-**Cost.** A client that ignores pings waits 10 s, once for each socket, and must end a lone `BEGIN` with `ROLLBACK`.
+**Cost.** A client that ignores pings must end a lone `BEGIN` with `ROLLBACK`.
+
+**What the fix broke.** At first such a client also waited 10 s. A transaction that a writer waits for is lost after 5 idle seconds, so the check of the promises saw 40 calm transactions lost with no fault.
+A socket that has answered no ping now waits 500 ms again. `the_calm_are_not_refused` shows it.

@@ -21,19 +21,38 @@ async fn with_notes(size: usize) -> Fleet {
     fleet
 }
 
-/// The close arrives a second after the node has the owner's reply, but before the pong.
-#[tokio::test]
-async fn the_answer_to_a_lone_begin_waits_for_a_close_that_is_on_its_way() {
-    let fleet = with_notes(1).await;
-    let mut socket = Socket::open(fleet.address(0), "a").await;
+/// Sends a lone `BEGIN` whose close arrives a second after the node has the owner's reply, but before the pong.
+async fn is_a_begin_with_a_slow_close_refused(socket: &mut Socket) -> bool {
     let begin = socket.send(execute(0, "BEGIN")).await;
     socket.wire.flush().await.unwrap();
     socket.send(json!({"type": "close_stream", "stream_id": 0})).await;
     assert!(socket.wire.next().await.unwrap().unwrap().is_ping());
     tokio::time::sleep(Duration::from_secs(1)).await;
-    assert_eq!(socket.response(begin).await.unwrap_err(), "STATEMENT_WITHOUT_EFFECT");
+    let begun = socket.response(begin).await;
+    begun.inspect_err(|code| assert_eq!(*code, "STATEMENT_WITHOUT_EFFECT")).is_err()
+}
+
+#[tokio::test]
+async fn the_answer_to_a_lone_begin_waits_for_a_close_that_is_on_its_way() {
+    let fleet = with_notes(1).await;
+    let mut socket = Socket::open(fleet.address(0), "a").await;
+    // This shows the node that the client answers pings.
+    socket.run(1, "BEGIN").await.unwrap();
+    socket.run(1, "ROLLBACK").await.unwrap();
+    assert!(is_a_begin_with_a_slow_close_refused(&mut socket).await);
     socket.ask(json!({"type": "open_stream", "stream_id": 2})).await.unwrap();
     socket.run(2, "SELECT 1").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_slow_first_pong_fails_the_lone_begin_or_every_later_stream() {
+    let fleet = with_notes(1).await;
+    let mut socket = Socket::open(fleet.address(0), "a").await;
+    let is_refused = is_a_begin_with_a_slow_close_refused(&mut socket).await;
+    for stream in [2, 3] {
+        socket.ask(json!({"type": "open_stream", "stream_id": stream})).await.unwrap();
+        assert_eq!(socket.run(stream, "SELECT 1").await.is_ok(), is_refused);
+    }
 }
 
 #[tokio::test]

@@ -11,6 +11,9 @@ use tokio::time::timeout;
 
 /// A slower client has its statement refused. Meanwhile its transaction is like any other idle one.
 const PONG_WAIT: Duration = Duration::from_secs(10);
+/// For a client that has yet to answer a ping, and may ignore them all. Its statement succeeds after this,
+/// so the wait must end long before its transaction would be lost as idle.
+const FIRST_PONG_WAIT: Duration = Duration::from_millis(500);
 
 /// Pings are numbered from 1. Each count is the highest number that has reached that state.
 #[derive(Clone, Copy, Default)]
@@ -37,7 +40,8 @@ impl Echo {
         });
         let is_over =
             |it: &Pings| it.answered >= number || it.is_deaf || it.answered == 0 && it.given_up > 0;
-        if timeout(PONG_WAIT, self.until(is_over)).await.is_err() {
+        let wait = if self.0.borrow().answered == 0 { FIRST_PONG_WAIT } else { PONG_WAIT };
+        if timeout(wait, self.until(is_over)).await.is_err() {
             self.0.send_modify(|pings| pings.given_up = number);
         }
         match *self.0.borrow() {
