@@ -12,7 +12,7 @@ use crate::request::Failure;
 use crate::runtime::tasks::Tasks;
 use crate::storage::record::{Creation, read_creation};
 use crate::storage::store::{PAGE_KEYS, Store};
-use crate::world::Listed;
+use crate::world::{Instant, Listed};
 
 /// A listing returns what it has after this long.
 const PAGE_TIME: Duration = Duration::from_secs(5);
@@ -146,7 +146,7 @@ impl Inspector {
     }
 }
 
-/// A node's listing, which must be answered in time. `ask_owner` says whether a name that is in doubt
+/// A node's listing, which ends by the `deadline`. `ask_owner` says whether a name that is in doubt
 /// stands for a database. The page ends before the first name for which it has no answer.
 /// The record of the node's own `term` shows the store's time.
 pub(crate) async fn list<F: Future<Output = Option<bool>>>(
@@ -154,6 +154,7 @@ pub(crate) async fn list<F: Future<Output = Option<bool>>>(
     tasks: &Tasks,
     query: &ListingQuery,
     term: Option<TermId>,
+    deadline: Instant,
     ask_owner: impl Fn(DatabaseName) -> F,
 ) -> Result<Listing, Failure> {
     let (mut listing, until) = (query.begin(), tasks.now() + PAGE_TIME);
@@ -170,7 +171,7 @@ pub(crate) async fn list<F: Future<Output = Option<bool>>>(
     };
     // With the hash first, even one name takes a listing of every shard, and the node's budget may be small.
     let limit = if store.layout().await == Layout::HashFirst { 3 * PAGE_TIME } else { PAGE_TIME };
-    let filled = tasks.within(limit, work).await;
+    let filled = tasks.within(limit.min(deadline - tasks.now()), work).await;
     if filled.flatten().is_none() && listing.next == query.after {
         return Err(Failure::retry(
             "The bucket is too slow or too busy to be listed, or the owner of a database that is \

@@ -44,7 +44,7 @@ use crate::runtime::tasks::Tasks;
 use crate::storage::Storage;
 use crate::storage::prefetch::prefetch;
 use crate::storage::store::Store;
-use crate::world::{Runtime, World};
+use crate::world::{Instant, Runtime, World};
 
 /// A seal that is cut short is as safe as a crash, but a peer must begin it again. So it gets what the host
 /// can spare of the 25 s in which a node exits.
@@ -198,11 +198,16 @@ impl Node {
         by: Caller,
         tenant: Option<&Tenant>,
     ) -> Result<Listing, Failure> {
+        let deadline = self.0.deadline();
         let _turn = self.0.policy.turn_to_inspect(by, tenant).await?;
-        self.list_in_turn(query).await
+        self.list_in_turn(query, deadline).await
     }
 
-    async fn list_in_turn(&self, query: &ListingQuery) -> Result<Listing, Failure> {
+    async fn list_in_turn(
+        &self,
+        query: &ListingQuery,
+        deadline: Instant,
+    ) -> Result<Listing, Failure> {
         let exists = |name| async move {
             match self.describe_by(&Account::own(&name), Some(ReadMode::Strict)).await {
                 // Whoever repairs it must be able to find it.
@@ -211,7 +216,7 @@ impl Node {
             }
         };
         let term = self.0.service.term().map(|term| term.id);
-        inspector::list(&self.0.store, &self.0.tasks, query, term, exists).await
+        inspector::list(&self.0.store, &self.0.tasks, query, term, deadline, exists).await
     }
 
     /// It asks no owner and wakes nothing.
@@ -221,9 +226,12 @@ impl Node {
         by: Caller,
         tenant: Option<&Tenant>,
     ) -> Result<Outline, Failure> {
+        let deadline = self.0.deadline();
         let _turn = self.0.policy.turn_to_inspect(by, tenant).await?;
-        let found =
-            self.0.tasks.within(self.0.config.patience, inspector::outline(&self.0.store, name));
+        let found = self
+            .0
+            .tasks
+            .within(deadline - self.0.tasks.now(), inspector::outline(&self.0.store, name));
         found.await.ok_or_else(|| Failure::retry("The bucket did not answer"))?
     }
 
@@ -403,7 +411,7 @@ impl Node {
 
     /// Whether a client would do well to send its requests here.
     pub fn is_ready(&self) -> bool {
-        self.0.service.is_serving() && !self.0.cluster.outbound.is_blocked()
+        self.0.frontend.is_sound() && !self.0.is_draining()
     }
 
     /// Gives up this node's databases for good. It goes on forwarding requests.
@@ -420,6 +428,11 @@ impl Node {
 }
 
 impl Server {
+    /// For a request that has just arrived. Its wait for a turn and its work share this time.
+    fn deadline(&self) -> Instant {
+        self.tasks.now() + self.config.patience
+    }
+
     /// Starts the tasks that last as long as the process.
     fn spawn_loops(self: &Arc<Self>, first_listing: oneshot::Receiver<()>) {
         let Self { tasks, service, failover, .. } = &**self;

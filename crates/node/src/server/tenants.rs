@@ -75,8 +75,10 @@ impl Node {
         by: Caller,
         payer: Option<&Tenant>,
     ) -> Result<Option<DatabaseName>, Failure> {
+        let deadline = self.0.deadline();
         let _turn = self.0.policy.turn_to_inspect(by, payer).await?;
-        self.0.policy.catch_up().await?;
+        let rules = self.0.tasks.within(deadline - self.0.tasks.now(), self.0.policy.catch_up());
+        rules.await.ok_or_else(|| Failure::retry("The bucket did not answer"))??;
         let none =
             || Failure::bad_request("BAD_REQUEST", format!("{tenant} has no quota on storage."));
         let quota = self.in_force().storage_quota_of(tenant).ok_or_else(none)?;
@@ -90,7 +92,7 @@ impl Node {
             deleted: true,
             ..Default::default()
         };
-        let Listing { mut databases, next, .. } = self.list_in_turn(&query).await?;
+        let Listing { mut databases, next, .. } = self.list_in_turn(&query, deadline).await?;
         databases.extend(own);
         self.0.frontend.recount_page(&quota, databases, is_first, by, payer).await?;
         if next.is_none() {

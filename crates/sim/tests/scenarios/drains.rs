@@ -81,3 +81,15 @@ fn a_node_that_has_sealed_itself_still_learns_of_the_drains_of_others() {
         stage.read_back(DATABASES).await;
     });
 }
+
+#[test]
+fn a_node_is_not_ready_from_the_moment_that_its_drain_begins() {
+    play_seeds(8, 2, config(), async |stage| {
+        stage.keep_writing(DATABASES, stage.sim.dice().seconds(5.0..10.0), Manner::DOGGED).await;
+        let look = async {
+            stage.sim.sleep(ROUND_TRIP / 10).await;
+            assert!(!stage.node(Machine(0)).unwrap().is_ready());
+        };
+        join(stage.drain(Machine(0)), look).await;
+    });
+}

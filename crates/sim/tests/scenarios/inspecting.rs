@@ -1,6 +1,6 @@
 //! Reading the bucket as `verify` and `export --bucket` do.
 
-use futures::future::{Either, select};
+use futures::future::{Either, join_all, select};
 use roost_format::Ring;
 use roost_layout as layout;
 use roost_node::{Caller, Config, Inspector, ListingQuery, Node};
@@ -73,5 +73,24 @@ fn a_deletion_that_a_listing_does_not_show_after_its_504_never_applies() {
         stage.sim.sleep(seconds(30)).await;
         let later = list().await.unwrap();
         assert!(!first.is_ok_and(|it| it != later), "the deletion lands after the listing");
+    });
+}
+
+#[test]
+fn a_crowd_of_listings_and_outlines_is_answered_in_time_while_the_bucket_stalls() {
+    play(1, crate::upgrade::of_format_4(config()), async |stage| {
+        stage.write(0, ROW).await;
+        let _stall = stage.bucket.inject(None, BucketFault::Stall);
+        let inspect = async |number: u64| {
+            stage.sim.sleep(seconds(number)).await;
+            let by = Caller::ANY_WRITER;
+            let work = async move |node: Node| match number % 2 {
+                0 => node.list(&ListingQuery::default(), by, None).await.map(drop),
+                _ => node.outline(&name(0), by, None).await.map(drop),
+            };
+            let (ended, took) = stage.timed(stage.call(Machine(0), work)).await;
+            assert!(ended.is_err() && took < seconds(21), "{number}: {took:?}");
+        };
+        join_all((0..12).map(inspect)).await;
     });
 }

@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 use super::download::{Download, PAGES_PER_CHUNK};
 use super::limits::size_buffer;
 use super::past::state_at;
-pub(super) use super::stalls::{STALLED, stalled};
+use super::stalls::stalled;
 use super::{ask, in_background, refused, stay};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
 use crate::frontend::Frontend;

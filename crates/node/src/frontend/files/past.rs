@@ -6,7 +6,6 @@ use roost_format::{DatabaseRecord, Format, History, Point};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Holder, Use};
 
-use super::export::{STALLED, stalled};
 use crate::cluster::upgrade::has_reached;
 use crate::frontend::Frontend;
 use crate::request::{Extent, Failure, ReadMode};
@@ -62,6 +61,5 @@ pub(super) async fn state_at(
     let now = frontend.service.backend.clock.now();
     let memory_for = |bytes| Ok(holder.try_charge_oversized(Use::Checkpoints, bytes)?);
     let read = reader.state_at(&frontend.tasks, (latest, history), point, now, memory_for);
-    // Enough for the largest span at half a megabyte a second.
-    frontend.tasks.within(STALLED * 3, Box::pin(read)).await.ok_or_else(stalled)?
+    Box::pin(read).await
 }
