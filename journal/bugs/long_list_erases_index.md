@@ -17,3 +17,4 @@ The way out is to [copy the rows to FTS5](../../docs/api.md#sql): `a_search_tabl
 An index that was damaged before the fix stays so, and `integrity_check` shows it.
 
 **What failed.** Lifting the limit for the module's own writes was rejected by reading: `VACUUM` could not copy such a row, and a root that large could not be read.
+Moving a full level of over 8 MiB up unmerged let such a table take writes, but [corrupted the index and ended the node](moved_level_erases_index.md), and was undone. Its tests had never flushed in the middle of a statement.
