@@ -10,4 +10,4 @@
 
 **Test.** `tests/repro/job_ignores_foreign_keys_off.py` and `foreign_keys_differential.py`.
 
-**Cost.** A script that drops a table under `ON`, and changes another under a different setting, is refused. One transaction cannot do both.
+**Cost.** A script that drops a table under `ON`, and changes another under a different setting, is refused. One transaction cannot do both. [A rebuild is let through](job_refuses_drizzle_migration.md).

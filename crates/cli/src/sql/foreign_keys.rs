@@ -13,8 +13,7 @@ const OFF: &str = "PRAGMA foreign_keys = OFF";
 pub fn is_pragma(sql: &str) -> bool {
     let words = Vec::from_iter(split::words(sql).take(5));
     let sets_it = |pair: &[&str]| {
-        pair[0].trim_matches(['"', '\'', '`', '[', ']']).eq_ignore_ascii_case("foreign_keys")
-            && ["=", "("].contains(&pair[1])
+        unquoted(pair[0]).eq_ignore_ascii_case("foreign_keys") && ["=", "("].contains(&pair[1])
     };
     split::first_word(sql) == "pragma" && words.windows(2).any(sets_it)
 }
@@ -24,6 +23,7 @@ pub fn is_pragma(sql: &str) -> bool {
 ///
 /// Otherwise foreign keys stay on, and the node refuses what an `OFF` in the transaction should have
 /// prevented. But after that `OFF` no `DROP TABLE` reaches children, so one that should is refused here.
+/// The `DROP` of a rebuild never should: Drizzle writes those after an `ON` that its transaction ignores.
 pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
     let sqlite = dump::open(Path::new(":memory:")).map_err(Error::failed)?;
     let (mut latest, mut pragmas, mut needed, mut drops_under_on) = (None, vec![], vec![], false);
@@ -35,6 +35,8 @@ pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
             let is_on = sqlite.query_row("PRAGMA foreign_keys", [], |row| row.get(0));
             latest = Some(if is_on.map_err(Error::failed)? { ON } else { OFF });
             pragmas.push(index);
+        } else if latest == Some(ON) && replaces_table(&statements[index..]) {
+            needed.push(None);
         } else if drops_table(sql) || changes_table(sql) {
             drops_under_on |= drops_table(sql) && latest == Some(ON);
             needed.push(latest);
@@ -48,11 +50,28 @@ pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
         }
         _ if drops_under_on => {
             let advice = "a job is one transaction, in which foreign keys cannot be turned on for a \
-                DROP TABLE; move PRAGMA foreign_keys = ON to the script's start or end, or make two jobs";
+                DROP TABLE, which would then delete the table's child rows; to keep those, move \
+                PRAGMA foreign_keys = ON to the script's end";
             Err(Error::new(Exit::Usage, advice))
         }
         _ => Ok(None),
     }
+}
+
+/// Whether the first statement drops a table, and the second gives its name to another.
+fn replaces_table(statements: &[&str]) -> bool {
+    let [first, second, ..] = statements else { return false };
+    let words = |sql| {
+        let words = split::words(sql).filter(|it| *it != ";");
+        Vec::from_iter(words.map(|it| unquoted(it).to_ascii_lowercase()))
+    };
+    drops_table(first)
+        && matches!(&words(second)[..], [.., rename, to, name]
+            if rename == "rename" && to == "to" && words(first).last() == Some(name))
+}
+
+fn unquoted(word: &str) -> &str {
+    word.trim_matches(['"', '\'', '`', '[', ']'])
 }
 
 fn drops_table(sql: &str) -> bool {
