@@ -7,8 +7,19 @@ use roost_protocol::archiving::ArchiveLimits;
 use roost_protocol::packs::PackLimits;
 use roost_protocol::retention::Retention;
 use roost_protocol::scheduler::tuning;
+use serde::{Deserialize, Serialize};
 
-use crate::request::ReadMode;
+/// How an owner makes sure, before it answers from its memory, that it has not been replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadMode {
+    /// By its read lease and a peer's word. A pause that its clock has not counted can defeat both.
+    Quick,
+    /// By the landing of a log segment that it sent after the request arrived. No clock is trusted.
+    /// A transaction needs that once, for the request that takes its snapshot.
+    Witnessed,
+    /// The same, for every request.
+    Strict,
+}
 
 #[derive(Clone, Debug)]
 pub struct Config {

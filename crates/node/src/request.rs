@@ -11,6 +11,8 @@ use roost_protocol::rules::StorageQuota;
 use roost_protocol::scheduler::memory::{Cause, OverShare};
 use serde::{Deserialize, Serialize};
 
+pub use crate::config::ReadMode;
+
 const SEND_AGAIN: &str = "This copy of the request was not executed: send it again in a moment, \
     with the same Idempotency-Key if it has one.";
 
@@ -26,18 +28,6 @@ pub struct Request {
     pub idempotency_key: Option<String>,
     /// `None` leaves it to the node that takes the request.
     pub read: Option<ReadMode>,
-}
-
-/// How an owner makes sure, before it answers from its memory, that it has not been replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReadMode {
-    /// By its read lease and a peer's word. A pause that its clock has not counted can defeat both.
-    Quick,
-    /// By the landing of a log segment that it sent after the request arrived. No clock is trusted.
-    /// A transaction needs that once, for the request that takes its snapshot.
-    Witnessed,
-    /// The same, for every request.
-    Strict,
 }
 
 #[derive(Clone, Debug)]
