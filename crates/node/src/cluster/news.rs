@@ -38,6 +38,9 @@ const ROUND: Duration = Duration::from_millis(250);
 /// that a fleet which is only slow is not given more to do.
 const FIRST_HERALD_WAIT: Duration = Duration::from_millis(125);
 const HERALDS_TRIED: usize = 5;
+/// Once this many are silent together, a zone has probably been lost, and the rest are asked at once. Asked in turn,
+/// four dead heralds in a row would hold their arc's news up for two seconds.
+const SILENT_HERALDS: usize = 2;
 /// How long a herald waits for the nodes of its arc, and a sender for the last of its calls.
 const DELIVERY_LIMIT: Duration = Duration::from_secs(1);
 /// A herald pauses this long for each bulletin that it has sent, and gathers news meanwhile.
@@ -134,7 +137,8 @@ async fn ask_heralds(
     let (mut able, mut answers) = (Vec::from_iter(able).into_iter(), FuturesUnordered::new());
     let mut wait = FIRST_HERALD_WAIT;
     loop {
-        if let Some(herald) = able.next() {
+        let at_once = if answers.len() < SILENT_HERALDS { 1 } else { HERALDS_TRIED };
+        for herald in able.by_ref().take(at_once) {
             let to = to.iter().map(|peer| peer.member.term).collect();
             let errand = Message::Spread { news: encode(message), to };
             answers.push(ask(cluster, &herald.member, None, &errand));

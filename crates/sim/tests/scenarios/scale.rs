@@ -138,7 +138,7 @@ fn no_node_reads_the_record_of_every_term_when_all_restart() {
 #[test]
 fn news_passes_heralds_that_have_just_lost_power() {
     const NODES: usize = 48;
-    play_seeds(1, NODES, config_for(NODES), async |stage| {
+    play_seeds(16, NODES, config_for(NODES), async |stage| {
         let dark = Vec::from_iter((1..NODES).step_by(3).map(Machine));
         let _frozen = Vec::from_iter(dark.iter().map(|&it| stage.host(it).unwrap().freeze(None)));
         let leaver = stage.node(Machine(0)).unwrap().fleet().node;
