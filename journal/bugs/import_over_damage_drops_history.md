@@ -13,3 +13,6 @@
 **Cost.** The old objects stay for the retention, and until then `verify` names one that is lost.
 
 **Limits.** Before the import, only `export --bucket` reads the earlier states. Sound commits in a log that has lost later ones are saved only by `--allow-older`.
+
+**A test that had pinned the bug.** `damaged_cannot_be_deleted.py` wanted a damaged database's layers gone within 15 minutes of an import, which was true only because the history went with them.
+It still demands that of a deletion, and in its new variant `no-history` of an import too.
