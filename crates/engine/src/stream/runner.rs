@@ -75,6 +75,8 @@ pub struct Runner<'a> {
     leftovers: Leftovers,
     /// Its transaction was lost before the request came.
     came_lost: bool,
+    /// Something in the reply that depends on the database was begun with no snapshot held.
+    read_outside_snapshot: bool,
     wrote_in_transaction: bool,
     /// Another copy of the request may be in autocommit by now, whatever this one is in: it could
     /// have skipped the BEGIN, or have ended the transaction where this one did not.
@@ -132,6 +134,7 @@ impl<'a> Runner<'a> {
             trace,
             leftovers: Leftovers::default(),
             came_lost: status == Status::LostTransaction,
+            read_outside_snapshot: false,
             wrote_in_transaction: false,
             may_have_diverged: false,
             has_begun: false,
@@ -232,7 +235,7 @@ impl<'a> Runner<'a> {
         }
         let view = &self.connection.context().view;
         self.trace.reads_afresh = (self.trace.touched_data || view.footprint().is_some())
-            && (view.snapshots_taken > 0 || !came_with_snapshot);
+            && (view.snapshots_taken > 0 || !came_with_snapshot || self.read_outside_snapshot);
         self.trace
     }
 
@@ -483,7 +486,10 @@ impl<'a> Runner<'a> {
     fn for_the_reply<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
         let taken_before = self.connection.context().view.snapshots_taken;
         let had_snapshot = self.connection.context().view.footprint().is_some();
+        let touched_before = std::mem::take(&mut self.trace.touched_data);
         let outcome = work(self);
+        self.read_outside_snapshot |= self.trace.touched_data && !had_snapshot;
+        self.trace.touched_data |= touched_before;
         let view = &self.connection.context().view;
         if had_snapshot || view.snapshots_taken > taken_before || self.trace.shown.is_none() {
             self.trace.shown = Some(view.seen());
