@@ -28,7 +28,7 @@ pub fn begins_read_only(sql: &str) -> bool {
     words.filter(|word| word != "transaction").eq(["begin", "readonly"])
 }
 
-fn has_word(sql: &str, word: &str) -> bool {
+pub fn has_word(sql: &str, word: &str) -> bool {
     split::tokens(sql).any(|token| token.eq_ignore_ascii_case(word))
 }
 

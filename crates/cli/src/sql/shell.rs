@@ -77,10 +77,20 @@ impl Work {
         match () {
             () if controls::is_boundary(sql) => Self::Nothing,
             () if controls::is_control(sql) => self,
-            () if result.is_query() && result.changes == 0 => self.max(Self::Queries),
+            () if only_read(sql, result) => self.max(Self::Queries),
             () => Self::More,
         }
     }
+}
+
+/// The result alone cannot tell: a write to a view counts no changes, and has columns if it has `RETURNING`.
+fn only_read(sql: &str, result: &Rows) -> bool {
+    let may_be_query = match &*split::first_word(sql) {
+        "select" | "values" | "explain" | "pragma" => true,
+        "with" => !controls::has_word(sql, "returning"),
+        _ => false,
+    };
+    may_be_query && result.is_query() && result.changes == 0
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
