@@ -6,7 +6,7 @@
 
 **Cause.** A job is tried read-only until SQLite says that it writes, and SQLite compiles an `IF EXISTS` with nothing to do as a read.
 
-**Fix.** A script with a `CREATE` or a `DROP` is a write from the start. The text can only add a mark, never spare one.
+**Fix.** A script with an `IF EXISTS` or an `IF NOT EXISTS` is a write from the start, [unless that is for its own TEMP objects](job_marks_for_temp_table.md). The text can only add a mark, never spare one.
 
 **Test.** `tests/repro/job_applies_again.py`.
 

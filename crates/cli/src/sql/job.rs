@@ -11,6 +11,7 @@ use serde_json::Value;
 
 use super::controls::{self, BEGIN_READ_ONLY, Ending};
 use super::rows::Rows;
+use super::schema::may_hide_a_write;
 use super::stream::{Ran, Stream};
 use super::{foreign_keys, split};
 use crate::client::Client;
@@ -28,7 +29,7 @@ pub struct Job<'a> {
     is_dry_run: bool,
     /// False if the script asks for a read-only transaction.
     may_write: bool,
-    /// SQLite has said so on some database, or the script [may change a schema](may_change_schema).
+    /// SQLite has said so on some database, or the script [may hide a write](may_hide_a_write).
     writes: Cell<bool>,
 }
 
@@ -78,7 +79,7 @@ impl<'a> Job<'a> {
         if let Some(problem) = problem {
             return Err(Error::new(Exit::Usage, problem));
         }
-        let writes = Cell::new(may_write && statements.iter().any(may_change_schema));
+        let writes = Cell::new(may_write && may_hide_a_write(&statements));
         Ok(Self { name, statements, prelude, args, is_dry_run, may_write, writes })
     }
 
@@ -217,12 +218,6 @@ impl<'a> Job<'a> {
         error.map_or(Ok(()), Err)?;
         Ok(results.into_iter().skip(opening).take(self.statements.len()).collect())
     }
-}
-
-/// SQLite takes such a statement for a read where it finds nothing to do, as a `DROP TABLE IF EXISTS` may.
-/// That database needs the mark all the same, or a second run could drop a table that was made since.
-fn may_change_schema(sql: &&str) -> bool {
-    ["create", "drop"].contains(&&*split::first_word(sql))
 }
 
 fn is_vacuum(sql: &&str) -> bool {

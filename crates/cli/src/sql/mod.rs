@@ -9,6 +9,7 @@ mod job;
 mod labelled;
 mod many;
 mod rows;
+mod schema;
 pub mod shell;
 mod split;
 mod stream;
