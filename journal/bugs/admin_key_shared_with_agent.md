@@ -10,7 +10,7 @@
 
 **Test.** `tests/repro/admin_key_shared_with_agent.py`.
 
-**Cost.** If a database moves to an owner of an earlier release, such an admin's repeat gets `IDEMPOTENCY_KEY_REUSED` there. It never applies twice.
+**Cost.** After a rollback to an earlier release, such an admin's repeat gets `IDEMPOTENCY_KEY_REUSED`. During a deploy [nothing is marked](admin_repeat_refused_in_deploy.md).
 
 **Limits.** An earlier release marks nothing, and an admin's repeat must survive a deploy. So an unmarked record from before the database's wake still counts as the admin's own: the agent goes first, the database moves, and the admin is given the agent's reply.
 Marking every scope would close that, but would refuse agents' repeats on older owners too. A field for the scope in the record needs a new format.

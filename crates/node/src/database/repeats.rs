@@ -5,6 +5,7 @@
 //! committed as an idempotency record before it is sent, and a later copy is told the same.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use roost_breaks::broken;
@@ -219,7 +220,10 @@ pub(super) async fn recall(
     let hash = request.body_hash() ^ request.scope_mark() ^ mark;
     let look_up = |key| database.timeline.look_up(key);
     let finder = Finder { held_bytes, ..finder(term, request.holder()) };
-    let marking = (mark, database.timeline.gate.inherited);
+    let marking = match mark != 0 && database.has_left_out_a_mark.load(Ordering::SeqCst) {
+        true => (mark, database.engine.txid()),
+        false => (mark, database.timeline.gate.inherited),
+    };
     match finder.marked_key_use(look_up, (key, hash), call.former_key.as_deref(), marking).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return repeat(database, record),
@@ -268,6 +272,12 @@ pub(super) async fn recall(
             .await?
         }
     };
+    // An owner of an earlier build would take a marked record for another request's, and refuse the repeat.
+    let leaves_out_mark = mark != 0 && term.service.cluster.peer_keys.has_earlier_builds();
+    if leaves_out_mark {
+        database.has_left_out_a_mark.store(true, Ordering::SeqCst);
+    }
+    let hash = if leaves_out_mark { hash ^ mark } else { hash };
     Ok(Recalled::First(Arc::new(FirstCopy { key, hash, step, may_commit, refusal, held })))
 }
 

@@ -65,21 +65,21 @@ impl Finder<'_> {
 
     /// The same for a `request` that has a [mark](roost_engine::Caller::scope_mark) in it.
     ///
-    /// An earlier release marks no hash. So an unmarked record may be this very request's if another
-    /// owner wrote it, which is so up to the transaction that this one `inherited`.
+    /// An earlier release marks no hash, nor does this one while it shares a fleet with that. So up
+    /// to the transaction `unmarked_to`, an unmarked record may be this very request's.
     pub async fn marked_key_use(
         self,
         look_up: impl Fn(RequestKey) -> Option<Found>,
         (key, request): (RequestKey, u64),
         former: Option<&FormerKey>,
-        (mark, inherited): (u64, TxId),
+        (mark, unmarked_to): (u64, TxId),
     ) -> Result<KeyUse, Failure> {
         match self.key_use(&look_up, key, request, former).await? {
             KeyUse::AnotherRequest if mark != 0 => {}
             used => return Ok(used),
         }
         let record = self.read_for(request ^ mark, look_up(key), key).await?;
-        let record = record.filter(|record| record.txid <= Some(inherited));
+        let record = record.filter(|record| record.txid <= Some(unmarked_to));
         Ok(record.map_or(KeyUse::AnotherRequest, |record| KeyUse::of(record, request ^ mark)))
     }
 
