@@ -184,13 +184,13 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         }
     }
 
-    /// A full socket is read on for a COMMIT, for as long as its tenant has memory to spare.
+    /// A full socket is read on for a COMMIT or a pong, for as long as its tenant has memory to spare.
     fn has_room(&self) -> bool {
         let session = &self.work.session;
         let can_spare =
             || self.charge.as_ref().is_some_and(|it| it.holder().can_spare(LITTLE_BYTES));
-        (session.has_room() || session.may_wait_for_a_commit() && can_spare())
-            && !self.wire.is_backlogged()
+        let awaits_more = || session.may_wait_for_a_commit() || self.work.echo.awaits_pong();
+        (session.has_room() || awaits_more() && can_spare()) && !self.wire.is_backlogged()
     }
 
     /// Takes all that has arrived before any of it is begun, so that it can share calls.

@@ -51,6 +51,12 @@ impl Echo {
         }
     }
 
+    /// Whether a ping has been sent that is neither answered nor given up.
+    pub fn awaits_pong(&self) -> bool {
+        let pings = *self.0.borrow();
+        pings.sent > pings.answered.max(pings.given_up)
+    }
+
     /// Ends every round trip, now and later.
     pub fn stop_listening(&self) {
         self.0.send_modify(|pings| pings.is_deaf = true);
