@@ -56,6 +56,7 @@ When you add a file, add its line here.
 - [cannot-dial](cannot-dial.md): How a node knows that it, and not its peers, is the one that cannot connect.
 - [confirmed-reads](confirmed-reads.md): Beside its lease, a read needs a peer that knows of no seal.
 - [witnessed-reads](witnessed-reads.md): A default read waits for a write to the bucket, and trusts no clock.
+- [cost-of-witnessed-reads](cost-of-witnessed-reads.md): Reads take as long as commits, and interactive transactions twice that, for the same dollars.
 - [passing-reads](passing-reads.md): Reads that pass over commits, statements that change nothing, and batches between interactive transactions.
 - [glances](glances.md): One read of a sleeper, with no claim.
 - [quick-seals](quick-seals.md): Fewer round trips to fence a dead node's log.
