@@ -67,9 +67,14 @@ fn unjoin(line: &str) -> [&str; 2] {
     [&line[..line.len() - joined.len()], joined.trim_matches(is_blank)]
 }
 
+/// In a mark, `BEGIN` or `END` is the first word of the line, or the first after dashes. In a label such as
+/// `BACKEND KEY` it is not.
 fn resembles_a_mark(line: &str) -> bool {
-    let has_any = |words: [&str; 2]| words.iter().any(|word| line.contains(word));
-    has_any(["BEGIN", "END"]) && has_any([" KEY", "CERTIFICATE"])
+    let opens_a_mark = |part: &str| {
+        let mut words = part.split(|it: char| !it.is_ascii_alphabetic());
+        matches!(words.find(|word| !word.is_empty()), Some("BEGIN" | "END"))
+    };
+    line.split("--").any(opens_a_mark) && (line.contains(" KEY") || line.contains("CERTIFICATE"))
 }
 
 #[cfg(test)]
@@ -88,6 +93,7 @@ mod tests {
             two.replace('\n', "\r"),
             two.replace('\n', " \n\n\t"),
             unended.repeat(2),
+            format!("BACKEND KEY\n{KEY}--- FRONT-END KEY ---\n{KEY}"),
             format!("{unended}# the next\n{KEY}"),
             format!("Other text\n{two}# {}", KEY.replace('\n', "\n# ")),
         ];

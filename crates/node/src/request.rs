@@ -377,6 +377,11 @@ impl From<Damaged> for Failure {
             damage if damage.is_of_version() || damage == Damage::Unread => {
                 Self::Damaged(format!("{damaged}."))
             }
+            // A backup's settings are not the original's: they refuse every token made so far.
+            _ if damaged.key == roost_format::keys::SETTINGS => Self::Damaged(format!(
+                "{damaged}. Running nodes write it again. If none is running, delete it, and give \
+                 `roost fleet set` all three settings again."
+            )),
             _ => Self::Damaged(format!("{damaged}. Restore that object from a backup.")),
         }
     }

@@ -28,7 +28,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_format::{Damage, Format, SettingsRecord, TermId, TermRecord, Timestamp, keys};
+use roost_format::{
+    ArchiveId, Damage, Format, SettingsRecord, TermId, TermRecord, Timestamp, keys,
+};
 use roost_protocol::retention::Retention;
 use roost_protocol::strain::{self, AnswerTimes};
 use roost_protocol::suspicion::Demand;
@@ -124,7 +126,17 @@ impl Cluster {
 
     /// History that ended up to this time may expire, once the store has shown this `date`.
     pub fn horizon(&self, date: Timestamp) -> Timestamp {
-        self.retain().horizon(if self.is_retention_unsettled() { Timestamp::UNKNOWN } else { date })
+        self.retain().horizon(self.date_for_expiry(date))
+    }
+
+    /// Whether an archive has expired, once the store has shown this `date`.
+    pub fn has_expired(&self, archive: &ArchiveId, date: Timestamp) -> bool {
+        self.retain().has_expired(archive, self.date_for_expiry(date))
+    }
+
+    /// History does not age while the retention is unsettled.
+    fn date_for_expiry(&self, date: Timestamp) -> Timestamp {
+        if self.is_retention_unsettled() { Timestamp::UNKNOWN } else { date }
     }
 
     /// Nodes of an earlier build do not store their `--retain`, so the longest is known only once they are all upgraded.

@@ -39,7 +39,7 @@ impl Operator {
         &self,
         edit: impl Fn(&mut SettingsRecord),
     ) -> Result<Option<SettingsRecord>, Damaged> {
-        settings::change(&self.store, edit).await
+        settings::change(&self.store, &self.tasks, edit).await
     }
 
     pub async fn replace_secret(&self) -> Result<NewSecret, Damaged> {

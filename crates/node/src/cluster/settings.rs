@@ -21,6 +21,7 @@ use super::secret::first_settings;
 use crate::config::Config;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
 use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Version};
 
@@ -167,16 +168,32 @@ pub(crate) async fn follow(cluster: Arc<Cluster>) {
     }
 }
 
+/// Reads the settings. If they have been lost, running nodes are first given time to write them again.
+async fn read_once_mended(store: &Store, tasks: &Tasks) -> Found {
+    let found = read(store).await?;
+    // A node stores the settings before it registers, so with no registration there never were any.
+    if found.is_some() || store.list_page(WHY, keys::PEERS, None).await.is_empty() {
+        return Ok(found);
+    }
+    tasks.sleep(2 * READ_EVERY).await;
+    read(store).await
+}
+
 /// An operator's change, which alone may loosen a setting. `None` if there is no fleet.
 pub(crate) async fn change(
     store: &Store,
+    tasks: &Tasks,
     edit: impl Fn(&mut SettingsRecord),
 ) -> Result<Option<SettingsRecord>, Damaged> {
     loop {
         let Some(fleet) = store.read_fleet().await? else { return Ok(None) };
-        let (mut next, when) = or_first(read(store).await, &fleet.record.secret)?;
+        let (mut next, when) =
+            or_first(read_once_mended(store, tasks).await, &fleet.record.secret)?;
         edit(&mut next);
-        next.edition = next.edition.saturating_add(1);
+        // Settings that begin from nothing stay in the first edition, so they loosen none that a node knows.
+        if matches!(when, Condition::Matches(_)) {
+            next.edition = next.edition.saturating_add(1);
+        }
         if let Written::Won(_) = store.write(WHY, keys::SETTINGS, next.encode(), when).await {
             return Ok(Some(next));
         }

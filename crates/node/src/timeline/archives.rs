@@ -52,9 +52,8 @@ impl Draft {
 /// Deletes the archives that have expired both by their writers' retention and by the one in force.
 pub(crate) async fn collect(backend: &Backend) {
     let (store, why, date) = (&backend.store, Purpose::Cleanup, backend.clock.passed());
-    let has_expired = |id: &ArchiveId| {
-        backend.cluster.retain().has_expired(id, date) || broken!(AnArchiveExpiresAtOnce)
-    };
+    let has_expired =
+        |id: &ArchiveId| backend.cluster.has_expired(id, date) || broken!(AnArchiveExpiresAtOnce);
     loop {
         let page = store.list_page(why, keys::ARCHIVES, None).await;
         let listed = page.iter().filter_map(|key| keys::archive_of(key));

@@ -193,7 +193,7 @@ impl Backend {
     /// Tells whether an archive has expired by now.
     pub fn expired_archives(&self) -> impl Fn(&ArchiveId) -> bool {
         let now = self.clock.now();
-        move |archive| self.cluster.retain().has_expired(archive, now)
+        move |archive| self.cluster.has_expired(archive, now)
     }
 
     /// Whether the record has too much history in it to be swapped in as it is.
