@@ -90,7 +90,7 @@ class Guard {
     for (const task of Object.values(this.#loop.tasks)) this.#prepare(task);
     if (isFirstStep) this.#claim();
     await (this.#waits ? this.#settled : this.#claimed);
-    for (const attempt of this.#attempts) attempt?.throwIfAborted();
+    this.#stopIfGivenUp();
   }
 
   async untilSettled(): Promise<void> {
@@ -116,7 +116,7 @@ class Guard {
   #holdChunks(): void {
     const { stream } = this.#loop;
     const show = (chunk: unknown): void => {
-      if (!this.#run.failure) stream.push(chunk);
+      if (!this.#run.failure) stream.push(withoutRun(chunk));
     };
     const hold = (chunk: unknown): void => {
       this.#settled = this.#settled.then(() => show(chunk));
@@ -169,7 +169,10 @@ class Guard {
     const [answers, { proc }] = [this.#answers, task];
     answers.before(task);
     const invoke = async (input: unknown, config: RunnableConfig): Promise<unknown> => {
-      if (waitsInAttempt) await this.#untilOutcomeIsSaved(config);
+      if (waitsInAttempt) {
+        await this.#untilOutcomeIsSaved();
+        this.#stopIfGivenUp(config);
+      }
       this.#run.stopIfFailed();
       try {
         return await proc.invoke(input, this.#guarded(config));
@@ -186,7 +189,13 @@ class Guard {
     const { callbacks = [], configurable } = config;
     const call = (...args: unknown[]): Promise<unknown> => {
       const outcome: Promise<unknown> = configurable?.__pregel_call(...args);
-      const saved = outcome.finally(() => this.#untilOutcomeIsSaved(config));
+      const saved = outcome
+        .finally(() => this.#untilOutcomeIsSaved())
+        .then((result) => {
+          // A task's own error aborts the step too, and must reach its caller as it is.
+          this.#stopIfGivenUp(config);
+          return result;
+        });
       // One failed save rejects every task that is under way, and a node awaits one at a time.
       saved.catch(() => {});
       return saved;
@@ -204,16 +213,36 @@ class Guard {
   }
 
   /** For an attempt that is about to learn how another task has ended. */
-  async #untilOutcomeIsSaved({ signal }: RunnableConfig): Promise<void> {
+  async #untilOutcomeIsSaved(): Promise<void> {
     if (this.#waits) {
       // LangGraph begins that save from a chain of promises, which must get to run first.
       await setImmediate();
       await this.#settled;
     }
     this.#run.stopIfFailed();
-    // The attempt may have timed out meanwhile, and another have taken its place.
-    signal?.throwIfAborted();
   }
+
+  /** An attempt may time out while it waits, and another take its place. */
+  #stopIfGivenUp({ signal }: RunnableConfig = {}): void {
+    for (const attempt of [...this.#attempts, signal]) attempt?.throwIfAborted();
+  }
+}
+
+type StreamedCheckpoint = Partial<Record<"config" | "parentConfig", RunnableConfig>>;
+
+/** A streamed checkpoint has its run's config. Whoever goes on from it must begin a run of their own. */
+function withoutRun(chunk: unknown): unknown {
+  const [, mode, shown] = chunk as [unknown, string, { payload?: unknown }];
+  if (mode !== "checkpoints" && mode !== "debug") return chunk;
+  const checkpoint: StreamedCheckpoint = Object(mode === "debug" ? shown.payload : shown);
+  for (const key of ["config", "parentConfig"] as const) {
+    const config = checkpoint[key];
+    if (!config?.configurable) continue;
+    // The entries leave out the symbols, under which a run travels.
+    const configurable = Object.fromEntries(Object.entries(config.configurable));
+    checkpoint[key] = { ...config, configurable };
+  }
+  return chunk;
 }
 
 /** Keeps a node that is still at work from starting a tool once its run has failed. */

@@ -88,7 +88,7 @@ export class Caller {
   }
 }
 
-// LangGraph copies a symbol along with the rest of a config, but neither stores nor shows it.
+// LangGraph copies a symbol along with the rest of a config, but does not store it.
 const GRAPH = Symbol("roost.graph");
 
 export function graphOf(config: RunnableConfig | undefined): Caller | undefined {

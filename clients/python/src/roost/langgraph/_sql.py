@@ -24,13 +24,15 @@ SCHEMA = [
 TABLES = ["checkpoints", "channels", "pieces", "writes"]
 IS_IN_USE = "SELECT 1 FROM checkpoints UNION ALL SELECT 1 FROM writes LIMIT 1"
 
-GET_STAMP = "SELECT stamp, saves FROM thread"
 HAS_NO_STAMP = "no such table: thread"
 # A thread that was stored before there were stamps is known by its latest checkpoints and their
 # marks. That is NULL only if it is empty.
 _STAND_IN = f"""(SELECT group_concat(latest) FROM (
   SELECT max(id) || ifnull({_LAST_WRITE}, '') AS latest FROM checkpoints GROUP BY ns))"""
 GET_STAND_IN = f"SELECT {_STAND_IN}, 0"
+# A copied thread has the table, and no stamp yet.
+GET_STAMP = f"""SELECT stamp, saves FROM thread
+  UNION ALL {GET_STAND_IN} WHERE NOT EXISTS(SELECT 1 FROM thread)"""
 # It takes the stamp and the count that the writer knows, and the writer's id.
 THREAD_CHANGED = "THREAD_CHANGED"
 EXPECT_STAMP = expect(
