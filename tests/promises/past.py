@@ -40,8 +40,14 @@ class Fleet(check.Fleet):
     def serve_the_backup(self, dbs: list[str]) -> None:
         run = copy.copy(self.run)
         run.ports = {"drill": self.port + 17}
-        node = self.spawn("drill", "roost", "serve", *run.vault, "--name", "drill", "--data", "drill", "--keys", "roost.pub", "--threads", 2, "--memory-mb", check.MEMORY_MB,
-                          "--disk-mb", 128, "--listen", f"127.0.0.1:{self.port + 17}", "--peer-listen", f"127.0.0.1:{self.port + 18}")
+        command = ["roost", "serve", *run.vault, "--name", "drill", "--data", "drill", "--keys", "roost.pub", "--threads", 2, "--memory-mb", check.MEMORY_MB,
+                   "--disk-mb", 128, "--listen", f"127.0.0.1:{self.port + 17}", "--peer-listen", f"127.0.0.1:{self.port + 18}"]
+        node, deadline = self.spawn("drill", *command), now() + 60
+        # A restored fleet refuses earlier tokens until its operator accepts them.
+        while ask(Client(run, next(NUMBERS), "past"), "drill", dbs[0], "GET")["status"] == 401:
+            assert now() < deadline, "The restored fleet accepts no earlier token."
+            self.roost("fleet", "set", *run.vault, "--accept-earlier-tokens")
+            time.sleep(2)
         each(lambda db: export(Client(run, next(NUMBERS), "past"), db, kind="from_backup"), dbs, 4)
         node.kill()
 

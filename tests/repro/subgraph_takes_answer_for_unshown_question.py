@@ -1,7 +1,7 @@
 """A LangGraph subgraph asks "Pay 5?", and then "Pay 9000?". The worker that got the first "yes" is killed after the subgraph has saved its second
 question, and before the root has. The thread still shows "Pay 5?". A "yes" to that pays 9000, which nobody was shown.
 Needs langgraph, httpx and aiohttp ($ROOST_SRC/clients/python/requirements.txt)."""
-import os, signal, sys, time
+import os, signal, sys
 from typing import TypedDict
 from fleet import Fleet, verdict
 
