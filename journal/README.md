@@ -153,6 +153,8 @@ When you add a file, add its line here.
 - [checking-format-4](checking-format-4.md): History, shared forks, expiry and restored backups, checked on real nodes.
 - [main-job-measured](main-job-measured.md): `steady`, `express`, `small` and `wake`, on `d96828e8` and `ad758021` alternately; then the whole workloads, and two that collapsed.
 - [testers](testers.md): What five testers of `c121529a` ran and found, and the leads that nobody has followed.
+- [a-test-run-that-can-fail](a-test-run-that-can-fail.md): Steps that report their failures, every script in every run, and what is still left out.
+- [testers-after-f8073616](testers-after-f8073616.md): What seven testers ran, their verdicts on changed tests, and their leads.
 - [round-of-correctness](round-of-correctness.md): The bugs that were found or worked on after `f8073616`, who found each, and its state.
 - [bugs](bugs.md): The early bugs that tests found, and why earlier tests missed them.
 - [bugs/](bugs/README.md): One file for each bug since `b536d18`, mended or open, and [what the fixes cost together](cost-of-the-fixes.md).

@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 168 bugs here, 126 are fixed, 24 fixed in part and 18 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 190 bugs here, 146 are fixed, 26 fixed in part and 18 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -51,8 +51,8 @@ Of the 168 bugs here, 126 are fixed, 24 fixed in part and 18 open. Earlier bugs 
 | [vec_dump_shifts_vectors](bugs/vec_dump_shifts_vectors.md) | wrong answer | an independent tester | at its start | fixed |
 | [rename_after_off_orphans](bugs/rename_after_off_orphans.md) | wrong answer | an independent tester | at its start | fixed |
 | [job_ignores_foreign_keys_off](bugs/job_ignores_foreign_keys_off.md) | wrong answer | an independent tester | at its start | fixed |
-| `refused_write_lifts_off` | lost data | an independent tester | at its start | open |
-| `repeated_on_applies` |  | an independent tester | at its start | fixed |
+| [refused_write_lifts_off](bugs/refused_write_lifts_off.md) | lost data | an independent tester | at its start | fixed |
+| [repeated_on_applies](bugs/repeated_on_applies.md) | lost data | an independent tester | at its start | fixed |
 | [restore_forgets_off](bugs/restore_forgets_off.md) | lost data | an independent tester | at its start | fixed |
 | [dry_run_blocks_cascades](bugs/dry_run_blocks_cascades.md) | broken promise | an independent tester | at its start | fixed |
 | [alter_leaves_search_stale](bugs/alter_leaves_search_stale.md) | wrong answer | an independent tester | at its start | fixed |
@@ -79,8 +79,8 @@ Of the 168 bugs here, 126 are fixed, 24 fixed in part and 18 open. Earlier bugs 
 | [keyed_write_dropped_unclosed](bugs/keyed_write_dropped_unclosed.md) | other broken promise | an independent tester | at its start | fixed |
 | [long_wait_is_cut](bugs/long_wait_is_cut.md) | other broken promise | an independent tester | at its start | fixed |
 | [wait_ends_in_failover](bugs/wait_ends_in_failover.md) | other broken promise | an independent tester | at its start | fixed |
-| `listing_outlasts_20_s` | crashes and hangs | an independent tester | at its start | open |
-| `ready_while_draining` | crashes and hangs | an independent tester | at its start | open |
+| [listing_outlasts_20_s](bugs/listing_outlasts_20_s.md) | other broken promise | an independent tester | at its start | fixed |
+| [ready_while_draining](bugs/ready_while_draining.md) | other broken promise | an independent tester | at its start | fixed |
 | [lost_data_folder_stops_transfers](bugs/lost_data_folder_stops_transfers.md) | other broken promise | an independent tester | at its start | fixed |
 | [full_disk_stops_exports](bugs/full_disk_stops_exports.md) | other broken promise | an independent tester | at its start | fixed |
 | [short_lease_flaps_ready](bugs/short_lease_flaps_ready.md) | other broken promise | an independent tester | at its start | fixed |
@@ -122,43 +122,65 @@ Of the 168 bugs here, 126 are fixed, 24 fixed in part and 18 open. Earlier bugs 
 | [binding_takes_the_turn](bugs/binding_takes_the_turn.md) | broken promise (D3, D16) | a tester of SQL | earlier | fixed in part |
 | [long_list_erases_index](bugs/long_list_erases_index.md) | lost data, wrong answer | a tester of SQL | earlier | fixed in part |
 | [content_taken_for_inner](bugs/content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | a tester of SQL and streams | earlier | fixed |
+| [admin_repeat_refused_in_deploy](bugs/admin_repeat_refused_in_deploy.md) | wrong answer | an independent tester | during it | fixed |
 | [backup_called_unexecuted](bugs/backup_called_unexecuted.md) | wrong answer | an independent tester | during it | fixed |
 | [backup_hangs_on_full_vault](bugs/backup_hangs_on_full_vault.md) | hang | an independent tester | during it | fixed |
 | [check_all_spreads_damage](bugs/check_all_spreads_damage.md) | lost data | an independent tester | during it | fixed |
 | [clock_step_ends_keys_lost](bugs/clock_step_ends_keys_lost.md) | wrong answer | an independent tester | during it | fixed |
 | [compaction_revives_removed_turns](bugs/compaction_revives_removed_turns.md) | lost data (an acknowledged removal) | an independent tester | during it | fixed |
-| `copied_thread_takes_no_turn` | wrong answers | an independent tester | during it | open |
+| [copied_thread_takes_no_turn](bugs/copied_thread_takes_no_turn.md) | wrong answer | an independent tester | during it | fixed |
+| [crowd_refuses_commit](bugs/crowd_refuses_commit.md) | hang | an independent tester | during it | open |
 | [damage_called_too_busy](bugs/damage_called_too_busy.md) | wrong answer | an independent tester | during it | fixed |
-| `expired_items_hide_removal` | wrong answers | an independent tester | during it | open |
-| `failed_run_starts_queued_nodes` | wrong answers | an independent tester | during it | open |
+| [drop_hides_violation](bugs/drop_hides_violation.md) | wrong answer | an independent tester | during it | fixed in part |
+| [dump_shifts_viewed_rows](bugs/dump_shifts_viewed_rows.md) | wrong answer | an independent tester | during it | open |
+| [ended_off_blocks_cascades](bugs/ended_off_blocks_cascades.md) | other broken promise | an independent tester | during it | open |
+| [expired_items_hide_removal](bugs/expired_items_hide_removal.md) | wrong answer | an independent tester | during it | open |
+| [failed_alter_hides_index](bugs/failed_alter_hides_index.md) | wrong answer | an independent tester | during it | fixed |
+| [failed_run_starts_queued_nodes](bugs/failed_run_starts_queued_nodes.md) | wrong answer | an independent tester | during it | open |
 | [fast_clock_drops_revocations](bugs/fast_clock_drops_revocations.md) | security | an independent tester | during it | fixed |
 | [first_write_after_upgrade_has_no_before](bugs/first_write_after_upgrade_has_no_before.md) | wrong answer | an independent tester | during it | fixed |
+| [fleet_set_over_lost_settings](bugs/fleet_set_over_lost_settings.md) | lost data, and security | an independent tester | during it | fixed |
 | [handled_cert_error_denies_write](bugs/handled_cert_error_denies_write.md) | wrong answer | an independent tester | during it | fixed |
+| [import_after_lost_segment_drops_states](bugs/import_after_lost_segment_drops_states.md) | lost data | an independent tester | during it | open |
 | [job_applies_again](bugs/job_applies_again.md) | lost data | an independent tester | during it | fixed |
 | [job_cannot_free_full_tenant](bugs/job_cannot_free_full_tenant.md) | needless refusal | an independent tester | during it | fixed |
 | [job_drops_statement](bugs/job_drops_statement.md) | lost data | an independent tester | during it | fixed |
+| [job_marks_for_temp_table](bugs/job_marks_for_temp_table.md) | wrong answer | an independent tester | during it | fixed |
+| [job_refuses_drizzle_migration](bugs/job_refuses_drizzle_migration.md) | wrong error, lost data | an independent tester | during it | fixed |
 | [job_vacuum_revives_deleted](bugs/job_vacuum_revives_deleted.md) | wrong answer | an independent tester | during it | fixed |
-| `js_given_up_attempt_goes_on` | wrong answers | an independent tester | during it | open |
+| [js_given_up_attempt_goes_on](bugs/js_given_up_attempt_goes_on.md) | wrong answer | an independent tester | during it | fixed in part |
 | [js_import_cut_while_moving](bugs/js_import_cut_while_moving.md) | broken promise | an independent tester | during it | fixed |
-| `js_streamed_config_joins_run` | wrong answers | an independent tester | during it | open |
-| `js_task_error_replaced` | wrong answers | an independent tester | during it | open |
+| [js_streamed_config_joins_run](bugs/js_streamed_config_joins_run.md) | wrong answer | an independent tester | during it | fixed |
+| [js_task_error_replaced](bugs/js_task_error_replaced.md) | wrong answer | an independent tester | during it | fixed |
+| [labelled_keys_file_stops_node](bugs/labelled_keys_file_stops_node.md) | broken promise | an independent tester | during it | fixed |
 | [limit_orphans_tool_output](bugs/limit_orphans_tool_output.md) | broken promise (D93) | an independent tester | during it | fixed |
 | [limit_passes_for_whole_history](bugs/limit_passes_for_whole_history.md) | lost data | an independent tester | during it | fixed |
-| `messages_stream_shows_unsaved` | wrong answers | an independent tester | during it | open |
+| [lost_registration_keeps_nodes_out](bugs/lost_registration_keeps_nodes_out.md) | hang | an independent tester | during it | open |
+| [messages_stream_shows_unsaved](bugs/messages_stream_shows_unsaved.md) | wrong answer | an independent tester | during it | open |
+| [moved_level_erases_index](bugs/moved_level_erases_index.md) | lost data, crash | an independent tester | during it | fixed |
 | [negative_limit_hides_session](bugs/negative_limit_hides_session.md) | lost data | an independent tester | during it | fixed |
 | [quota_forgets_prefix](bugs/quota_forgets_prefix.md) | wrong answer | an independent tester | during it | fixed |
+| [read_behind_commit_is_stale](bugs/read_behind_commit_is_stale.md) | wrong answer | an independent tester | during it | fixed |
 | [restarted_peer_confirms_nothing](bugs/restarted_peer_confirms_nothing.md) | wrong answer | an independent tester | during it | fixed |
+| [settings_from_backup_lock_out](bugs/settings_from_backup_lock_out.md) | broken promise | an independent tester | during it | fixed |
+| [shell_drops_write_to_view](bugs/shell_drops_write_to_view.md) | wrong answer | an independent tester | during it | fixed |
 | [shell_fails_open_read](bugs/shell_fails_open_read.md) | wrong answer | an independent tester | during it | fixed |
+| [shorter_retention_ignored](bugs/shorter_retention_ignored.md) | security | an independent tester | during it | fixed |
 | [sleeper_claimed_without_history](bugs/sleeper_claimed_without_history.md) | lost history | an independent tester | during it | fixed in part |
 | [slow_pipe_keeps_returns](bugs/slow_pipe_keeps_returns.md) | wrong answer | an independent tester | during it | fixed |
+| [socket_pong_unread](bugs/socket_pong_unread.md) | hang | an independent tester | during it | fixed |
+| [socket_writes_refuse_commit](bugs/socket_writes_refuse_commit.md) | hang | an independent tester | during it | open |
 | [sprints_starve_commits](bugs/sprints_starve_commits.md) | hang | an independent tester | during it | fixed |
 | [store_clock_sticks_in_stamps](bugs/store_clock_sticks_in_stamps.md) | wrong answer | an independent tester | during it | fixed in part |
-| `subgraph_takes_answer_for_unshown_question` | wrong answers | an independent tester | during it | open |
+| [subgraph_takes_answer_for_unshown_question](bugs/subgraph_takes_answer_for_unshown_question.md) | wrong answer | an independent tester | during it | open |
 | [tls_refusal_crashes_async_call](bugs/tls_refusal_crashes_async_call.md) | crash | an independent tester | during it | fixed |
 | [token_error_hides_write](bugs/token_error_hides_write.md) | wrong answer | an independent tester | during it | fixed |
 | [unchanged_write_trusts_clock](bugs/unchanged_write_trusts_clock.md) | lost data | an independent tester | during it | fixed |
+| [upgrade_of_restored_fleet_refuses_tokens](bugs/upgrade_of_restored_fleet_refuses_tokens.md) | broken promise | an independent tester | during it | open |
+| [upgraded_node_expires_archives](bugs/upgraded_node_expires_archives.md) | lost data | an independent tester | during it | fixed |
 | [bare_name_wins](bugs/bare_name_wins.md) | wrong error | the review of `f8073616` | during it | fixed |
 | [copied_checkpoints_conflict](bugs/copied_checkpoints_conflict.md) | broken promise (D92) | an independent tester | during it | fixed |
+| [dead_heralds_delay_news](bugs/dead_heralds_delay_news.md) | a slow failover | the simulator, once other fixes had moved its draws | during it | fixed |
 | [dump_shifts_search_rows](bugs/dump_shifts_search_rows.md) | wrong answer | the differential test of dumps | during it | fixed in part |
 | [expired_span_called_lost](bugs/expired_span_called_lost.md) | false alarm | the simulator, with seed 41000093 and `--lasting` | during it | fixed |
 | [fork_inherits_held_lock](bugs/fork_inherits_held_lock.md) | hang | a reader of the code | during it | fixed |

@@ -18,25 +18,35 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes (fixed in part) |
 | [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost (fixed in part) |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
+| [crowd_refuses_commit](crowd_refuses_commit.md) | hang | Writes that wait for a transaction leave no memory for its COMMIT |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
+| [drop_hides_violation](drop_hides_violation.md) | wrong answer | Dropping two tables let a broken foreign key commit (fixed in part) |
 | [dump_shifts_search_rows](dump_shifts_search_rows.md) | wrong answer | After a dump and an import, a search found rows that did not match (fixed in part) |
+| [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view |
+| [ended_off_blocks_cascades](ended_off_blocks_cascades.md) | other broken promise | A migration that failed once leaves cascades refused |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
+| [expired_items_hide_removal](expired_items_hide_removal.md) | wrong answer | A compaction brought back a removed turn |
+| [failed_run_starts_queued_nodes](failed_run_starts_queued_nodes.md) | wrong answer | A Python run started queued nodes after its `Conflict` |
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed by the last fix, which names what is left. The sections before it describe mechanisms that have been removed) |
 | [forgotten_state](forgotten_state.md) | lost data | A BEGIN, a TEMP table or a setting succeeded although the same pipeline's close dropped it (fixed in part) |
 | [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed for peers that are killed; open for those that fall silent) |
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) |
+| [import_after_lost_segment_drops_states](import_after_lost_segment_drops_states.md) | lost data | An import after a lost segment drops sound states |
 | [import_without_its_wal](import_without_its_wal.md) | lost data (the source file keeps it) | An import of a file that is open in WAL mode leaves out its latest commits (open for `PUT` and the TypeScript client, which are given bytes and no path) |
 | [job_recreates_or_skips](job_recreates_or_skips.md) | wrong answer | A job brought a deleted database back (fixed, apart from the skip) |
+| [js_given_up_attempt_goes_on](js_given_up_attempt_goes_on.md) | wrong answer | An attempt that had timed out went on to pay (fixed for a nested entrypoint; open for what a task calls) |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) |
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
 | [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed, first in the command and later in the node) |
-| [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed in part) |
+| [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed for the lost data; open in that such a table refuses writes) |
 | [look_does_not_settle_a_504](look_does_not_settle_a_504.md) | wrong answer | A look missed a change that landed after its 504 (fixed for damaged layers; open for the rest) |
+| [lost_registration_keeps_nodes_out](lost_registration_keeps_nodes_out.md) | hang | A new node cannot serve once the objects under `peers/` are removed |
+| [messages_stream_shows_unsaved](messages_stream_shows_unsaved.md) | wrong answer | A stream of messages showed a result that was never saved |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) |
 | [new_commits_wait_behind_retries](new_commits_wait_behind_retries.md) | broken promise (D70) | While a fleet works off a backlog, a new commit can wait for seconds |
@@ -63,9 +73,11 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [sleeper_claimed_without_history](sleeper_claimed_without_history.md) | lost history | A mistake just after `roost upgrade` could not be undone (fixed in part) |
 | [slow_pong_tells_another_task](slow_pong_tells_another_task.md) | lost data | On a slow socket a lone `BEGIN` succeeded, and another task got its refusal (fixed, but for a socket's very first pong) |
 | [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota) |
+| [socket_writes_refuse_commit](socket_writes_refuse_commit.md) | hang | A socket's waiting writes get its COMMIT refused |
 | [stock_python_drops_errors](stock_python_drops_errors.md) | lost data | Python's `libsql` discards the errors of `Connection.executescript` (open, in the client) |
 | [store_clock_sticks_in_stamps](store_clock_sticks_in_stamps.md) | wrong answer | After the store's clock had been fast, a restore by time undid too much (partly fixed) |
 | [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor (fixed in part) |
+| [subgraph_takes_answer_for_unshown_question](subgraph_takes_answer_for_unshown_question.md) | wrong answer | An answer went to a question that the thread did not show |
 | [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed in part) |
 | [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault |
 | [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation (fixed in part) |
@@ -77,6 +89,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches (fixed; open for a database whose commits take over about 6 s to read) |
 | [txid_wrong_in_a_deploy](txid_wrong_in_a_deploy.md) | wrong answer | A repeat bore a later txid than its commit's (fixed in part) |
 | [unlisted_owner](unlisted_owner.md) | lost data | An owner whose entry in `members/` was removed acknowledged writes to a deleted database (fixed; open if its term's record is removed too) |
+| [upgrade_of_restored_fleet_refuses_tokens](upgrade_of_restored_fleet_refuses_tokens.md) | broken promise | Upgrading a fleet that an earlier release restored refuses its tokens |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
@@ -85,6 +98,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 
 | bug | kind | what went wrong |
 |---|---|---|
+| [admin_repeat_refused_in_deploy](admin_repeat_refused_in_deploy.md) | wrong answer | An admin's repeat was called a reuse of its key |
 | [alter_breaks_vector_index](alter_breaks_vector_index.md) | broken promise | `ALTER COLUMN` left an empty table that took no row |
 | [alter_leaves_search_stale](alter_leaves_search_stale.md) | wrong answer | `ALTER COLUMN` changed a search table's content behind its index |
 | [alter_real_column](alter_real_column.md) | wrong answer | `ALTER COLUMN` turned 3.0 into 3 |
@@ -140,6 +154,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [content_taken_for_inner](content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | A search table's external content could not be written if it was called `NAME_content` |
 | [copied_address_says_ready](copied_address_says_ready.md) | other broken promise | A node with another's `--advertise` sealed that node, and said that it was ready |
 | [copied_checkpoints_conflict](copied_checkpoints_conflict.md) | broken promise (D92) | Checkpoints could not be copied in newest first |
+| [copied_thread_takes_no_turn](copied_thread_takes_no_turn.md) | wrong answer | A copied thread raised `Conflict` for good |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
 | [damage_called_too_busy](damage_called_too_busy.md) | wrong answer | `export --bucket` called a damaged state too busy to read |
 | [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
@@ -147,6 +162,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [damaged_ledger](damaged_ledger.md) | hang | A tenant whose ledger was damaged could never grow or restore a database again |
 | [damaged_not_confirmed](damaged_not_confirmed.md) | broken promise, lost data | On a terminal, `import` and `delete` refused a damaged database, and with `--json` asked nothing |
 | [data_version_misses_import](data_version_misses_import.md) | wrong answer | Data_version stayed the same across an import that changed every row |
+| [dead_heralds_delay_news](dead_heralds_delay_news.md) | a slow failover | Four dead heralds in a row held news up for two seconds |
 | [deep_where_overflows](deep_where_overflows.md) | security, crash | A read-only token overflowed a fiber's stack |
 | [deferral_outlives_transaction](deferral_outlives_transaction.md) | wrong answer | Foreign keys stayed deferred after a lost transaction |
 | [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
@@ -162,6 +178,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [expired_token_is_kept](expired_token_is_kept.md) | other broken promise | A node kept credentials that the store refused |
 | [export_never_ends](export_never_ends.md) | hang | Beside a busy node, `export --bucket` and `verify` could read its log for ever |
 | [exports_keep_history](exports_keep_history.md) | broken promise | Exports that followed each other kept deleted rows for an hour |
+| [failed_alter_hides_index](failed_alter_hides_index.md) | wrong answer | A failed `ALTER COLUMN` hid a unique index from its stream (fixed, before any release had it) |
 | [failed_batch_applies](failed_batch_applies.md) | wrong answer | A batch was reported as rolled back, and an earlier copy of it then committed |
 | [failed_query_writes](failed_query_writes.md) | broken promise | A query of an R-tree with a wrong column ended another stream's transaction |
 | [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
@@ -169,6 +186,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
 | [fast_clock_drops_revocations](fast_clock_drops_revocations.md) | security | An edit through a node with a fast clock revived tokens |
 | [first_write_after_upgrade_has_no_before](first_write_after_upgrade_has_no_before.md) | wrong answer | No time could undo a database's first write after an upgrade |
+| [fleet_set_over_lost_settings](fleet_set_over_lost_settings.md) | lost data, and security | Changing one setting while `settings` was missing loosened the others |
 | [fleet_version_not_raised](fleet_version_not_raised.md) | availability, in a mixed fleet or after a rollback | An earlier build started on a bucket that held objects which it could not read |
 | [follower_stalls](follower_stalls.md) | security | While listings hung, a node stopped reading the rules |
 | [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet got a sender held in another |
@@ -220,6 +238,8 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [job_drops_statement](job_drops_statement.md) | lost data | A job dropped the statement behind a `BEGIN` with no semicolon |
 | [job_failed_but_applied](job_failed_but_applied.md) | wrong answer | A job printed FAILED for a database that it had changed |
 | [job_ignores_foreign_keys_off](job_ignores_foreign_keys_off.md) | wrong answer | A job ignored its script's `PRAGMA foreign_keys` |
+| [job_marks_for_temp_table](job_marks_for_temp_table.md) | wrong answer | A report with a TEMP view printed rows only once |
+| [job_refuses_drizzle_migration](job_refuses_drizzle_migration.md) | wrong error, lost data | A job refused a migration that rebuilds two tables (fixed, before any release had it) |
 | [job_vacuum_revives_deleted](job_vacuum_revives_deleted.md) | wrong answer | A `VACUUM` of many databases brought a deleted one back |
 | [joined_retry_hangs](joined_retry_hangs.md) | hang | A repeat that waited for its first copy got 504 in place of a refusal |
 | [joiner_misses_edit](joiner_misses_edit.md) | security | A node that was starting during a revocation admitted the token for 5 s |
@@ -237,9 +257,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_restore_in_run](js_restore_in_run.md) | lost data | A restore in a LangGraph.js run left its thread unreadable |
 | [js_slow_clock_branch_hidden](js_slow_clock_branch_hidden.md) | wrong answer | A slow clock's branch was acknowledged and never shown |
 | [js_stall_multiplies_node](js_stall_multiplies_node.md) | wrong answer | A stall made a node with a timeout run three times |
+| [js_streamed_config_joins_run](js_streamed_config_joins_run.md) | wrong answer | Two resumptions from a streamed checkpoint both paid |
+| [js_task_error_replaced](js_task_error_replaced.md) | wrong answer | A task's error reached its caller as an abort |
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
 | [keyed_write_dropped_unclosed](keyed_write_dropped_unclosed.md) | other broken promise | A keyed write that left its stream open was dropped when its client hung up |
 | [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
+| [labelled_keys_file_stops_node](labelled_keys_file_stops_node.md) | broken promise | A label in the file of keys stopped an upgraded node |
 | [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
 | [large_messages_hang](large_messages_hang.md) | hang | A node that only large messages did not reach kept its databases |
 | [large_repeat_never_answered](large_repeat_never_answered.md) | hang | The repeat of a very large request got 504 every time |
@@ -253,6 +276,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [limit_orphans_tool_output](limit_orphans_tool_output.md) | broken promise (D93) | A limit gave the model a tool's output without its call |
 | [limit_passes_for_whole_history](limit_passes_for_whole_history.md) | lost data | A summary of a limited view replaced the whole session |
 | [listing_is_no_look](listing_is_no_look.md) | wrong answer | After a deletion's 504 the listing still had the database, and then the deletion landed |
+| [listing_outlasts_20_s](listing_outlasts_20_s.md) | other broken promise | A listing took 28 s to fail |
 | [long_lease_stops_salvage](long_lease_stops_salvage.md) | hang | With a long `--lease`, a database whose term's record was lost could never be replaced |
 | [long_listing_stops_deletions](long_listing_stops_deletions.md) | hang | A long listing stopped a node's garbage collector |
 | [long_numbers](long_numbers.md) | hang | Reading long texts as numbers could not be paused or stopped |
@@ -268,6 +292,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [misplaced_txid_ignored](misplaced_txid_ignored.md) | lost data | A condition in the wrong place was ignored |
 | [module_overlooks_failure](module_overlooks_failure.md) | wrong answer | A DELETE that was short of memory succeeded, and corrupted a search index |
 | [move_loses_temp](move_loses_temp.md) | broken promise | A handover gave a stream with TEMP tables an error, though moves promise none |
+| [moved_level_erases_index](moved_level_erases_index.md) | lost data, crash | An `INSERT` into a large FTS4 table corrupted its index, or ended the node (fixed, before any release had it) |
 | [name_runs_as_sql](name_runs_as_sql.md) | security | Dropping an FTS4 table ran SQL that was hidden in its name |
 | [named_parameters_never_stop](named_parameters_never_stop.md) | hang | Binding thousands of named arguments could not be paused or stopped |
 | [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
@@ -312,7 +337,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [quota_not_measured](quota_not_measured.md) | wrong answer | `roost tenant quota` succeeded without measuring, and the tenant passed its quota |
 | [quota_refusal_applies](quota_refusal_applies.md) | lost data, wrong answer | A write or an import that a quota had refused applied later, and erased newer rows |
 | [quota_update_lost](quota_update_lost.md) | lost data | `roost tenant quota` undid a limit that another operator had just set |
+| [read_behind_commit_is_stale](read_behind_commit_is_stale.md) | wrong answer | A replaced owner gave the old schema behind a COMMIT |
 | [read_behind_writers](read_behind_writers.md) | broken promise | A read waited behind 64 waiting writers, and the transaction that waited for it was lost |
+| [ready_while_draining](ready_while_draining.md) | other broken promise | `/ready` stayed 200 for over a second after SIGTERM |
 | [recount_called_unexecuted](recount_called_unexecuted.md) | wrong answer | `tenant recount` and `doctor` exited 5 after doing some of their work |
 | [recount_share](recount_share.md) | fairness between tenants | A tenant's deletions escaped its share of the bucket |
 | [refused_command_applies](refused_command_applies.md) | wrong answer | A LangGraph `Command` that raised `Conflict` was applied, and answered another question |
@@ -322,6 +349,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [refused_pragma](refused_pragma.md) | wrong answer | A pragma took effect although its request was refused |
 | [refused_update_applies](refused_update_applies.md) | wrong answer | A LangGraph update that raised `Conflict` was applied |
 | [refused_write_creates](refused_write_creates.md) | wrong answer | A write that its quota refused created the database |
+| [refused_write_lifts_off](refused_write_lifts_off.md) | lost data | A refused request ended its caller's unused `OFF` |
 | [regexp_splits_character](regexp_splits_character.md) | wrong answer | `\B` matched between the bytes of one character |
 | [remembered_replies](remembered_replies.md) | broken promise, crash | The last replies of ended streams filled the ledger, and other tenants were refused |
 | [remembered_resets](remembered_resets.md) | security, crash | Streams that HTTP/2 had reset took a node past its memory |
@@ -332,6 +360,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [repeat_loses_its_place](repeat_loses_its_place.md) | broken promise | A writer that timed out went to the back of the queue each time that it was sent again |
 | [repeat_told_not_executed](repeat_told_not_executed.md) | wrong answer | A repeat of a committed write was told that the request was not executed |
 | [repeated_begin_waits_behind_writers](repeated_begin_waits_behind_writers.md) | broken promise | A repeated BEGIN waited behind the writers that waited for it, and its transaction was lost |
+| [repeated_on_applies](repeated_on_applies.md) | lost data | A repeat of a keyed `ON` ended a later `OFF` |
 | [repeats_hold_the_threads](repeats_hold_the_threads.md) | hang | 1,500 small repeats stopped a healthy node, and got it sealed |
 | [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md) | lost data | An owner acknowledged a write to a database that had been deleted |
 | [replay_outgrows_node](replay_outgrows_node.md) | other | A successor held seven times the commits that it replayed (fixed, but see replay_exceeds_small_node) |
@@ -369,9 +398,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [secure_delete_revives](secure_delete_revives.md) | wrong answer | FTS5's secure delete brought an older entry back, and the export was refused |
 | [seek_holds_thread](seek_holds_thread.md) | hang | A read-only token held the request threads for seconds |
 | [seek_never_stops](seek_never_stops.md) | hang | One tenant took all the threads for slow SQL with queries that could not be stopped |
+| [settings_from_backup_lock_out](settings_from_backup_lock_out.md) | broken promise | The advice for a damaged `settings` made the fleet refuse every token |
 | [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |
+| [shell_drops_write_to_view](shell_drops_write_to_view.md) | wrong answer | A piped script exited 0 though its write was rolled back |
 | [shell_fails_open_read](shell_fails_open_read.md) | wrong answer | A piped script that only read exited 1 |
 | [short_lease_flaps_ready](short_lease_flaps_ready.md) | other broken promise | An idle node with `--lease 1s` was often not ready |
+| [shorter_retention_ignored](shorter_retention_ignored.md) | security | A shortened retention did not apply to a database that stayed awake |
 | [silent_rollback](silent_rollback.md) | lost data | SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself |
 | [sixteenth_message_wedges_thread](sixteenth_message_wedges_thread.md) | broken promise (D92) | A large thread took no sixteenth message |
 | [sleep_after_use](sleep_after_use.md) | broken promise (D51) | A database that had just been used was put to sleep, with a new TEMP table |
@@ -388,6 +420,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [socket_behind_begin](socket_behind_begin.md) | lost data, wrong answer | On a WebSocket, statements behind a `STREAM_EXPIRED` ran before the client could read it |
 | [socket_busy_begin](socket_busy_begin.md) | wrong answer | Statements behind a BEGIN that had failed each committed by themselves |
 | [socket_commit_unread](socket_commit_unread.md) | hang | Writes that waited for a transaction kept its `COMMIT` from being read |
+| [socket_pong_unread](socket_pong_unread.md) | hang | A full socket did not read the pong that a BEGIN waited for |
 | [sprints_starve_commits](sprints_starve_commits.md) | hang | On a narrow bucket, the tests of health kept large commits from landing |
 | [stacks_keep_memory](stacks_keep_memory.md) | crash | Stacks kept the pages that a deep recursion had touched |
 | [stale_index](stale_index.md) | wrong answer | SQL could leave an index that disagreed with its table |
@@ -441,6 +474,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unmarked_record](unmarked_record.md) | lost data | A first write was acknowledged before its creation marker had landed |
 | [unopenable_schema](unopenable_schema.md) | hang | A schema that took over 10 s to parse was committed, and no SQL could run there again |
 | [update_hides_a_turn](update_hides_a_turn.md) | lost data | A LangGraph update of several steps, or a copy, hid another worker's turn |
+| [upgraded_node_expires_archives](upgraded_node_expires_archives.md) | lost data | During an upgrade, a shorter `--retain` destroyed archived history |
 | [uploads_fill_the_disk](uploads_fill_the_disk.md) | broken promise (P6) | One tenant's uploads got another's import refused |
 | [vec_crash](vec_crash.md) | crash, wrong answer | A vector search that compared a text column with NULL ended the node |
 | [vec_dump_shifts_vectors](vec_dump_shifts_vectors.md) | wrong answer | After a dump and an import, rows had other rows' vectors |
