@@ -13,3 +13,5 @@
 **Cost.** No time names a state of that database until the clock has caught up.
 
 **What is left.** After that, a time within those minutes still names too early a state. Letting stamps fall would mend this case and break its mirror, in which the store's clock is slow for a while: nothing says which of two readings was wrong, and an early stamp also expires history early.
+
+**What the refusal broke.** A node that had just joined judged stamps by its own clock. If that was slow, a good time got 400. Seed 248 of the simulator showed it. Such a request now waits for the first reading of the store's clock.

@@ -1,6 +1,6 @@
 //! Hrana over WebSocket.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{SinkExt, StreamExt};
 use rustix::process::Signal;
@@ -21,13 +21,13 @@ async fn with_notes(size: usize) -> Fleet {
     fleet
 }
 
-/// Sends a lone `BEGIN` whose close arrives a second after the node has the owner's reply, but before the pong.
-async fn is_a_begin_with_a_slow_close_refused(socket: &mut Socket) -> bool {
+/// Sends a lone `BEGIN` whose close arrives `delay` after the node has the owner's reply, but before the pong.
+async fn is_a_begin_with_a_slow_close_refused(socket: &mut Socket, delay: Duration) -> bool {
     let begin = socket.send(execute(0, "BEGIN")).await;
     socket.wire.flush().await.unwrap();
     socket.send(json!({"type": "close_stream", "stream_id": 0})).await;
     assert!(socket.wire.next().await.unwrap().unwrap().is_ping());
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    tokio::time::sleep(delay).await;
     let begun = socket.response(begin).await;
     begun.inspect_err(|code| assert_eq!(*code, "STATEMENT_WITHOUT_EFFECT")).is_err()
 }
@@ -39,7 +39,7 @@ async fn the_answer_to_a_lone_begin_waits_for_a_close_that_is_on_its_way() {
     // This shows the node that the client answers pings.
     socket.run(1, "BEGIN").await.unwrap();
     socket.run(1, "ROLLBACK").await.unwrap();
-    assert!(is_a_begin_with_a_slow_close_refused(&mut socket).await);
+    assert!(is_a_begin_with_a_slow_close_refused(&mut socket, Duration::from_secs(1)).await);
     socket.ask(json!({"type": "open_stream", "stream_id": 2})).await.unwrap();
     socket.run(2, "SELECT 1").await.unwrap();
 }
@@ -48,11 +48,24 @@ async fn the_answer_to_a_lone_begin_waits_for_a_close_that_is_on_its_way() {
 async fn a_slow_first_pong_fails_the_lone_begin_or_every_later_stream() {
     let fleet = with_notes(1).await;
     let mut socket = Socket::open(fleet.address(0), "a").await;
-    let is_refused = is_a_begin_with_a_slow_close_refused(&mut socket).await;
+    let is_refused =
+        is_a_begin_with_a_slow_close_refused(&mut socket, Duration::from_secs(1)).await;
     for stream in [2, 3] {
         socket.ask(json!({"type": "open_stream", "stream_id": stream})).await.unwrap();
-        assert_eq!(socket.run(stream, "SELECT 1").await.is_ok(), is_refused);
+        let next = socket.run(stream, "SELECT 1").await;
+        let next = next.inspect_err(|code| assert_eq!(*code, "STATEMENT_WITHOUT_EFFECT"));
+        assert_eq!(next.is_ok(), is_refused);
     }
+}
+
+#[tokio::test]
+async fn a_prompt_first_pong_fails_the_lone_begin_itself() {
+    let fleet = with_notes(1).await;
+    let mut socket = Socket::open(fleet.address(0), "a").await;
+    let began = Instant::now();
+    let is_refused = is_a_begin_with_a_slow_close_refused(&mut socket, Duration::ZERO).await;
+    // On a busy machine the node may stop waiting.
+    assert!(is_refused || began.elapsed() >= Duration::from_millis(500));
 }
 
 #[tokio::test]

@@ -58,7 +58,14 @@ pub(super) async fn state_at(
 ) -> Result<DatabaseRecord, Failure> {
     let why = Purpose::Background(account);
     let reader = HistoryReader { store: &frontend.store, why, name: &account.database };
-    let now = frontend.service.backend.clock.now();
+    let clock = &frontend.service.backend.clock;
+    // A node that has just joined has only its own clock, by which a sound stamp may seem to lie ahead.
+    if matches!(point, Point::At(_)) && !clock.is_set.is_cancelled() {
+        let set = frontend.tasks.within(frontend.config.patience, clock.is_set.cancelled());
+        let late = || Failure::retry("The bucket's clock could not be read in time");
+        Box::pin(set).await.ok_or_else(late)?;
+    }
+    let now = clock.now();
     let memory_for = |bytes| Ok(holder.try_charge_oversized(Use::Checkpoints, bytes)?);
     let read = reader.state_at(&frontend.tasks, (latest, history), point, now, memory_for);
     Box::pin(read).await
