@@ -17,9 +17,9 @@ Act = Callable[[str, list[str]], object]
 
 
 def build(kind: str, saver: Any, act: Act = lambda *_: None) -> Any:
-    def step(name: str, asks: bool = False) -> Any:
+    def step(name: str, asks: int = 0) -> Any:
         def node(state: Any) -> Any:
-            answers = [interrupt("May I?")] if asks else []
+            answers = [interrupt(f"May I? ({name} {number})") for number in range(asks)]
             act(name, state["log"] + answers)
             return {"log": [*answers, f"did {name}"]}
 
@@ -36,6 +36,16 @@ def build(kind: str, saver: Any, act: Act = lambda *_: None) -> Any:
             act("the entrypoint's own code", log)
         return {"log": log}
 
+    def after_a_task(given: Any) -> Any:
+        return step("pay", 1)(task(step("check", 1))(given).result())
+
+    if kind == "a task asks":
+        return chain(after_a_task).compile(saver)
+    if kind == "a node asks twice":
+        return chain(chain(step("pay", 2)).compile()).compile(saver)
+    if kind == "two nodes ask":
+        both = chain(step("pay", 1)).add_node("tip", step("tip", 1)).add_edge("pay", "tip")
+        return chain(both.compile()).compile(saver)
     if kind == "tasks":
         return entrypoint(saver)(in_tasks)
     if kind == "parallel":

@@ -1,4 +1,4 @@
-"""An answer to an interrupt outlives a worker that dies in the tool which it approved."""
+"""An answer reaches only its own question, and outlives a worker that dies in the approved tool."""
 
 from typing import Any
 
@@ -6,6 +6,7 @@ import pytest
 from conversation import thread
 from langgraph.func import entrypoint, task
 from langgraph.types import Command, interrupt
+from shapes import build, state_of, take
 from test_langgraph_durability import chain, run
 
 import roost
@@ -57,3 +58,29 @@ def test_an_answer_that_is_not_valid_is_not_kept(client: roost.Client, name: str
         graph.invoke(Command(resume={asked.id: "lots"}), thread(name))
     assert graph.invoke(None, thread(name))["__interrupt__"] == [asked]
     assert graph.invoke(Command(resume={asked.id: 5}), thread(name)) == {"log": [5]}
+
+
+@pytest.mark.parametrize("kind", ["two nodes ask", "a node asks twice", "a task asks"])
+async def test_a_plain_answer_is_not_given_to_the_next_question_too(
+    client: roost.Client, name: str, kind: str
+) -> None:
+    graph = build(kind, RoostSaver(client))
+    for turn in ({"input": "one"}, {"answer": "yes"}):
+        await take(graph, turn, thread(name))
+    [second] = state_of(graph, thread(name))[2]
+    graph.invoke(None, thread(name))
+    assert state_of(graph, thread(name))[2] == [second]
+    assert "no" in await take(graph, {"answer": "no"}, thread(name))
+
+
+@pytest.mark.parametrize("kind", ["subgraph", "remembering"])
+@pytest.mark.parametrize("edited", ["the root", "the subgraph"])
+async def test_a_plain_answer_reaches_its_question_after_an_edit(
+    client: roost.Client, name: str, kind: str, edited: str
+) -> None:
+    graph = build(kind, RoostSaver(client))
+    await take(graph, {"input": "one"}, thread(name))
+    state = graph.get_state(thread(name), subgraphs=True)
+    state = state if edited == "the root" else state.tasks[0].state
+    graph.update_state(state.config, {"log": ["edit"]})
+    assert {"edit", "yes"} <= {*await take(graph, {"answer": "yes"}, thread(name))}

@@ -88,7 +88,7 @@ async def test_an_event_before_each_save(
     other, waits = build(kind, plain := RoostSaver(client)), durability in (None, "sync")
     for each in earlier:
         await take(other, each, thread(name), durability)
-    stored = state_of(other, thread(name))[0]
+    stored, _, asked = state_of(other, thread(name))
 
     async def disturb(at: int) -> bool:
         """Whether the turn had as many saves as that."""
@@ -145,9 +145,14 @@ async def test_an_event_before_each_save(
             assert (ended, state_of(other, config)[0]) == (Death, stored + at * [turn["update"]])
         else:
             assert ended is Death
+            if "input" not in turn and state_of(other, config)[2] == asked:
+                plain.copy_thread(f"{name}-{at}", again := f"{name}-{at}-again")
+                await take(other, turn, thread(again))
+                assert state_of(other, thread(again)) == expected["state"], f"answered again, {at}"
             if plain.get_tuple(config):
                 other.invoke(None, config)
-            if not {*turn.values()} <= {*state_of(other, config)[0]}:
+            log, _, asks = state_of(other, config)
+            if not {*turn.values()} <= {*log} and asks == asked:
                 assert not (waits and acts), f"what it acted on is lost, at save {at}"
                 await take(other, turn, config)
             assert state_of(other, config) == expected["state"], at

@@ -97,8 +97,15 @@ async function disturb(
     ]);
   } else {
     expect(ended).toBeInstanceOf(Death);
+    if (!turn.input && String((await stateOf(other, config)).asks) === String(start.asks)) {
+      const again = newThread();
+      await database.fork(await plain.databaseName(again.configurable.thread_id));
+      await take(other, turn, again);
+      expect(await stateOf(other, again), `answered again, ${where}`).toEqual(expected.state);
+    }
     if (await plain.getTuple(config)) await other.invoke(null, config);
-    if (!(await stateOf(other, config)).log.includes(Object.values(turn).join())) {
+    const { log, asks } = await stateOf(other, config);
+    if (!log.includes(Object.values(turn).join()) && String(asks) === String(start.asks)) {
       if (waits) expect(acts, `what it acted on is lost, at ${where}`).toEqual([]);
       await take(other, turn, config);
     }
@@ -114,7 +121,7 @@ async function takeEarlierTurns(shape: Shape, durability: Durability, context: T
   for (const turn of shape.turns.slice(0, -1)) await take(graph, turn, config, durability);
   return {
     database: client.database(await plain.databaseName(config.configurable.thread_id)),
-    log: (await stateOf(graph, config)).log,
+    ...(await stateOf(graph, config)),
     expected: await undisturbed(shape, new MemorySaver(), durability),
     proxy: await startProxy(context.onTestFinished),
   };

@@ -3,7 +3,15 @@
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { RunnableConfig } from "@langchain/core/runnables";
-import { Annotation, Command, interrupt, Send, START, StateGraph } from "@langchain/langgraph";
+import {
+  Annotation,
+  Command,
+  interrupt,
+  MemorySaver,
+  Send,
+  START,
+  StateGraph,
+} from "@langchain/langgraph";
 import { tool } from "langchain";
 import { expect, inject, test, vi } from "vitest";
 import { z } from "zod";
@@ -11,7 +19,7 @@ import { Client, Conflict } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
 import { Death, Disturbed } from "./disturbed.js";
 import { newThread, planner, State } from "./graphs.js";
-import { build, take } from "./shapes.js";
+import { build, stateOf, take } from "./shapes.js";
 
 const client = new Client(inject("urls"));
 const checkpointer = new RoostSaver(client);
@@ -110,6 +118,35 @@ test.for(["async", "exit"] as const)(
     await expect(dying.invoke({ log: ["9000"] }, { ...thread, durability })).rejects.toThrow(Death);
     expect((await graph.getState(thread)).tasks[0]?.interrupts[0]?.value).toEqual(["5"]);
     expect(await graph.invoke(new Command({ resume: "yes" }), thread)).toEqual({ log: ["5"] });
+  },
+);
+
+test.for(["two nodes ask", "a node asks twice", "a task asks"])(
+  "a plain answer is not given to the next question too: %s",
+  async (kind) => {
+    const [graph, thread] = [build(kind, checkpointer), newThread()];
+    for (const turn of [{ input: "one" }, { answer: "yes" }]) await take(graph, turn, thread);
+    const { asks } = await stateOf(graph, thread);
+    await graph.invoke(null, thread);
+    expect((await stateOf(graph, thread)).asks).toEqual([asks[0]]);
+    expect(await take(graph, { answer: "no" }, thread)).toContain("no");
+  },
+);
+
+test.for(["subgraph", "remembering"])(
+  "after an edit, a plain answer does what it does under LangGraph's own saver: %s",
+  async (kind) => {
+    const play = async (saver: RoostSaver | MemorySaver, isOfRoot: boolean) => {
+      const [graph, thread] = [build(kind, saver), newThread()];
+      await take(graph, { input: "one" }, thread);
+      const root = await graph.getState(thread, { subgraphs: true });
+      const edited = isOfRoot ? root : (root.tasks[0]?.state as typeof root);
+      await graph.updateState(edited.config, { log: ["edit"] }, "plan");
+      return take(graph, { answer: "yes" }, thread);
+    };
+    for (const isOfRoot of [true, false]) {
+      expect(await play(checkpointer, isOfRoot)).toEqual(await play(new MemorySaver(), isOfRoot));
+    }
   },
 );
 

@@ -40,13 +40,15 @@ export const Delta = Annotation.Root({
 
 export function build(kind: string, checkpointer: BaseCheckpointSaver, act: Act = () => {}): Graph {
   const step =
-    (name: string, asks = false) =>
+    (name: string, asks = 0) =>
     ({ log }: Log) => {
-      const answers: string[] = asks ? [interrupt("May I?")] : [];
+      const answers = Array.from({ length: asks }, (_, at): string =>
+        interrupt(`May I? (${name} ${at})`),
+      );
       act(name, [...log, ...answers]);
       return { log: [...answers, `did ${name}`] };
     };
-  const chain = (second: Graph | ReturnType<typeof step>) =>
+  const chain = (second: Graph | ((state: Log) => Log | Promise<Log>)) =>
     new StateGraph(State)
       .addNode("plan", step("plan"))
       .addNode("tool", second)
@@ -60,6 +62,18 @@ export function build(kind: string, checkpointer: BaseCheckpointSaver, act: Act 
     }
     return { log };
   };
+  const around = (second: unknown) => chain(second as Graph).compile({ checkpointer }) as never;
+  if (kind === "a task asks") {
+    return around(async (given: Log) =>
+      step("pay", 1)(await task("check", step("check", 1))(given)),
+    );
+  }
+  if (kind === "a node asks twice") return around(chain(step("pay", 2)).compile());
+  if (kind === "two nodes ask") {
+    return around(
+      chain(step("pay", 1)).addNode("tip", step("tip", 1)).addEdge("tool", "tip").compile(),
+    );
+  }
   if (kind === "tasks") return entrypoint({ checkpointer, name: "work" }, inTasks) as never;
   if (kind === "parallel") {
     return new StateGraph(Delta)
@@ -69,13 +83,9 @@ export function build(kind: string, checkpointer: BaseCheckpointSaver, act: Act 
       .addEdge(["plan", "check"], "pay")
       .compile({ checkpointer }) as never;
   }
-  const inner = chain(step("pay", kind !== "chain"));
+  const inner = chain(step("pay", Number(kind !== "chain")));
   if (kind === "chain" || kind === "approval") return inner.compile({ checkpointer }) as never;
-  return chain(
-    inner.compile({ checkpointer: kind === "remembering" || undefined }) as never,
-  ).compile({
-    checkpointer,
-  }) as never;
+  return around(inner.compile({ checkpointer: kind === "remembering" || undefined }));
 }
 
 /** Gives the state that the turn returned. */

@@ -27,6 +27,8 @@ import { isCommand } from "@langchain/langgraph";
 import type { PendingWrite } from "@langchain/langgraph-checkpoint";
 import { Answers } from "./answers.js";
 import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./private-types.js";
+import { Questions } from "./questions.js";
+import { resumeOnlyThisCall } from "./resuming.js";
 import { type Caller, type Run, unguarded } from "./runs.js";
 
 // In a config: the signals of the attempts that a subgraph is inside.
@@ -83,6 +85,8 @@ class Guard {
     this.#watchSaves();
     this.#holdChunks();
     this.#watchLateTasks();
+    resumeOnlyThisCall(loop, graph.run);
+    Questions.bind(loop, graph.isRoot, this.#saveWrites.bind(this));
   }
 
   async beforeStep(): Promise<void> {
@@ -167,6 +171,7 @@ class Guard {
   #prepare(task: Task, { waitsInAttempt = false } = {}): void {
     this.#answers ??= this.#loadAnswers();
     const [answers, { proc }] = [this.#answers, task];
+    Questions.withholdStrayAnswers(task);
     answers.before(task);
     const invoke = async (input: unknown, config: RunnableConfig): Promise<unknown> => {
       if (waitsInAttempt) {

@@ -3,6 +3,7 @@
 import type { RunnableConfig } from "@langchain/core/runnables";
 import type {
   BaseCheckpointSaver,
+  CheckpointMetadata,
   CheckpointPendingWrite,
   PendingWrite,
 } from "@langchain/langgraph-checkpoint";
@@ -25,12 +26,17 @@ export interface Loop {
   config: RunnableConfig & { durability?: string };
   durability: string;
   checkpointer?: BaseCheckpointSaver;
+  checkpoint: { id: string };
+  checkpointMetadata: CheckpointMetadata;
   checkpointConfig: RunnableConfig;
   checkpointPendingWrites: CheckpointPendingWrite[];
   deltaChannels: Record<string, unknown>;
   tasks: Record<string, Task>;
   stream: { modes: Set<string>; push(chunk: unknown): void };
   _hasPersistedParent: boolean;
+  /** False if it has no saver, or was told which checkpoint to read. */
+  _loadedLatest: boolean;
+  _pendingInterruptIds(): Set<string>;
   /** Is given each save as it begins. */
   _trackCheckpointerPromise(save: Promise<unknown>): void;
   /** Prepares a `task` that a node has called. */
@@ -39,13 +45,17 @@ export interface Loop {
 }
 
 export const LOOP_FIELDS: readonly (keyof Loop)[] = [
+  "checkpoint",
   "checkpointConfig",
+  "checkpointMetadata",
   "checkpointPendingWrites",
   "deltaChannels",
   "durability",
   "stream",
   "tasks",
   "_hasPersistedParent",
+  "_loadedLatest",
+  "_pendingInterruptIds",
   "_trackCheckpointerPromise",
   "acceptPush",
   "scheduleErrorHandler",

@@ -34,15 +34,11 @@ class Answers:
         self._stored = {key: answer for key, _, answer in loaded if key.startswith(_PREFIX)}
         self._has_plain_answer = has_plain_answer
         self._save = save
-        self._begun: set[str] = set()
         # For each task that has been given a kept answer, the number of that question.
         self._given: dict[str, int] = {}
 
     def before(self, task: PregelExecutableTask) -> None:
         """Saves the task's new answer, or gives it the one that an earlier run saved."""
-        if task.writes or task.id in self._begun:
-            return
-        self._begun.add(task.id)
         key, configurable = _PREFIX + task.id, task.config["configurable"]
         answers, stored = configurable[CONFIG_KEY_SCRATCHPAD].resume, self._stored.get(key)
         if stored and stored[0] == len(answers):

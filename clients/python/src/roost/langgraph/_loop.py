@@ -43,6 +43,8 @@ from langgraph.types import Command, PregelExecutableTask
 
 from ._answers import Answers
 from ._chunks import HeldChunks
+from ._questions import bind_questions, withhold_stray_answers
+from ._resuming import resume_only_this_call
 from ._run import RUN_KEY, Run, ToolGate, run_of
 
 FAILURE_NOTE = "The LangGraph run has stopped, because its checkpointer failed."
@@ -63,6 +65,7 @@ class _Loop(PregelLoop):
         for config in (self.config, self.checkpoint_config):
             config["configurable"][RUN_KEY] = self._run
         self._has_saved = False
+        self._prepared: set[str] = set()
         self._answers: Answers | None = None
         self._starting = threading.Lock()
         if self._is_root and isinstance(self.input, Command):
@@ -147,7 +150,10 @@ class _Loop(PregelLoop):
             is_first_step = self._answers is None
             self._answers = self._answers or self._load_answers()
             for task in self.tasks.copy().values():
-                self._answers.before(task)
+                if not task.writes and task.id not in self._prepared:
+                    self._prepared.add(task.id)
+                    withhold_stray_answers(task, self._is_root)
+                    self._answers.before(task)
             if is_first_step:
                 self._claim()
         return self._saves_of(None) if self._waits else self._claims.copy()
@@ -165,8 +171,12 @@ class _Loop(PregelLoop):
 
     def _first(self, **options: Any) -> Any:
         """LangGraph calls this after its read, and before it prepares any task."""
-        if self._run.uses_roost and (manager := self.manager):
+        if not self._run.uses_roost:
+            return super()._first(**options)
+        if manager := self.manager:
             manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
+        resume_only_this_call(self, self._run)
+        bind_questions(self, self._is_root, self._save_writes)
         return super()._first(**options)
 
     def _save_writes(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:

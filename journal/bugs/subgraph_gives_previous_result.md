@@ -1,0 +1,14 @@
+# subgraph_gives_previous_result: after a death, a subgraph that remembers dropped its input
+
+**Status:** fixed. **Kind:** wrong answer. **Found by** the author of [the table of cases](../one-stamp.md#the-table-of-cases).
+
+**How it showed.** A worker died just before the first save of a subgraph that has `checkpointer=True`. `invoke(None)` ran none of its nodes, and gave the result of its previous call.
+
+**Cause.** A run that resumes tells each subgraph of its first step to resume, and LangGraph does not ask which call that subgraph's latest checkpoint is of.
+
+**Fix.** A checkpoint names its parents' checkpoints. If those are not the present ones, the subgraph takes its input as a new call does, in both languages.
+It still resumes if a parent's checkpoint comes from an update or a fork, which change the id in the middle of a call. So a thread that is edited between such a death and its resumption behaves as under LangGraph's own savers.
+
+**Test.** The shape "a subgraph that remembers a finished call" in `saver-cases.json`, with the worker's death.
+
+**Cost.** None.
