@@ -1,11 +1,17 @@
 # crowd_refuses_commit: writes that wait for a transaction leave no memory for its COMMIT
 
-**Status:** open. **Kind:** hang. **Found by** an independent tester.
+**Status:** fixed. **Kind:** hang. **Found by** an independent tester.
 
 **How it showed.** With `--memory-mb 512`, 30 writes of 0.8 MB waited for an open transaction. Every copy of its `COMMIT` got 429 until the transaction was lost as idle, and so did a read. Nothing acknowledged is lost. It is a regression: f8073616 also gave a 429, but there a retry committed.
 
-**Cause.** By reading: `Holder::check_backlog` lets waiting requests fill their database's threshold, and a transaction's next step has no reserve.
+**Cause.** `Holder::check_backlog` keeps room for the requests that are inside, by refusing new ones. It took a transaction's next step for a new request.
 
-**Fix.** None has been tried. The step needs memory that waiting writes cannot take.
+**Fix.** A step passes that check, and what the threshold would refuse it comes from an overdraft that only steps count against (`protocol/src/scheduler/memory/overdraft.rs`).
+That covers its head, its body, its place at the router and at the owner, its SQL and its reply. Passing the check alone would not do, because a socket's messages and one very large write can take the room that it keeps.
+For reads, each new request must now leave twice its own size. Once was tried first, and the read still got 429: a write grows again when it binds its values.
 
-**Test.** `tests/repro/crowd_refuses_commit.py`, which is expected to fail.
+**Cost.** A backlog of large writes is one or two shorter before its first 429. A client that forges batons can double its own database's part.
+
+**What is left.** A step whose baton comes after the first 256 KiB of its body is not known for one. Over 512 refused requests at once, on a database that is past its threshold, can still keep a step's head out.
+
+**Test.** `tests/repro/crowd_refuses_commit.py`, which now judges the read too, and its variant `--large`. In the ledger, `a_commit_has_room_whatever_the_writes_and_the_other_steps_that_wait_for_it_hold`.

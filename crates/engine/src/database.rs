@@ -157,6 +157,7 @@ impl Database {
         // bounds their number, and shares them between tenants as memory is shared.
         let part = request.holder.ledger_bytes() / shared.engine.limits.requests_per_node;
         let mut memory = request.holder.charge(Use::Requests, 0).beside(request.body_charge_bytes);
+        memory.allow_overdraft(request.in_transaction());
         let granted = memory
             .resize_or_wait(part.max(SQL_PIECE_BYTES), |time| shared.engine.env.sleep(time))
             .await;

@@ -41,7 +41,9 @@ pub use import::{ImportError, Imported};
 pub use limits::Limits;
 pub use outside::{Environment, Offload, PageReader, PageSource, SourceError, Spool};
 pub use pages::{Cut, Passable};
-pub use stream::{Executed, KeysNews, StreamId, Write, baton_holds_connection, continues_a_stream};
+pub use stream::{
+    Executed, KeysNews, StreamId, Write, baton_holds_connection, continues_a_stream, shows_a_step,
+};
 pub use vfs::{Recycler, initialize as initialize_sqlite, report_crash_with};
 
 /// Whether this is a test build, in which SQL can crash the process on purpose.

@@ -18,8 +18,8 @@ pub use reply::{
     UNSENDABLE, abridged,
 };
 pub use request::{
-    Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest, skim_baton,
-    with_finite_floats,
+    Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest, glimpse_baton,
+    skim_baton, with_finite_floats,
 };
 pub use unkept::{Place, StreamState, Unkept};
 pub use value::{Value, ValueRef};

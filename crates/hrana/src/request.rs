@@ -88,6 +88,15 @@ pub fn skim_baton(body: &[u8]) -> Option<&str> {
     serde_json::from_slice::<Skimmed<'_>>(body).ok()?.baton
 }
 
+/// The same for a body that is too large to parse, or of which only the `beginning` has come.
+/// It takes the first field of that name, at any depth.
+pub fn glimpse_baton(beginning: &[u8]) -> Option<&str> {
+    const NAME: &[u8] = br#""baton""#;
+    let value = memchr::memmem::find_iter(beginning, NAME)
+        .find_map(|at| beginning[at + NAME.len()..].trim_ascii_start().strip_prefix(b":"))?;
+    Option::deserialize(&mut serde_json::Deserializer::from_slice(value)).ok()?
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "WireRequest")]
 pub enum StreamRequest {

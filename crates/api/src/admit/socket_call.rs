@@ -1,7 +1,7 @@
 //! Admitting one call from a WebSocket.
 
 use bytes::Bytes;
-use roost_node::{Failure, Node, Request};
+use roost_node::{Failure, Node, Request, shows_a_step};
 use roost_protocol::scheduler::memory::{Holder, Use};
 
 use crate::base::body;
@@ -18,5 +18,6 @@ pub async fn run(
     if !is_release {
         node.count_request(holder.account()).await?;
     }
-    body::hold(holder, node.request(request).await?)
+    let is_step = shows_a_step(&request.body);
+    body::hold(holder, node.request(request).await?, is_step)
 }

@@ -10,7 +10,7 @@ use http::header::CONTENT_LENGTH;
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::{Body, Frame};
-use roost_node::Failure;
+use roost_node::{Failure, shows_a_step};
 use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, REQUEST_BYTES};
 use serde::de::DeserializeOwned;
@@ -125,12 +125,13 @@ fn parse_json<T: DeserializeOwned>(json: &[u8]) -> Result<T, String> {
 
 /// Charges a reply until its client has taken it, so clients that read slowly hold back later
 /// requests. The size of those already admitted was not known, so a reply with no room is dropped.
-pub fn hold(holder: &Holder, reply: Bytes) -> Result<Bytes, Failure> {
+pub fn hold(holder: &Holder, reply: Bytes, is_step: bool) -> Result<Bytes, Failure> {
     // It takes no more than its request was charged, and is not worth a doubt.
     if reply.len() <= REQUEST_BYTES {
         return Ok(holder.charge(Use::Requests, reply.len()).attach_to(reply));
     }
     let mut charge = holder.charge(Use::Requests, 0);
+    charge.allow_overdraft(is_step);
     match charge.try_resize(reply.len()) {
         Ok(()) => {}
         // It is in memory already, so a wait would spare nothing.
@@ -214,6 +215,7 @@ pub async fn collect(
             return Err(Problem::TooLarge);
         }
         if bytes.is_empty() && body.is_end_stream() {
+            charge.allow_overdraft(shows_a_step(&chunk));
             charge.resize_or_wait(chunk.len(), sleep).await.map_err(Failure::from)?;
             // HTTP/1's is copied, or it would keep all of the buffer that it was read into.
             return Ok(if connection.is_multiplexed() {
@@ -222,9 +224,16 @@ pub async fn collect(
                 Bytes::copy_from_slice(&chunk)
             });
         }
-        // Or unfinished bodies would be a backlog for which each finished one is refused.
-        holder.check_backlog(chunk.len(), charge.bytes()).map_err(Failure::from)?;
+        let capacity = bytes.capacity();
         bytes.extend_from_slice(&chunk);
+        // Only as the buffer doubles, so that many small chunks cost no more to search than a few large ones.
+        if bytes.capacity() > capacity {
+            charge.allow_overdraft(charge.may_overdraw() || shows_a_step(&bytes));
+        }
+        // Or unfinished bodies would be a backlog for which each finished one is refused.
+        if !charge.may_overdraw() {
+            holder.check_backlog(chunk.len(), charge.bytes()).map_err(Failure::from)?;
+        }
         let held = bytes.capacity().min(MAX_BODY_BYTES) + READ_BUFFER_BYTES.min(2 * bytes.len());
         if charge.try_resize(held).is_err() {
             // HTTP/2 takes in more meanwhile, and has it until the body has been read.
@@ -332,7 +341,7 @@ mod tests {
     async fn replies_that_nobody_takes_hold_back_their_own_database_alone() {
         let (ledger, reply) = (ledger(), Bytes::from(vec![0; MAX_BODY_BYTES]));
         let [greedy, neighbour] = [0, 1].map(|number| holder(&ledger, number));
-        let held = Vec::from_iter(std::iter::from_fn(|| hold(&greedy, reply.clone()).ok()));
+        let held = Vec::from_iter(std::iter::from_fn(|| hold(&greedy, reply.clone(), false).ok()));
         let large = Full::new(reply);
         assert!(is_refused(read(&greedy, &mut large.clone()).await));
         assert!(read(&neighbour, &mut large.clone()).await.is_ok());
@@ -350,7 +359,7 @@ mod tests {
             if holder.account().tenant.as_str() >= "n3" {
                 let mut stalled = streamed(stream::iter([chunk.clone()]).chain(stream::pending()));
                 tokio::spawn(async move { read(&holder, &mut stalled).await.is_ok() });
-            } else if let Ok(held) = hold(&holder, vec![0; 300_000].into()) {
+            } else if let Ok(held) = hold(&holder, vec![0; 300_000].into(), false) {
                 unread.push(in_pieces(holder, crate::base::reply::reply("text/plain", held)));
             }
             sleep(Duration::from_millis(10)).await;

@@ -389,7 +389,7 @@ impl OpenRequest {
 
     pub fn charge_to(&mut self, holder: &Holder) -> Result<(), OverShare> {
         self.connection().belongs_to(&holder.account().tenant);
-        match holder.try_charge(Use::Requests, REQUEST_BYTES) {
+        match holder.try_charge_head() {
             Ok(paid) => self.paid = Some(paid),
             // Its connection pays for its head, and it waits for all else that its tenant is owed.
             Err(OverShare { cause: Cause::Owed(_), .. }) => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use http::{HeaderValue, StatusCode};
 use roost_hrana::{Endpoint, with_finite_floats};
-use roost_node::{Account, Failure, ReadMode, Request, Response, Ruling};
+use roost_node::{Account, Failure, ReadMode, Request, Response, Ruling, shows_a_step};
 use serde_json::json;
 
 use super::routes::Routes;
@@ -59,7 +59,7 @@ impl Routes {
         let body = if finite_floats { with_finite_floats(body) } else { body };
         self.confirm(&access, Some(name)).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
-        let (tenant, caller) = (tenant.clone(), access.caller());
+        let (tenant, caller, is_step) = (tenant.clone(), access.caller(), shows_a_step(&body));
         let request = Request {
             name: name.clone(),
             tenant,
@@ -72,7 +72,7 @@ impl Routes {
         let answer = self.node.respond_after(attempt.take_arrival(), request).await;
         attempt.end();
         let Response { body, txid } = answer?;
-        let mut reply = reply(content_type, body::hold(&holder, body)?);
+        let mut reply = reply(content_type, body::hold(&holder, body, is_step)?);
         if let Some(txid) = txid {
             let mut value = http::HeaderValue::from(txid.0);
             // This keeps it out of HTTP/2's table of headers, which each reply would search and then churn.

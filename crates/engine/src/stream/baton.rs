@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use roost_format::{Age, DatabaseName, Epoch};
-use roost_hrana::skim_baton;
+use roost_hrana::{glimpse_baton, skim_baton};
 use serde::{Deserialize, Serialize};
 
 use crate::sql::Settings;
@@ -13,6 +13,7 @@ use crate::{BadRequest, Caller};
 
 const FORMAT_VERSION: u8 = 2;
 const MAC_BYTES: usize = 16;
+const MAX_SKIMMED_BYTES: usize = 256 << 10;
 
 /// The default is a new stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,8 +57,12 @@ pub fn baton_holds_connection(text: &str) -> bool {
 
 /// Whether a request's body has such a baton. Anyone can make it seem so, and a large one is taken to.
 pub fn continues_a_stream(body: &[u8]) -> bool {
-    const MAX_SKIMMED_BYTES: usize = 256 << 10;
     body.len() > MAX_SKIMMED_BYTES || skim_baton(body).is_some_and(baton_holds_connection)
+}
+
+/// Whether such a baton is seen near the start of a body, which need not be whole. Anyone can make it seem so.
+pub fn shows_a_step(body: &[u8]) -> bool {
+    glimpse_baton(&body[..body.len().min(MAX_SKIMMED_BYTES)]).is_some_and(baton_holds_connection)
 }
 
 pub fn invalid_baton() -> BadRequest {

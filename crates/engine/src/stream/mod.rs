@@ -11,7 +11,9 @@ mod runner;
 mod table;
 mod ticket;
 
-pub use baton::{Baton, BatonKey, Hold, StreamId, baton_holds_connection, continues_a_stream};
+pub use baton::{
+    Baton, BatonKey, Hold, StreamId, baton_holds_connection, continues_a_stream, shows_a_step,
+};
 pub use finish::{Executed, Write, run};
 pub use foreign_keys::KeysNews;
 pub use table::{RequestId, Streams};

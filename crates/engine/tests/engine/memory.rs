@@ -48,7 +48,7 @@ async fn a_step_that_cannot_begin_loses_its_transaction_only_if_it_is_too_large_
         client.all_ok(&["BEGIN", "INSERT INTO t VALUES (2)"]).await;
         let mut step = client.request(&[execute("INSERT INTO t VALUES (3)")]);
         let most_bytes = largest_bytes(Use::Requests, 32 * MIB);
-        let held = ledger.holder(step.holder().account()).charge(Use::Requests, most_bytes);
+        let held = ledger.holder(step.holder().account()).charge(Use::Requests, 32 * MIB);
         step.note_body_charge(if is_too_large { most_bytes } else { 0 });
         let refused = db.opened.execute(&step, db.new_key(), &offload).await;
         let Err(ExecuteError::OverShare(refusal)) = refused else { panic!("{refused:?}") };

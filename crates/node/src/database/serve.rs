@@ -55,14 +55,17 @@ pub(super) async fn run(
         Origin::Here(hang_up) => (0, sql.body.len(), hang_up),
     };
     let body_bytes = copies * sql.body.len() + Pipeline::bytes_at_most(&sql.body);
-    let (mut inside, mut request) =
-        match term.admission.admit(&term.tasks, &holder, body_bytes, charged_bytes).await {
-            // Parsed before the claim, so that bad input creates nothing.
-            Ok(inside) => (inside, parse(term, &holder, sql, feedback).await?),
-            Err(refusal) => {
-                Box::pin(skim(term, &holder, sql, (copies, charged_bytes), refusal)).await?
-            }
-        };
+    let (mut inside, mut request) = match term
+        .admission
+        .admit_sql(&term.tasks, &holder, &sql.body, body_bytes, charged_bytes)
+        .await
+    {
+        // Parsed before the claim, so that bad input creates nothing.
+        Ok(inside) => (inside, parse(term, &holder, sql, feedback).await?),
+        Err(refusal) => {
+            Box::pin(skim(term, &holder, sql, (copies, charged_bytes), refusal)).await?
+        }
+    };
     let held_bytes = body_bytes + charged_bytes;
     request.note_body_charge(held_bytes);
     admit(term, call, request.in_transaction()).await?;

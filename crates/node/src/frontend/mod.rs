@@ -100,7 +100,8 @@ impl Frontend {
         // Its body is charged by whoever read it.
         let holder = self.service.memory.holder(&account);
         let _inside = {
-            let admit = pin!(self.clients.admit(&self.tasks, &holder, 0, request.body.len()));
+            let body = &request.body;
+            let admit = pin!(self.clients.admit_sql(&self.tasks, &holder, body, 0, body.len()));
             Arrival::unless_it_waits(Some(&mut arrival), admit).await?
         };
         let keys = self.request_keys(request.idempotency_key.as_deref());

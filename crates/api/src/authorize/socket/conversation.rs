@@ -261,8 +261,10 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         let bytes = self.memory_bytes();
         match &mut self.charge {
             Some(charge) => {
+                // A refusal would end its transaction, for which the database's backlog may be waiting.
+                charge.allow_overdraft(self.work.holds_connection());
                 // As with bodies, unfinished messages must not get each finished one refused.
-                if self.wire.unfinished_bytes() > LITTLE_BYTES {
+                if self.wire.unfinished_bytes() > LITTLE_BYTES && !charge.may_overdraw() {
                     let room = charge.holder().check_backlog(bytes, charge.bytes());
                     room.map_err(|refusal| CloseCode::TryLater.because(refusal))?;
                 }

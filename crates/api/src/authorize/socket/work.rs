@@ -59,6 +59,11 @@ impl<'a> Work<'a> {
         !self.calls.is_empty()
     }
 
+    /// Whether the owner keeps a connection for one of its streams, as it does for a transaction.
+    pub fn holds_connection(&self) -> bool {
+        !self.holders.is_empty()
+    }
+
     /// Asked afresh for each call, since tokens expire and are revoked.
     pub fn caller(&self) -> Result<(Caller, Tenant), Problem> {
         let node = &self.authorizer.node;

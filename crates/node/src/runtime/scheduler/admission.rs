@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use roost_engine::shows_a_step;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare};
 use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
 use tokio::sync::Notify;
@@ -30,7 +31,21 @@ impl Admission {
         body_bytes: usize,
         beside_bytes: usize,
     ) -> Result<Ticket<'_>, OverShare> {
-        let memory = match holder.try_charge_arrival(REQUEST_BYTES + body_bytes, beside_bytes) {
+        self.admit_sql(tasks, holder, b"", body_bytes, beside_bytes).await
+    }
+
+    /// The same for a request whose `body` may show that it is a step of a transaction.
+    pub async fn admit_sql(
+        &self,
+        tasks: &Tasks,
+        holder: &Holder,
+        body: &[u8],
+        body_bytes: usize,
+        beside_bytes: usize,
+    ) -> Result<Ticket<'_>, OverShare> {
+        let try_charge =
+            if shows_a_step(body) { Holder::try_charge_step } else { Holder::try_charge_arrival };
+        let memory = match try_charge(holder, REQUEST_BYTES + body_bytes, beside_bytes) {
             Ok(memory) => memory,
             Err(refusal) => {
                 Box::pin(holder.wait_if_owed(refusal, |time| tasks.sleep(time))).await?

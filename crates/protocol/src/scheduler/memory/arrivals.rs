@@ -24,6 +24,15 @@ impl Holder {
         Ok(charge)
     }
 
+    /// The same for a step of a transaction. The backlog may be waiting for it, and so cannot keep it out.
+    pub fn try_charge_step(&self, bytes: usize, beside_bytes: usize) -> Result<Charge, OverShare> {
+        self.try_charge_arrival(bytes, beside_bytes).or_else(|_| {
+            let mut charge = self.charge(Use::Requests, 0).beside(beside_bytes);
+            charge.allow_overdraft(true);
+            charge.try_resize(bytes).map(|()| charge)
+        })
+    }
+
     /// A tenant's requests are let in only while they hold less than is free, or little. One database
     /// meets the threshold well before that, so its own must also have room to grow. The request that
     /// asks holds `own_bytes` already, which are no backlog.
@@ -36,10 +45,12 @@ impl Holder {
         // A request holds at most as much again outside its arrival's charge. The rest is running, and is room.
         let running = database.of(Use::Requests).saturating_sub(own_bytes + 2 * of_database);
         let to_run = of_database.min(little).saturating_sub(running);
+        // A write may double as it begins. It leaves more than that, so that a read gets past a backlog of them.
+        let to_pass = (2 * (own_bytes + wanted_bytes)).min(little);
         // A large request may pass its database's threshold, by a rule of its own.
         let leaves_room = to_run == 0
             || own_bytes + wanted_bytes > little
-            || self.check(Use::Requests, to_run).is_ok()
+            || self.check(Use::Requests, to_run + to_pass).is_ok()
             || of_database <= little && self.is_owed(&tenant, Use::Requests, wanted_bytes);
         if of_tenant <= most && leaves_room {
             return Ok(());

@@ -48,7 +48,7 @@ impl Charge {
         refusal
     }
 
-    fn own_bytes(&self) -> usize {
+    pub(super) fn own_bytes(&self) -> usize {
         self.beside_bytes + self.bytes
     }
 

@@ -15,6 +15,7 @@
 mod arrivals;
 mod books;
 mod large;
+mod overdraft;
 mod owed;
 mod reclaim;
 #[cfg(test)]
@@ -126,6 +127,8 @@ struct Above {
     key_bytes: AtomicUsize,
     /// What its requests held when they were let in, before they began to run.
     arrived_bytes: AtomicUsize,
+    /// What the steps of its transactions hold [past the threshold](overdraft).
+    overdrawn_bytes: AtomicUsize,
 }
 
 /// An account in a ledger. Cheap to clone.
@@ -139,9 +142,11 @@ pub struct Charge {
     bytes: usize,
     /// What the same request holds in other charges.
     beside_bytes: usize,
-    /// Its parts of the two counts in [`Above`].
+    /// Its parts of the counts in [`Above`].
     arrived_bytes: usize,
     key_bytes: usize,
+    overdrawn_bytes: usize,
+    may_overdraw: bool,
     oversized: Option<Arc<()>>,
 }
 
@@ -169,6 +174,7 @@ impl Ledger {
             ledger: self.clone(),
             key_bytes: AtomicUsize::new(0),
             arrived_bytes: AtomicUsize::new(0),
+            overdrawn_bytes: AtomicUsize::new(0),
         };
         Holder(self.databases.entry(account, above))
     }
@@ -267,6 +273,8 @@ impl Holder {
             beside_bytes: 0,
             arrived_bytes: 0,
             key_bytes: 0,
+            overdrawn_bytes: 0,
+            may_overdraw: false,
             oversized: None,
         };
         charge.resize(bytes);
@@ -416,7 +424,7 @@ impl Charge {
             let most_bytes = largest_bytes(self.purpose, self.holder.ledger_bytes());
             if self.beside_bytes + bytes > most_bytes {
                 return Err(OverShare { cause: Cause::TooLarge { most_bytes }, ..refusal });
-            } else if !self.fits_alone(bytes - self.bytes) {
+            } else if !self.fits_alone(bytes - self.bytes) && !self.overdraw(bytes - self.bytes) {
                 // Small requests have their reserve, and a flood of them would only fill what was freed.
                 if self.purpose == Use::Writes || self.is_large_request(refusal.wanted_bytes) {
                     self.holder.ask_for_checkpoints(self.purpose, bytes);
@@ -442,6 +450,7 @@ impl Charge {
         if bytes != before {
             self.holder.balances().iter().for_each(|it| it.replace(purpose, before, bytes));
             self.set_key_bytes(self.key_bytes);
+            self.repay(before.saturating_sub(bytes));
         }
     }
 

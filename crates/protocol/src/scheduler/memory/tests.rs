@@ -323,6 +323,30 @@ fn one_databases_backlog_leaves_it_room_to_run_to_commit_and_to_checkpoint() {
 }
 
 #[test]
+fn a_commit_has_room_whatever_the_writes_and_the_other_steps_that_wait_for_it_hold() {
+    for size in [12 << 10, 800 << 10, 3 * MIB, 8 * MIB, 70 * MIB] {
+        let ledger = Ledger::new(192 * MIB);
+        let busy = holder(&ledger, "t", "busy");
+        let _writes = Vec::from_iter(std::iter::from_fn(|| busy.try_charge_arrival(size, 0).ok()));
+        let steps = || Vec::from_iter(std::iter::from_fn(|| busy.try_charge_step(MIB, 0).ok()));
+        let count = steps().len();
+        let waiting = steps();
+        assert!(count > 0 && waiting.len() == count, "beside writes of {size} bytes");
+        assert!(busy.try_charge_step(256 << 10, 0).is_ok(), "beside writes of {size} bytes");
+        assert_eq!(holder(&ledger, "t", "calm").check(Use::Requests, MIB), Ok(()));
+    }
+}
+
+#[test]
+fn a_read_is_let_in_behind_a_backlog_of_larger_writes() {
+    for size in (100_000..3_000_000).step_by(100_000) {
+        let busy = holder(&Ledger::new(192 * MIB), "t", "busy");
+        let _writes = Vec::from_iter(std::iter::from_fn(|| busy.try_charge_arrival(size, 0).ok()));
+        assert!(busy.try_charge_arrival(12 << 10, 0).is_ok(), "behind writes of {size} bytes");
+    }
+}
+
+#[test]
 fn a_hot_databases_keys_leave_it_room_beside_the_commits_of_its_tenants_others() {
     let (ledger, _commits) = full_of_commits();
     let hot = holder(&ledger, "t", "hot");

@@ -142,7 +142,9 @@ pub const LOOK_AT_CLIENTS_EVERY: Duration = Duration::from_millis(250);
 
 /// What a request holds while it waits, besides its body.
 pub const REQUEST_BYTES: usize = 6 << 10;
-/// What one that has no tenant holds, besides its reply. Its connection pays, as it does for a WebSocket's handshake.
+/// So many requests' heads are let in past their database's threshold, since one may belong to a COMMIT.
+pub const OVERDRAWN_HEADS: usize = 512;
+/// What a request that has no tenant holds, besides its reply. Its connection pays, as it does for a WebSocket's handshake.
 pub const UNPAID_REQUEST_BYTES: usize = 4 << 10;
 /// SQL that runs is charged in pieces of this size. Its first pays for its stack too, and most
 /// need no second.
