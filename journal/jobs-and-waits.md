@@ -11,7 +11,7 @@ A migration of three million databases takes hours, so it will be interrupted, a
 | `PRAGMA user_version` | Applications use it, and it holds one job. |
 | **A row in `_roost_jobs`, in the script's transaction** | Users see one more table. |
 
-**Its name** is a hash of its words, so the same command resumes with no flag. The price is that a nightly `DELETE` needs `--job`, or it is skipped from the second night on. The command says so.
+**Its name** is a hash of its words, so the same command resumes with no flag. The price is that a nightly `DELETE` needs `--job`, or it [fails from the second night on](bugs/job_recreates_or_skips.md#the-skip).
 We chose that over a fresh name for each run, where a forgotten flag applies a script twice.
 
 **A query leaves no mark.** SQLite decides which scripts are queries: each runs in a read-only transaction until some database answers `SQLITE_READONLY`.

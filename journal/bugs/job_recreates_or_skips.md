@@ -1,6 +1,6 @@
 # job_recreates_or_skips: a job brought a deleted database back
 
-**Status:** fixed, apart from the skip. **Kind:** wrong answer. **Found by** reading.
+**Status:** fixed. **Kind:** wrong answer. **Found by** reading.
 
 **How it showed.** An empty database that was deleted between two of a job's requests existed again afterwards. So did any database that was deleted before a `VACUUM` reached it.
 
@@ -12,6 +12,24 @@
 
 **Cost.** One more request for each empty database.
 
-**The skip is not changed.** A nightly `DELETE` with no `--job` is skipped from its second night. The command cannot tell that run from the resumption of a migration, or from a run that is meant to reach new databases:
-the words, the flags and the marks are all the same. Any default is wrong for one of them, and applying twice is the worse mistake. Requiring `--job` would break every documented command line.
-So the summary now names `--job` whenever it has skipped a database under a default name, and not only when it has skipped all.
+## The skip
+
+**How it showed.** A nightly `DELETE` with no `--job` was skipped from its second night on, and the command exited 0.
+
+**Cause.** A job is named for its words, and nothing recorded whether it had finished. So every later run passed for a resumption.
+
+**Fix.** The first databases that such a job writes also get a row `NAME unfinished`, in the job's own transaction. The run that finishes the job deletes those rows.
+A run that skips databases and meets no such row exits 1, and names the flag for each thing that its user may have meant. It still applies the script to databases that lack it, which is right for both.
+
+| design | why, or why not |
+|---|---|
+| Apply a finished job again | The manual says to run a job again to reach new databases, and to run it until it succeeds. Either would then repeat an `UPDATE` or a `DROP` in every database. So would a command that was killed just after it finished. |
+| Require `--job` | It breaks every documented command line, even on its first run. |
+| A row that says "finished" | It goes when its database is deleted, and earlier releases wrote none. Both would bring the silent skip back. |
+| **A row that says "unfinished"** | If it is lost, the resumption still does all its work, and only its exit code is 1. |
+
+**Test.** `a_job_that_has_finished_is_not_taken_for_one_to_resume`.
+
+**Cost.** One more commit in up to `--parallel` databases. A program that runs a finished job again must name it with `--job`.
+
+**Limits.** The run after one that failed or was killed is a resumption, as the manual says, even if it comes a night later.

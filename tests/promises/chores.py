@@ -47,7 +47,8 @@ def migrator(c: Client) -> None:
     """Runs each job twice at once, kills one of the two, and runs it again until it succeeds."""
     for job in itertools.count():
         def run(seconds: float) -> int:
-            return command(c, "job", ["sql", "--prefix", "chore.job", "--parallel", 2, f"INSERT INTO t VALUES ({job})"], seconds, job=job)
+            return command(c, "job", ["sql", "--prefix", "chore.job", "--job", f"job-{job}", "--parallel", 2, f"INSERT INTO t VALUES ({job})"],
+                           seconds, job=job)
         with ThreadPoolExecutor() as pool:
             list(pool.map(run, [c.rng.uniform(0.1, 1), c.rng.uniform(0.1, 5)]))
         while c.going(0.5) and run(c.run.ends - now()) != 0:

@@ -3,8 +3,12 @@
 //! A script that writes runs in one transaction with a *mark*: a row with the job's name in the table
 //! `_roost_jobs`. A second run fails on that row, and changes nothing. So the mark outlasts any
 //! idempotency key, and a restore or a fork takes it along with what the script did.
+//!
+//! A job that is named for its words may be meant to run again, as a nightly `DELETE` is. To skip the marked
+//! databases is then right only if an earlier run has not finished. So the first databases that such a job
+//! writes also get a *flag*, in the same transaction, and the run that finishes it takes the flags away.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use roost_format::DatabaseName;
 use serde_json::Value;
@@ -31,13 +35,19 @@ pub struct Job<'a> {
     may_write: bool,
     /// SQLite has said so on some database, or the script [may hide a write](may_hide_a_write).
     writes: Cell<bool>,
+    /// It is named for its words, and no database is known to have its mark yet.
+    sets_flags: Cell<bool>,
+    /// The databases that this run has flagged, or found flagged.
+    pub flagged: RefCell<Vec<DatabaseName>>,
 }
 
 pub enum Done {
     Read(Vec<Rows>),
     Wrote(Vec<Rows>),
-    /// It has the job's mark.
-    Before,
+    /// It has the job's mark, and perhaps the flag of a run that has not finished.
+    Before {
+        is_flagged: bool,
+    },
     /// It has been deleted since it was listed.
     Gone,
 }
@@ -62,6 +72,7 @@ impl<'a> Job<'a> {
         let may_write = !statements.iter().any(|sql| controls::begins_read_only(sql));
         let is_kept = |sql: &&str| !controls::is_boundary(sql);
         let as_written = Vec::from_iter(statements.iter().copied().filter(is_kept));
+        let sets_flags = Cell::new(name.is_none());
         let name = name.unwrap_or_else(|| name_for(&as_written, args));
         let mut prelude = Vec::from_iter(foreign_keys::hoist(&mut statements)?);
         statements.retain(is_kept);
@@ -80,11 +91,27 @@ impl<'a> Job<'a> {
             return Err(Error::new(Exit::Usage, problem));
         }
         let writes = Cell::new(may_write && may_hide_a_write(&statements));
-        Ok(Self { name, statements, prelude, args, is_dry_run, may_write, writes })
+        let flagged = RefCell::default();
+        Ok(Self {
+            name,
+            statements,
+            prelude,
+            args,
+            is_dry_run,
+            may_write,
+            writes,
+            sets_flags,
+            flagged,
+        })
+    }
+
+    /// False for a lone `VACUUM`.
+    pub fn leaves_marks(&self) -> bool {
+        !self.statements.iter().all(is_vacuum)
     }
 
     pub async fn run(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
-        if self.statements.iter().all(is_vacuum) {
+        if !self.leaves_marks() {
             return self.vacuum(client, database).await;
         }
         if !self.writes.get() {
@@ -101,14 +128,15 @@ impl<'a> Job<'a> {
                     return Ok(Done::Gone);
                 }
                 // A migration may not even compile against the schema that it has made.
-                Ran { error: Some(_), .. } if self.has_marked(client, database).await? => {
+                Ran { error: Some(error), .. } => {
+                    let before = self.look_for_mark(client, database).await?.ok_or(error)?;
                     self.writes.set(true);
-                    return Ok(Done::Before);
+                    return Ok(before);
                 }
                 ran => return self.own_results(ran, 1).map(Done::Read),
             }
         }
-        match self.write(Stream::new(client, database)).await? {
+        match self.write(Stream::new(client, database), database).await? {
             Done::Gone => self.write_if_it_exists(client, database).await,
             done => Ok(done),
         }
@@ -127,7 +155,7 @@ impl<'a> Job<'a> {
             stream.close().await;
             return found.map(|_| Done::Gone);
         }
-        match self.write(stream).await {
+        match self.write(stream, database).await {
             Err(error) if error.code == "TRANSACTION_LOST" && !exists(client, database).await? => {
                 Ok(Done::Gone)
             }
@@ -151,15 +179,43 @@ impl<'a> Job<'a> {
         }
     }
 
-    async fn has_marked(&self, client: &Client, database: &DatabaseName) -> Result<bool> {
-        let sql = format!("SELECT 1 FROM {MARKS} WHERE name = '{}'", self.name);
+    /// `None` if the database lacks the job's mark.
+    pub async fn look_for_mark(
+        &self,
+        client: &Client,
+        database: &DatabaseName,
+    ) -> Result<Option<Done>> {
+        let queries = [select(self.name.as_str()), select(&self.flag())];
+        let queries = queries.each_ref().map(String::as_str);
+        let ran = Stream::new(client, database).run_and_close(&queries, &[]).await?;
+        Ok(has_rows(&ran, 0).then(|| self.done_before(database, has_rows(&ran, 1))))
+    }
+
+    fn done_before(&self, database: &DatabaseName, is_flagged: bool) -> Done {
+        self.note_mark(database, is_flagged);
+        Done::Before { is_flagged }
+    }
+
+    fn note_mark(&self, database: &DatabaseName, is_flagged: bool) {
+        self.sets_flags.set(false);
+        self.flagged.borrow_mut().extend(is_flagged.then(|| database.clone()));
+    }
+
+    /// The name in the flag's row. No job's name has a space.
+    fn flag(&self) -> String {
+        format!("{} unfinished", self.name)
+    }
+
+    pub async fn remove_flag(&self, client: &Client, database: &DatabaseName) -> Result<()> {
+        let sql = format!("DELETE FROM {MARKS} WHERE name = '{}'", self.flag());
         let ran = Stream::new(client, database).run_and_close(&[&sql], &[]).await?;
-        Ok(ran.results.first().is_some_and(|found| !found.rows.is_empty()))
+        // The database may have been deleted or replaced, and the flag with it.
+        ran.error.filter(|error| !error.message.contains("no such table")).map_or(Ok(()), Err)
     }
 
     /// A write would create a database that has been deleted. So one with nothing in its schema is
     /// taken to be gone, unless `stream` has a transaction open in which it was found to exist.
-    async fn write(&self, stream: Stream<'_>) -> Result<Done> {
+    async fn write(&self, stream: Stream<'_>, database: &DatabaseName) -> Result<Done> {
         let may_be_empty = stream.is_in_transaction();
         let create = format!(
             "CREATE TABLE IF NOT EXISTS {MARKS} (name TEXT PRIMARY KEY, at TEXT NOT NULL) WITHOUT ROWID"
@@ -174,11 +230,16 @@ impl<'a> Job<'a> {
         };
         // The mark is tried first, and made last. It can then take a page that the script has freed,
         // which a tenant at its quota depends on.
-        let (trial, mark) = (mark(may_be_empty), mark(true));
+        let (trial, mut mark) = (mark(may_be_empty), mark(true));
+        let (sets_flag, find_flag) = (self.sets_flags.get(), select(&self.flag()));
+        if sets_flag {
+            mark = format!("{mark}, ('{}', datetime())", self.flag());
+        }
         let all = [
             BEGIN_WRITING,
             "SAVEPOINT _trial",
             &create,
+            &find_flag,
             &trial,
             "ROLLBACK TO _trial",
             "RELEASE _trial",
@@ -192,9 +253,15 @@ impl<'a> Job<'a> {
                 && ran.error.as_ref().is_some_and(is_it)
         };
         match () {
-            () if mark_failed_on("name") => Ok(Done::Before),
+            () if mark_failed_on("name") => {
+                Ok(self.done_before(database, has_rows(&ran, ran.results.len() - 1)))
+            }
             () if mark_failed_on("at") => Ok(Done::Gone),
-            () => self.own_results(ran, opening.len()).map(Done::Wrote),
+            () => {
+                let results = self.own_results(ran, opening.len())?;
+                self.note_mark(database, sets_flag);
+                Ok(Done::Wrote(results))
+            }
         }
     }
 
@@ -218,6 +285,14 @@ impl<'a> Job<'a> {
         error.map_or(Ok(()), Err)?;
         Ok(results.into_iter().skip(opening).take(self.statements.len()).collect())
     }
+}
+
+fn select(name: &str) -> String {
+    format!("SELECT 1 FROM {MARKS} WHERE name = '{name}'")
+}
+
+fn has_rows(ran: &Ran, step: usize) -> bool {
+    ran.results.get(step).is_some_and(|found| !found.rows.is_empty())
 }
 
 fn is_vacuum(sql: &&str) -> bool {

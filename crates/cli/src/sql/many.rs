@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::future::ready;
 use std::pin::pin;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::future::try_join_all;
+use futures::{Stream, StreamExt, TryStreamExt};
 use roost_format::DatabaseName;
 use roost_node::ListingQuery;
 use serde::Serialize;
@@ -20,6 +21,7 @@ use crate::{list, unless_interrupted};
 
 /// If this many databases fail before any succeeds, the script is probably wrong.
 const FIRST_FAILURES: u64 = 100;
+const MOST_AT_ONCE: u16 = 512;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -28,7 +30,7 @@ pub struct Args {
     /// Run on every database whose name starts with this, in place of DB. '' means all
     #[arg(long, short, value_parser = list::prefix)]
     pub prefix: Option<String>,
-    /// A job that writes applies once to each database. By default it is named for its SQL
+    /// A job that writes applies once to each database. By default it is named for its SQL, and fails if it has finished before
     #[arg(long, value_name = "NAME", requires = "prefix")]
     job: Option<DatabaseName>,
     /// Run it, show what it does, and roll it back
@@ -38,7 +40,7 @@ pub struct Args {
     #[arg(long, requires = "prefix")]
     csv: bool,
     /// How many databases it works on at a time
-    #[arg(long, value_name = "N", default_value_t = 16, requires = "prefix", value_parser = clap::value_parser!(u16).range(1..=512))]
+    #[arg(long, value_name = "N", default_value_t = 16, requires = "prefix", value_parser = clap::value_parser!(u16).range(1..=i64::from(MOST_AT_ONCE)))]
     parallel: u16,
     /// Pass over the databases up to this one, which an earlier run has named
     #[arg(long, value_name = "NAME", requires = "prefix")]
@@ -58,6 +60,9 @@ struct Totals {
     changed_rows: u64,
     /// Every database up to this one has succeeded.
     complete_to: Option<DatabaseName>,
+    /// A database had the flag of an earlier run that has not finished.
+    #[serde(skip)]
+    is_resumed: bool,
 }
 
 impl Totals {
@@ -74,7 +79,14 @@ pub async fn run(
 ) -> Result<()> {
     let job = Job::new(args.job.clone(), statements, values, args.dry_run)?;
     let mut totals = Totals { complete_to: args.after.clone(), ..Totals::default() };
-    let ended = unless_interrupted(run_on_each(client, &job, args, output, &mut totals)).await;
+    let work = async {
+        run_on_each(client, &job, args, output, &mut totals).await?;
+        if totals.setbacks.total() == 0 && !args.dry_run && args.job.is_none() {
+            remove_flags(client, &job, args, output, &totals).await?;
+        }
+        Ok(())
+    };
+    let ended = unless_interrupted(work).await;
     let report = json!({"job": job.name, "dry_run": args.dry_run, "totals": totals});
     let after = totals.complete_to.as_ref().map(|name| format!(" (--after {name} saves time)"));
     let advice = format!("Run it again to do the rest{}", after.unwrap_or_default());
@@ -86,9 +98,54 @@ pub async fn run(
             ended.map_err(|error| {
                 let error = error.part_way("it stopped part way");
                 Error { message: format!("{}. {advice}", error.message), ..error }
-            })
+            })?;
+            let may_skip = args.job.is_some() || args.after.is_some() || totals.is_resumed;
+            if totals.done_before == 0 || may_skip { Ok(()) } else { Err(has_finished(&job)) }
         }
     }
+}
+
+/// Only the user knows whether the script should apply once more, and a wrong guess could destroy rows.
+fn has_finished(Job { name, .. }: &Job) -> Error {
+    Error::failed(format!(
+        "an earlier run of this script has finished, and it was not applied again. To apply it \
+         again, as a nightly job must, give each run a new name with --job. To reach only the \
+         databases that lack it, pass --job {name}"
+    ))
+}
+
+/// Ends a job that is named for its words, so that no later run is taken for its resumption.
+async fn remove_flags(
+    client: &Client,
+    job: &Job<'_>,
+    args: &Args,
+    output: Output,
+    totals: &Totals,
+) -> Result<()> {
+    if let Some(after) = args.after.as_ref().filter(|_| totals.read == 0 && job.leaves_marks()) {
+        // The flags are in the first databases that have the mark, which this run has passed over.
+        let mut names = pin!(names(client, args, None, output).take(MOST_AT_ONCE.into()));
+        while let Some(name) = names.try_next().await?.filter(|name| name <= after) {
+            if let Some(Done::Before { is_flagged: false }) =
+                job.look_for_mark(client, &name).await?
+            {
+                break;
+            }
+        }
+    }
+    let flagged = job.flagged.take();
+    try_join_all(flagged.iter().map(|name| job.remove_flag(client, name))).await.map(drop)
+}
+
+fn names(
+    client: &Client,
+    args: &Args,
+    after: Option<DatabaseName>,
+    output: Output,
+) -> impl Stream<Item = Result<DatabaseName>> {
+    let prefix = args.prefix.clone().unwrap_or_default();
+    let query = ListingQuery { prefix, after, limit: usize::MAX, ..ListingQuery::default() };
+    list::names(query, async move |query| list::page(client, query).await, output)
 }
 
 async fn run_on_each(
@@ -98,13 +155,6 @@ async fn run_on_each(
     output: Output,
     totals: &mut Totals,
 ) -> Result<()> {
-    let prefix = args.prefix.clone().unwrap_or_default();
-    let query = ListingQuery {
-        prefix,
-        after: args.after.clone(),
-        limit: usize::MAX,
-        ..ListingQuery::default()
-    };
     // Why no more databases are begun. Those under way are seen through, so that each is reported.
     let stop = RefCell::new(None);
     // A failure of the listing takes its place in line, for the same reason.
@@ -112,7 +162,7 @@ async fn run_on_each(
         let name = listed?;
         Ok::<_, Error>((job.run(client, &name).await, name))
     };
-    let names = list::names(query, async |query| list::page(client, query).await, output);
+    let names = names(client, args, args.after.clone(), output);
     let names = names.take_while(|_| ready(stop.borrow().is_none()));
     // In the listing's order, so that one name says how far it has come.
     let mut ran = pin!(names.map(&run).buffered(args.parallel.into()));
@@ -130,7 +180,8 @@ async fn run_on_each(
                 totals.changed_rows += results.iter().map(|rows| rows.changes).sum::<u64>();
                 results
             }
-            Ok(Done::Before) => {
+            Ok(Done::Before { is_flagged }) => {
+                totals.is_resumed |= is_flagged;
                 totals.done_before += 1;
                 Vec::new()
             }

@@ -24,20 +24,47 @@ async fn a_job_applies_once_to_each_database_although_it_and_a_node_are_killed()
     let mut fleet = Fleet::start(3).await;
     let names = create(&fleet, 60).await;
     fleet.db(0, "b").create_notes().await;
+    // The first run fails on this one, so it cannot finish however late the kill comes.
+    fleet.db(0, "a-last").run(&["CREATE TABLE other (x)"]).await;
     let mut first = fleet.command(&["sql", "--prefix", "a-", ADD, "--parallel", "1"]);
     let mut first = first.stderr(Stdio::null()).spawn().unwrap();
     until("a first write", async || counts(&fleet, &names).await.contains(&1)).await;
     first.kill().await.unwrap();
+    fleet.db(0, "a-last").create_notes().await;
     fleet.kill_and_wipe(2).await;
 
     let again = ["sql", "--prefix", "a-", ADD];
     fleet.roost(&again).await.fails(0, "already");
-    fleet.roost(&again).await.fails(0, "Skipped 60 databases");
+    fleet.roost(&again).await.fails(1, "Skipped 61 databases");
     assert_eq!(counts(&fleet, &names).await, [1; 60]);
     let anew = fleet.roost(&["sql", "--prefix", "a-", ADD, "--job", "second"]).await;
-    anew.fails(0, "Job second applied to 60 databases, changing 60 rows.");
+    anew.fails(0, "Job second applied to 61 databases, changing 61 rows.");
     assert_eq!(counts(&fleet, &names).await, [2; 60]);
     assert!(fleet.db(0, "b").notes().await.is_empty());
+}
+
+#[tokio::test]
+async fn a_job_that_has_finished_is_not_taken_for_one_to_resume() {
+    let fleet = Fleet::start(1).await;
+    let names = create(&fleet, 4).await;
+    let job = async |flags: &[&str]| {
+        fleet.roost(&[&["sql", "-p", "a-", ADD, "--parallel=2"], flags].concat()).await
+    };
+    fleet.db(0, "a-4").run(&["CREATE TABLE other (x)"]).await;
+    job(&[]).await.fails(1, "--after a-3");
+    fleet.db(0, "a-4").create_notes().await;
+    job(&["--after", "a-3"]).await.fails(0, "applied to 1 database");
+    // Each night there is a new database, at one end of the listing or the other.
+    for new in ["a--", "a-5", "a---"] {
+        fleet.db(0, new).create_notes().await;
+        job(&["--dry-run"]).await.fails(1, "has finished");
+        job(&[]).await.fails(1, "has finished");
+        assert_eq!(fleet.db(0, new).notes().await.len(), 1);
+    }
+    let marks = fleet.db(0, "a-0").run(&["SELECT name FROM _roost_jobs"]).await;
+    assert_eq!(marks.len(), 1);
+    job(&["--job", &marks[0]]).await.fails(0, "Skipped 8 databases");
+    assert_eq!(counts(&fleet, &names).await, [1; 4]);
 }
 
 #[tokio::test]
@@ -59,7 +86,7 @@ async fn a_script_that_fails_on_one_database_leaves_it_as_it_was_and_can_be_fini
 
     fleet.db(0, "empty").run(&["SELECT 1"]).await;
     fleet.roost(&["sql", "-p", "e", "CREATE TABLE t (x)"]).await.fails(0, "applied to 1 database");
-    fleet.roost(&["sql", "-p", "e", "CREATE TABLE t (x)"]).await.fails(0, "Skipped 1 database");
+    fleet.roost(&["sql", "-p", "e", "CREATE TABLE t (x)"]).await.fails(1, "Skipped 1 database");
     fleet.roost(&["sql", "-p", "", "VACUUM"]).await.fails(0, "applied to 4 databases");
     fleet.roost(&["sql", "-p", "none", ADD]).await.fails(0, "No database has such a name");
     fleet.roost(&["sql", "-p", "a-", "DELETE FROM notes; ROLLBACK"]).await.fails(2, "--dry-run");
