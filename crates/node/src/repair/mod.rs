@@ -1,7 +1,7 @@
 //! All that answers damage to a database's stored objects.
 //!
 //! A database that cannot wake may still be deleted, or replaced by an import ([`salvage`]). That takes
-//! what can be read of it ([`remains`]), and makes sure that no owner is left ([`lost_owner`]). If
+//! what can be read of it ([`remains`], [`sound_commits`]), and makes sure that no owner is left ([`lost_owner`]). If
 //! idempotency records are lost, [`lost_keys`] keeps old requests from applying twice. The ordinary path
 //! comes here only to look for that file's notice, and to note a replacement's key.
 //!
@@ -14,6 +14,7 @@ pub(crate) mod lost_keys;
 mod lost_owner;
 mod remains;
 mod salvage;
+mod sound_commits;
 mod write_off;
 
 pub(crate) use self::salvage::{Salvager, Wreck};

@@ -9,7 +9,7 @@ use roost_protocol::ownership::{begin_epoch, predecessor};
 use roost_protocol::scheduler::Account;
 
 use super::write_off::{changing, is_sealed, read_marker, write_off};
-use super::{lost_keys, lost_owner};
+use super::{lost_keys, lost_owner, sound_commits};
 use crate::cluster::admin::{Answer, Contents, Replacement};
 use crate::cluster::policy::Policy;
 use crate::replies::{Finder, Found, KeyUse, replacements};
@@ -107,6 +107,9 @@ impl Remains {
                     self.lost = Lost::Commits;
                 }
             }
+        }
+        if matches!(self.lost, Lost::Commits | Lost::Term) && !replacement.kind.is_deletion() {
+            Box::pin(sound_commits::inherit(writer, account, record)).await?;
         }
         let mut index = IdempotencyIndex::default();
         let open = |&layer| Layer::open(&backend.storage, account, layer, record.age);

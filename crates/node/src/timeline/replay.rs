@@ -26,11 +26,8 @@ use crate::runtime::tasks::{unless, until};
 use crate::storage::record::{read_record, replay};
 use crate::storage::store::Store;
 use crate::wal::recovery::{Reading, Unreadable};
-use crate::wal::replay_memory::ReplayMemory;
+use crate::wal::replay_memory::{COPIES_IN_A_REPLAY, ReplayMemory, bytes_to_replay};
 use crate::world::{BoxFuture, Runtime};
-
-/// At most, commits are held twice as pages and twice as history, while the object of a spill is built.
-const COPIES: usize = 4;
 
 /// The commits that a claim expects, and a copy of its record once they have been replayed.
 type EarlyReplay = (Arc<[LogRecord]>, BoxFuture<'static, Option<DatabaseRecord>>);
@@ -78,7 +75,8 @@ pub(super) async fn inherit_and(
     let pieces = matches!(why, Purpose::Recovery(_)).then_some(&backend.pieces);
     let ((commits, reading), foresight, memory) = loop {
         let charge = Box::pin(recovery_logs.line.admit(tasks, &holder, why, needed_bytes)).await;
-        let (memory, foresight) = (ReplayMemory::new(charge, COPIES), Foresight::default());
+        let (memory, foresight) =
+            (ReplayMemory::new(charge, COPIES_IN_A_REPLAY), Foresight::default());
         let how = Reading { store, why, pieces, memory: Some(&memory) };
         let read = async {
             if dead.is_some() {
@@ -114,11 +112,6 @@ pub(super) async fn inherit_and(
         steps.end("seal");
     }
     Ok(replayed)
-}
-
-/// Commits are held as they were stored, unpacked, and as pages.
-fn bytes_to_replay(commits: &[LogRecord]) -> usize {
-    commits.iter().map(|commit| commit.stored_bytes() + 2 * commit.plain_bytes()).sum()
 }
 
 /// Unless memory is scarce. The replay ends when the result is dropped.

@@ -64,7 +64,7 @@ impl<'a> Reading<'a> {
         Self { store, why, pieces: None, memory: None }
     }
 
-    async fn charge(self, bytes: u64) {
+    pub async fn charge(self, bytes: u64) {
         OptionFuture::from(self.memory.map(|memory| memory.add(bytes))).await;
     }
 }
@@ -261,7 +261,7 @@ impl RecoveryLogs {
     }
 
     /// The commit that a pointer in `term`'s log points to.
-    async fn follow(
+    pub async fn follow(
         &self,
         store: &Store,
         why: Purpose<'_>,

@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, select};
+use roost_format::LogRecord;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{LEFT_BY_REPLAYS, reserved_bytes};
 use tokio::sync::{Mutex, MutexGuard};
@@ -20,6 +21,14 @@ use crate::runtime::tasks::Tasks;
 
 /// About what the checkpoint or the replay that holds the memory takes.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
+
+/// At most, commits are held twice as pages and twice as history, while the object of a spill is built.
+pub(crate) const COPIES_IN_A_REPLAY: usize = 4;
+
+/// Commits are held as they were stored, unpacked, and as pages.
+pub(crate) fn bytes_to_replay(commits: &[LogRecord]) -> usize {
+    commits.iter().map(|commit| commit.stored_bytes() + 2 * commit.plain_bytes()).sum()
+}
 
 /// One reader's memory.
 pub(crate) struct ReplayMemory {

@@ -12,7 +12,7 @@ use roost_node::{Account, Caller, Config, Failure, Inspector, Node, Retention};
 use roost_protocol::archiving::ArchiveLimits;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
-use roost_sim::world::{BucketFault, Machine};
+use roost_sim::world::{BucketFault, Machine, Requests};
 use rusqlite::{Connection, MAIN_DB};
 
 use crate::damage::{REMOVE, expect_damage, replace_the_node};
@@ -416,6 +416,43 @@ fn an_import_over_damage_keeps_the_sound_states_and_has_a_time() {
                 assert_eq!(stage.verify().await, [""; 0]);
             }
             assert!(stage.sim.eventually(seconds(2000), || stage.has_only_the_present()).await);
+        });
+    }
+}
+
+#[test]
+fn an_import_keeps_the_states_that_come_before_a_lost_commit_in_a_dead_log() {
+    for is_borrowed in [false, true] {
+        let config =
+            Config { sleep_after: seconds(60), borrow_from: Default::default(), ..keeping(600) };
+        play(1, config, move |stage| async move {
+            let mut sound = vec![stage.write_version(0, 100).await];
+            let backup = stage.export(0).await.unwrap();
+            let no_checkpoint =
+                stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::LAYERS)));
+            sound.push(stage.write_version(1, 400_000).await);
+            if is_borrowed {
+                replace_the_node(&stage, || ()).await;
+            }
+            sound.push(stage.write_version(2, 100).await);
+            assert_eq!(stage.audit.record(&name(0)).unwrap().borrowed.is_empty(), !is_borrowed);
+            let spared = stage.bucket.keys(layout::OVERFLOW);
+            let lost = [stage.write_version(3, 400_000).await, stage.write_version(4, 100).await];
+            let harm = || {
+                let keys = stage.bucket.keys(layout::OVERFLOW).into_iter();
+                keys.filter(|key| !spared.contains(key))
+                    .for_each(|key| stage.bucket.tamper(&key, REMOVE));
+            };
+            replace_the_node(&stage, harm).await;
+            drop(no_checkpoint);
+            expect_damage(&stage, layout::OVERFLOW).await;
+            stage.import(account(), "repair", &backup).await.unwrap();
+
+            stage.expect_versions(&sound).await;
+            for txid in lost {
+                assert_eq!(stage.version_at(txid).await, Err(Failure::HISTORY_EXPIRED.into()));
+            }
+            assert_eq!(stage.verify().await, [""; 0]);
         });
     }
 }
