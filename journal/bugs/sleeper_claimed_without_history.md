@@ -6,10 +6,13 @@
 
 **Cause.** A node learnt of an upgrade only with its next listing of the members, and until then claimed in format 3.
 
-**Fix.** While its fleet is in an earlier format, a node reads `fleet` beside each record that it may claim. Wakes that wait together share one read.
+**Fix.** While its fleet is in an earlier format, a node reads `fleet` at the start of each wake. A record of an earlier format is claimed only once that read has ended. Wakes that wait together share one read.
 
-**Test.** `a_sleeper_that_is_written_just_after_the_upgrade_has_a_history`, and the script of this name.
+**What the first fix missed.** It gave the read 2 s, and then assumed the old format. And it sent the read beside that of the record, so a wake that had its record already, from a glance or a handover, sent none.
+The limit was there so that a node which cannot read `fleet` still takes over. That needs no limit if the record is of format 4, so such a record now waits for nothing.
 
-**Cost.** Until the fleet is upgraded, a node has up to one more read in flight, and a wake may wait one more round trip.
+**Test.** `a_sleeper_that_is_written_just_after_the_upgrade_has_a_history`, the test after it, and the script of this name.
 
-**Limits.** If that read takes over 2 s, the claim goes ahead in the format that the node knows. With no limit, a node that could not read `fleet` took over nothing.
+**Cost.** Until the fleet is upgraded, a node has up to one more read in flight, and a wake or a handover may wait one more round trip. While a node's reads of `fleet` hang, it claims no database of an earlier format.
+
+**Limits.** If `fleet` is lost or damaged between the upgrade and a node's next read, nothing is left to tell that node of the upgrade.

@@ -20,10 +20,8 @@ use super::operator::Operator;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Store;
-use crate::world::{Bucket, Condition, Host};
+use crate::world::{Bucket, Condition, Host, Instant};
 
-/// A node that cannot read `fleet` must still take over databases, in the format that it knows.
-const CLAIM_WAITS: std::time::Duration = std::time::Duration::from_secs(2);
 const WHY: Purpose<'static> = Purpose::InTurn;
 
 /// Whether this node may write objects of format 3. Until it may, each call reads `fleet`.
@@ -38,22 +36,18 @@ pub(super) async fn notice(cluster: &Cluster) {
     }
 }
 
-/// Returns once this node knows of any upgrade to format 4 that had finished when it was called. A claim
-/// in an earlier format would keep no history. All the wakes that are waiting share one read.
-pub(crate) async fn notice_before_claim(cluster: &Cluster) {
+/// Returns once this node knows of any upgrade to format 4 that had finished at `time`, however long
+/// that takes. All who are waiting share one read.
+pub(crate) async fn notice_as_of(cluster: &Cluster, time: Instant) {
     if cluster.format() >= Format::V4 || cluster.config.format < Format::V4 {
         return;
     }
-    let called = cluster.tasks.now();
-    let read = async {
-        let mut last_sent = cluster.format_read.lock().await;
-        if *last_sent < Some(called) {
-            let sent = cluster.tasks.now();
-            notice(cluster).await;
-            *last_sent = Some(sent);
-        }
-    };
-    cluster.tasks.within(CLAIM_WAITS, Box::pin(read)).await;
+    let mut last_sent = cluster.format_read.lock().await;
+    if *last_sent < Some(time) {
+        let sent = cluster.tasks.now();
+        Box::pin(notice(cluster)).await;
+        *last_sent = Some(sent);
+    }
 }
 
 /// Until it has, each call reads `fleet`.

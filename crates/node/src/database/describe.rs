@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{DatabaseRecord, PAGE_BYTES, TxId};
+use roost_format::{DatabaseRecord, History, PAGE_BYTES, TxId};
 use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
 
 use super::Term;
@@ -13,7 +13,7 @@ use super::serve::{Origin, admit, pass_gate};
 use super::table::{Absent, IfUnused};
 use super::wake::confirm_unused;
 use crate::cluster::messages::{Call, Outcome};
-use crate::request::{Description, Failure, ReadMode};
+use crate::request::{Description, Extent, Failure, ReadMode};
 use crate::runtime::tasks::{unless, until};
 use crate::timeline::marker;
 use crate::world::Condition;
@@ -63,7 +63,12 @@ pub(super) async fn describe(
         database = enter().await?;
     }
     // First, so that the gate covers its newest transaction.
-    let extent = Some(database.timeline.extent(&term.service.backend));
+    let backend = &term.service.backend;
+    let extent = Some(match database.timeline.has_life() {
+        true => database.timeline.extent(backend),
+        // An epoch from before the upgrade stamps no commit, and keeps only its latest state.
+        false => Extent::new(database.engine.txid(), &History::default(), backend.clock.now()),
+    });
     let (page_count, txid) = database.engine.page_count_and_txid();
     let freshness = match mode {
         ReadMode::Quick => Freshness::of(&term.wal, call, mode),

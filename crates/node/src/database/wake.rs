@@ -14,12 +14,14 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{OverShare, Use};
 use roost_protocol::scheduler::tuning::bucket::LONGEST_WAIT_OF_PATIENCE;
 use roost_protocol::scheduler::tuning::memory::OWED_PATIENCE;
+use tokio_util::sync::CancellationToken;
 
 use super::home::Home;
 use super::open::OpenDatabase;
 use super::table::Absent;
 use super::{Service, Term};
 use crate::cluster::messages::Released;
+use crate::cluster::upgrade::notice_as_of;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
@@ -46,13 +48,29 @@ pub(super) async fn wake(
     account: &Account,
     lead: Lead,
 ) -> Result<OpenDatabase, Absent> {
+    let knows_format = CancellationToken::new();
+    let learn_format = async {
+        notice_as_of(&term.service.cluster, term.tasks.now()).await;
+        knows_format.cancel();
+        std::future::pending::<()>().await;
+    };
+    let woken = unless(learn_format, find_and_claim(term, account, lead, &knows_format));
+    woken.await.expect("learning never ends")
+}
+
+async fn find_and_claim(
+    term: &Term,
+    account: &Account,
+    lead: Lead,
+    knows_format: &CancellationToken,
+) -> Result<OpenDatabase, Absent> {
     let mut may_glance = matches!(lead, Lead::Request { may_claim: true, may_glance: true, .. });
     let (may_claim, mut looks_new, mut released) = match lead {
         Lead::Request { may_claim, looks_new, .. } => (may_claim, may_claim && looks_new, None),
         Lead::HandedOver(released) => (true, false, Some(released)),
     };
     let home = may_claim.then(|| Home::of(term, &account.database));
-    let wake = Wake { term, account, home, began: term.tasks.now() };
+    let wake = Wake { term, account, home, began: term.tasks.now(), knows_format };
     if term.service.config.format >= Format::V4 {
         term.service.backend.clock.is_set.cancelled().await;
     }
@@ -99,6 +117,8 @@ struct Wake<'a> {
     /// `None` unless this node was asked as the database's home. It may then only resume a claim of its own.
     home: Option<Home<'a>>,
     began: Instant,
+    /// Cancelled once this node knows of any upgrade that had finished when the wake began.
+    knows_format: &'a CancellationToken,
 }
 
 impl<'a> Wake<'a> {
@@ -216,6 +236,7 @@ impl<'a> Wake<'a> {
         steps: &mut Steps<'_>,
     ) -> Result<Result<Claimed<'a>, Again>, Absent> {
         let dead = ownership::predecessor(&record, self.term.id);
+        let has_life = record.life.is_some();
         let mut claim = Claim::new(&self.term.writer, self.account, record, when);
         let mut must_spill = Ok(false);
         let replay = claim.replay(steps, |replayed| {
@@ -233,6 +254,11 @@ impl<'a> Wake<'a> {
         }
         if let Err(refusal) = must_spill {
             return Ok(Err(Again::NoRoom(refusal)));
+        }
+        if !has_life && !self.knows_format.is_cancelled() {
+            // A claim in an earlier format than the fleet's would keep no history.
+            let known = unless(self.until_home(Home::has_moved), self.knows_format.cancelled());
+            known.await.ok_or(Absent::HomeMoved)?;
         }
         claim.settle_creation(self.is_creation_wanted()).await;
         claim.place_commits().await;

@@ -17,7 +17,6 @@ use roost_protocol::scheduler::Account;
 use super::backend::Backend;
 use super::state::Timeline;
 use super::writer::Writer;
-use crate::cluster::upgrade::notice_before_claim;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
@@ -61,10 +60,7 @@ pub(crate) async fn find_record(
         }
     };
     let unused = || Ok((DatabaseRecord::unused(account.database.clone()), Condition::Absent));
-    let (mut record, when) = join(unless(is_unused, found), notice_before_claim(&backend.cluster))
-        .await
-        .0
-        .unwrap_or_else(unused)?;
+    let (mut record, when) = unless(is_unused, found).await.unwrap_or_else(unused)?;
     if when == Condition::Absent {
         backend.store.check_new_name(&record.name)?;
         record.epoch = backend.store.unused_epoch().await;

@@ -187,3 +187,44 @@ fn a_sleeper_that_is_written_just_after_the_upgrade_has_a_history() {
         assert!(stage.has_life(0));
     });
 }
+
+#[test]
+fn so_has_one_that_was_read_just_before_it_or_whose_node_is_slow_to_read_the_format() {
+    for is_slow in [false, true] {
+        play(0, of_format_4(config()), move |stage| async move {
+            stage.begin_in_format_3(1).await;
+            stage.write(0, ROW).await;
+            stage.until_asleep(0).await;
+            if !is_slow {
+                stage.run(0, &["SELECT 1"]).await;
+                assert_eq!(stage.audit.owner(&name(0)), None);
+            }
+            let stall = is_slow.then(|| {
+                stage.bucket.inject(Some(Machine(0)), BucketFault::StallUnder(layout::FLEET))
+            });
+            assert_eq!(stage.upgrade().await, Upgrade::Done(Format::V4));
+            let end_the_stall = async {
+                stage.sim.sleep(seconds(8)).await;
+                drop(stall);
+            };
+            let write = async {
+                stage.write(0, ROW).await;
+                assert!(stage.has_life(0), "is_slow: {is_slow}");
+            };
+            join(write, end_the_stall).await;
+        });
+    }
+}
+
+#[test]
+fn the_history_of_an_epoch_from_before_the_upgrade_names_its_latest_commit() {
+    play(0, of_format_4(config()), async |stage| {
+        stage.begin_in_format_3(1).await;
+        stage.run(0, &["CREATE TABLE t (x)"]).await;
+        stage.run(0, &["INSERT INTO t VALUES (1)"]).await;
+        assert_eq!(stage.upgrade().await, Upgrade::Done(Format::V4));
+        let ask = async |node: Node| node.history(&Account::own(&name(0))).await;
+        let extent = stage.call(Machine(0), ask).await.unwrap();
+        assert_eq!((extent.oldest.txid.0, extent.newest.txid.0), (2, 2));
+    });
+}
