@@ -19,7 +19,7 @@ TypeScript had one stamp, but accepted its writer's older ones, and made a new w
 - **Stored threads.** TypeScript's tables are unchanged. A Python thread gets its new table with its next save. Until then its latest ids and their marks stand in, since "no stamp" would also describe a deleted thread.
 - **Rolling upgrade.** Python workers of f8073616 leave no stamp. Two triggers change it for them, and new workers still leave the mark that old ones look for. With one worker of each release racing for an approval, the slower got `Conflict` and did not act, both ways round.
 
-**Durability.** Under `"async"` and `"exit"` nodes still run ahead of their saves. That is what the caller asks for, and under `"exit"` there is no save to wait for. The claim of a run that resumes is the exception, since without it two workers pay for one approval. It costs such a run one commit.
+**Durability.** At first, nodes still ran ahead of their saves under `"async"` and `"exit"`, as the caller seemed to ask. [They now wait](bugs/chosen_durability_runs_ahead.md).
 
 ## Cost
 
@@ -33,7 +33,7 @@ Python, median of nine turns, three nodes of `roost dev --latency cloud`, on a v
 
 ## The table of cases
 
-`clients/saver-cases.json` has nine shapes, four durabilities and seven events. Each event comes before each save in turn. A subclass makes the saves go one at a time, so no verdict depends on a race.
+`clients/saver-cases.json` began with nine shapes, four durabilities and seven events. Each event comes before each save in turn. A subclass makes the saves go one at a time, so no verdict depends on a race.
 
 One shape was first written with a finished turn before the disturbed one, and failed. If a worker dies just before the first save of a subgraph that has `checkpointer=True`, `invoke(None)` tells that subgraph to resume.
-It then gives the result of its previous turn, and runs nothing. By reading, LangGraph's loop decides this, whatever the saver. The shape now has an unanswered question before it.
+It then gives the result of its previous turn, and runs nothing. That [has been fixed](bugs/subgraph_gives_previous_result.md), and the shape is back.

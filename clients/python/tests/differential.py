@@ -146,6 +146,9 @@ def play(seed: int, saver: Any) -> list[Any]:
     graph = build(rng, "n", 0).compile(saver)
     thread = {"configurable": {"thread_id": uuid.uuid4().hex}}
     durability = rng.choice(["sync", "async", "exit"])
+    if durability == "exit" and isinstance(saver, InMemorySaver):
+        # RoostSaver saves each step under any durability.
+        durability = "async"
     seen: list[Any] = []
     for step in range(8):
         state, past = graph.get_state(thread), [*graph.get_state_history(thread)]

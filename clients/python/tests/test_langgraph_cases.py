@@ -40,7 +40,8 @@ async def undisturbed(shape: str, saver: Any, config: Any, durability: Any) -> d
 async def test_an_undisturbed_run_is_as_under_langgraphs_own_saver(
     client: roost.Client, name: str, shape: str, durability: Any
 ) -> None:
-    expected = await undisturbed(shape, InMemorySaver(), thread(name), durability)
+    # RoostSaver saves each step under any durability, as LangGraph's does by default.
+    expected = await undisturbed(shape, InMemorySaver(), thread(name), None)
     assert await undisturbed(shape, RoostSaver(client), thread(name), durability) == expected
 
 
@@ -85,7 +86,7 @@ async def test_an_event_before_each_save(
 ) -> None:
     kind, (*earlier, turn) = CASES["shapes"][shape]["graph"], CASES["shapes"][shape]["turns"]
     expected = await undisturbed(shape, InMemorySaver(), thread(name), durability)
-    other, waits = build(kind, plain := RoostSaver(client)), durability in (None, "sync")
+    other = build(kind, plain := RoostSaver(client))
     for each in earlier:
         await take(other, each, thread(name), durability)
     stored, _, asked = state_of(other, thread(name))
@@ -133,7 +134,7 @@ async def test_an_event_before_each_save(
             ended = await take(build(kind, saver, act), turn, config, durability, is_async)
         except (roost.Conflict, Death) as error:
             ended = type(error)
-        assert not (waits and early), f"it acted on what was not saved, at save {at}"
+        assert not early, f"it acted on what was not saved, at save {at}"
 
         if saver.begun <= at or CASES["events"][event] == "goes on":
             assert (ended, sorted(acts)) == (expected["returned"], expected["acts"]), at
@@ -153,7 +154,7 @@ async def test_an_event_before_each_save(
                 other.invoke(None, config)
             log, _, asks = state_of(other, config)
             if not {*turn.values()} <= {*log} and asks == asked:
-                assert not (waits and acts), f"what it acted on is lost, at save {at}"
+                assert not acts, f"what it acted on is lost, at save {at}"
                 await take(other, turn, config)
             assert state_of(other, config) == expected["state"], at
         return saver.begun > at

@@ -203,12 +203,9 @@ async def test_a_tool_also_waits_behind_a_saver_that_wraps_ours(
     await check_that_the_tool_waits(client, name, build, "invoke", {"log": []})
 
 
-@pytest.mark.parametrize("durability", ["async", "exit", "another saver's default"])
-def test_a_run_does_not_wait_if_its_caller_chose_otherwise(
-    client: roost.Client, name: str, durability: str
-) -> None:
-    is_ours, has_run = durability in ("async", "exit"), threading.Event()
-    saver: Any = RoostSaver(client) if is_ours else InMemorySaver()
+def test_a_run_of_another_saver_does_not_wait(name: str) -> None:
+    has_run = threading.Event()
+    saver: Any = InMemorySaver()
     put = saver.put
 
     def put_after_the_tool(*args: Any) -> Any:
@@ -217,7 +214,7 @@ def test_a_run_does_not_wait_if_its_caller_chose_otherwise(
 
     saver.put = put_after_the_tool
     graph = GRAPHS["subgraph"](saver, has_run.set)
-    graph.invoke({"log": []}, thread(name), durability=durability if is_ours else None)
+    graph.invoke({"log": []}, thread(name))
 
 
 @pytest.mark.parametrize("call", CALLS[:2])

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import threading
 import time
 from typing import Any
 
@@ -10,6 +11,7 @@ import pytest
 from conversation import thread
 from graphs import Turns, asking, turns
 from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.config import get_stream_writer
 from langgraph.errors import GraphInterrupt
 from langgraph.graph import START, StateGraph
 from langgraph.pregel._loop import SyncPregelLoop
@@ -191,14 +193,30 @@ def test_a_subgraph_that_could_not_be_read_is_not_begun_again_by_a_retry(
     assert graph.invoke(Command(resume={second.id: "two"}), thread(name))["log"] == ["one", "two"]
 
 
-def test_a_stream_that_is_closed_at_its_interrupt_raises_the_error_of_its_last_save(
+def test_a_stream_does_not_show_a_question_that_it_could_not_save(
     client: roost.Client, name: str
 ) -> None:
     fast = asking(client, Turns)
     slow = asking(client, Turns, lambda: fast.invoke(Command(resume="fast"), thread(name)))
     fast.invoke({"log": []}, thread(name))
     chunks = slow.stream(Command(resume="slow"), thread(name), durability="exit")
-    assert "__interrupt__" in next(chunks)
+    with pytest.raises(roost.Conflict):
+        next(chunks)
+
+
+def test_a_stream_that_is_closed_raises_the_error_of_its_last_save(
+    client: roost.Client, name: str
+) -> None:
+    saver, is_read = RoostSaver(client), threading.Event()
+
+    def model() -> None:
+        get_stream_writer()("thinking")
+        assert is_read.wait(30)
+        saver.delete_thread(name)
+
+    chunks = turns(saver, model).stream({"log": []}, thread(name), stream_mode="custom")
+    assert next(chunks) == "thinking"
+    is_read.set()
     with pytest.raises(roost.Conflict):
         chunks.close()
 
@@ -324,10 +342,10 @@ async def test_closing_a_stream_of_events_waits_for_a_save_that_a_subclass_holds
     builder = StateGraph(Turns).add_edge(START, "ask")
     builder.add_node("ask", lambda _: {"log": [interrupt("look?")]})
     graph: Any = builder.compile(Waiting(client))
-    # By default the question would be shown only after its save.
-    events = graph.astream_events({"log": []}, thread(name), version="v2", durability="async")
+    events = graph.astream_events({"log": []}, thread(name), version="v2")
     async for event in events:
-        if "__interrupt__" in event["data"].get("chunk", ()):
+        # The question itself would be shown only after its save.
+        if event["name"] == "ask":
             break
     await is_held.wait()
     # Until the run is waiting for its saves.

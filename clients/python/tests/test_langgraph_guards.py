@@ -9,13 +9,14 @@ from typing import Any, TypedDict
 
 import pytest
 from conversation import thread
-from disturbed import Death, Disturbed
+from disturbed import Disturbed
 from graphs import Logged, Turns, asking, turns
+from langchain_core.messages import AIMessage
 from langchain_core.tools import StructuredTool
 from langgraph.checkpoint.memory import InMemorySaver
-from langgraph.graph import START, StateGraph
+from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.runtime import get_runtime
-from langgraph.types import Command, RetryPolicy, Send, interrupt
+from langgraph.types import Command, Send, interrupt
 from proxy import FORBIDDEN, Proxy
 from shapes import build
 from test_langgraph_durability import chain
@@ -48,6 +49,33 @@ async def test_a_stream_shows_only_what_is_saved(
 
 
 @pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("is_nested", [False, True])
+async def test_a_nodes_messages_are_streamed_once_saved_and_in_langgraphs_order(
+    client: roost.Client, name: str, is_nested: bool, is_async: bool
+) -> None:
+    def of(*nodes: Any) -> Any:
+        named = [*zip("ab", nodes, strict=True)]
+        return StateGraph(MessagesState).add_sequence(named).add_edge(START, "a")
+
+    def say(word: str) -> Any:
+        return lambda _: {"messages": [AIMessage(word)]}
+
+    async def shown(saver: Any) -> list[Any]:
+        last = of(say("Booked"), say("Paid")).compile() if is_nested else say("Booked")
+        graph, seen = of(say("Planned"), last).compile(saver), []
+        options = {"stream_mode": ["messages", "updates"], "subgraphs": True}
+        async for _, mode, it in chunks_of(
+            graph, is_async, {"messages": []}, thread(name), **options
+        ):
+            seen.append(it[0].content if mode == "messages" else [*it])
+            assert saver is not slow or mode != "messages" or seen[-1] in slow.durable
+        return seen
+
+    slow = Disturbed(client, lambda _: time.sleep(0.02))
+    assert await shown(slow) == await shown(InMemorySaver())
+
+
+@pytest.mark.parametrize("is_async", [False, True])
 async def test_a_nodes_chunk_does_not_wait_for_a_slower_node(
     client: roost.Client, name: str, is_async: bool
 ) -> None:
@@ -76,60 +104,31 @@ def test_a_node_that_swallows_a_conflict_starts_no_tool(client: roost.Client, na
     assert paid == []
 
 
-@pytest.mark.parametrize("durability", ["async", "exit"])
 def test_an_answer_goes_to_the_question_shown_though_a_dead_runs_subgraph_saved_another(
-    client: roost.Client, name: str, durability: str
+    client: roost.Client, name: str
 ) -> None:
-    has_asked = threading.Event()
-
     class Dying(RoostSaver):
+        """Stores what an earlier release did under `durability="exit"`, if its worker died."""
+
         def put(self, config: Any, *args: Any, **kwargs: Any) -> Any:
-            if not config["configurable"]["checkpoint_ns"]:
-                assert has_asked.wait(30)
-                raise Death
-            return super().put(config, *args, **kwargs)
+            return config["configurable"]["checkpoint_ns"] and super().put(config, *args, **kwargs)
+
+        def put_writes(self, config: Any, *args: Any, **kwargs: Any) -> None:
+            if config["configurable"]["checkpoint_ns"]:
+                super().put_writes(config, *args, **kwargs)
 
     class Order(TypedDict):
         amount: int
-
-    def call(state: Any) -> Any:
-        try:
-            return cashier.invoke(state)
-        finally:
-            has_asked.set()
 
     def of(node: Any) -> Any:
         return StateGraph(Order).add_node("node", node).add_edge(START, "node")
 
     cashier = of(lambda state: interrupt(state["amount"]) and state).compile(True)
-    graph = of(call).compile(RoostSaver(client))
+    graph = of(cashier).compile(RoostSaver(client))
     graph.invoke({"amount": 5}, thread(name))
-    has_asked.clear()
-    with pytest.raises(Death):
-        of(call).compile(Dying(client)).invoke(
-            {"amount": 9000}, thread(name), durability=durability
-        )
+    of(cashier).compile(Dying(client)).invoke({"amount": 9000}, thread(name))
     assert [it.value for it in graph.get_state(thread(name)).interrupts] == [5]
     assert graph.invoke(Command(resume="yes"), thread(name)) == {"amount": 5}
-
-
-async def test_a_subgraph_that_times_out_in_a_stall_starts_no_node_in_that_attempt(
-    client: roost.Client, name: str
-) -> None:
-    attempts, paid, is_given_up = list[None](), list[int](), threading.Event()
-
-    async def call(state: Any) -> Any:
-        attempts.append(None)
-        attempt = len(attempts)
-        if attempt > 1:
-            is_given_up.set()
-        return await turns(None, lambda: paid.append(attempt)).ainvoke(state)
-
-    saver = Disturbed(client, lambda _: attempts and is_given_up.wait(30))
-    retry = RetryPolicy(initial_interval=0, jitter=False, max_attempts=30)
-    builder = StateGraph(Turns).add_node(call, timeout=1, retry_policy=retry)
-    await builder.add_edge(START, "call").compile(saver).ainvoke({"log": []}, thread(name))
-    assert min(paid) > 1
 
 
 def test_what_would_change_a_saved_state_is_rejected_and_is_no_conflict(

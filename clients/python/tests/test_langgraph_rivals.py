@@ -11,6 +11,7 @@ from typing import Annotated, Any, cast
 
 import pytest
 from conversation import thread
+from disturbed import Disturbed
 from graphs import Logged, Turns, asking, turns, two_questions
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, Durability, StateUpdate, interrupt
@@ -85,16 +86,16 @@ def test_an_overtaken_run_adds_nothing_to_a_delta_channel(client: roost.Client, 
 def test_a_write_between_a_runs_read_and_its_first_save_stays_out_of_a_delta_channel(
     client: roost.Client, name: str
 ) -> None:
-    def model(state: Logged) -> Logged:
-        if state["log"]:
+    def before(save: int) -> None:
+        if save == 0:
             RoostSaver(client).put_writes(read, [("log", [9])], "a task of another run")
-        return {"log": [1]}
 
-    graph = logging(client, model)
+    graph = logging(client, lambda _: {"log": [1]})
+    overtaken = graph.copy({"checkpointer": Disturbed(client, before)})
     acknowledged = graph.invoke({"log": []}, thread(name))
     read = graph.get_state(thread(name)).config
     with contextlib.suppress(roost.Conflict):
-        acknowledged = graph.invoke({"log": []}, thread(name), durability="exit")
+        acknowledged = overtaken.invoke({"log": []}, thread(name), durability="exit")
     assert graph.get_state(thread(name)).values == acknowledged
 
 

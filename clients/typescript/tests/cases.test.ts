@@ -81,8 +81,8 @@ async function disturb(
   });
 
   const ended = await take(graph, turn, config, durability).catch((error) => error);
-  const [waits, where, { expected }] = [!durability || durability === "sync", `save ${at}`, start];
-  if (waits) expect(early, `it acted on what was not saved, at ${where}`).toEqual([]);
+  const [where, { expected }] = [`save ${at}`, start];
+  expect(early, `it acted on what was not saved, at ${where}`).toEqual([]);
   if (saver.begun <= at || CASES.events[event] === "goes on") {
     expect([ended, acts.sort()], where).toEqual([expected.returned, expected.acts]);
     expect(await stateOf(other, config), where).toEqual(expected.state);
@@ -106,7 +106,7 @@ async function disturb(
     if (await plain.getTuple(config)) await other.invoke(null, config);
     const { log, asks } = await stateOf(other, config);
     if (!log.includes(Object.values(turn).join()) && String(asks) === String(start.asks)) {
-      if (waits) expect(acts, `what it acted on is lost, at ${where}`).toEqual([]);
+      expect(acts, `what it acted on is lost, at ${where}`).toEqual([]);
       await take(other, turn, config);
     }
     expect(await stateOf(other, config), where).toEqual(expected.state);
@@ -132,7 +132,8 @@ for (const [name, shape] of Object.entries(CASES.shapes)) {
     const durability = chosen ?? undefined;
     describe.concurrent(`${name}, under ${chosen ?? "the default"} durability`, () => {
       test("an undisturbed run is as under LangGraph's own saver", async () => {
-        const expected = await undisturbed(shape, new MemorySaver(), durability);
+        // RoostSaver saves each step under any durability, as LangGraph's does by default.
+        const expected = await undisturbed(shape, new MemorySaver(), undefined);
         expect(await undisturbed(shape, plain, durability)).toEqual(expected);
       });
 

@@ -2,12 +2,14 @@
 
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { AIMessage } from "@langchain/core/messages";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import {
   Annotation,
   Command,
   interrupt,
   MemorySaver,
+  MessagesAnnotation,
   Send,
   START,
   StateGraph,
@@ -17,14 +19,13 @@ import { expect, inject, test, vi } from "vitest";
 import { z } from "zod";
 import { Client, Conflict } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
-import { Death, Disturbed } from "./disturbed.js";
+import { Disturbed } from "./disturbed.js";
 import { newThread, planner, State } from "./graphs.js";
 import { build, stateOf, take } from "./shapes.js";
 
 const client = new Client(inject("urls"));
 const checkpointer = new RoostSaver(client);
 const input = { log: [] };
-const retryPolicy = { initialInterval: 0, jitter: false, logWarning: false, maxAttempts: 30 };
 
 type Log = { log: string[] };
 
@@ -53,6 +54,32 @@ test.for(["parallel", "subgraph", "tasks"])(
     expect(shown.size).toBe(2);
   },
 );
+
+test("a node's messages are streamed once saved, and in LangGraph's order", async () => {
+  const slow = new Disturbed(client);
+  slow.before = () => sleep(20);
+  const say = (word: string) => () => ({ messages: [new AIMessage(word)] });
+  const after = (word: string, b: unknown) =>
+    new StateGraph(MessagesAnnotation)
+      .addSequence({ a: say(word), b: b as ReturnType<typeof say> })
+      .addEdge(START, "a");
+  const shown = async (saver: RoostSaver | MemorySaver) => {
+    const graph = after("Planned", after("Booked", say("Paid")).compile());
+    const chunks = await graph
+      .compile({ checkpointer: saver })
+      .stream(
+        { messages: [] },
+        { ...newThread(), streamMode: ["messages", "updates"], subgraphs: true },
+      );
+    const seen: unknown[] = [];
+    for await (const [, mode, chunk] of chunks) {
+      seen.push(mode === "messages" ? chunk[0].content : Object.keys(chunk));
+      if (saver === slow && mode === "messages") expect(slow.durable).toContain(seen.at(-1));
+    }
+    return seen;
+  };
+  expect(await shown(slow)).toEqual(await shown(new MemorySaver()));
+});
 
 test("an error handler starts only once the error is saved", async () => {
   const saver = new Disturbed(client);
@@ -94,32 +121,24 @@ test("a node may handle the failure of a graph that has a thread of its own", as
   });
 });
 
-test.for(["async", "exit"] as const)(
-  "an answer goes to the question shown, though a dead run's subgraph saved another: %s",
-  async (durability) => {
-    let hasAsked = false;
-    class Dying extends RoostSaver {
-      override async put(...args: Parameters<RoostSaver["put"]>) {
-        if (args[0].configurable?.checkpoint_ns) return super.put(...args);
-        await vi.waitUntil(() => hasAsked, 60_000);
-        throw new Death();
-      }
+test("an answer goes to the question shown, though a dead run's subgraph saved another", async () => {
+  /** Stores what an earlier release did under `durability: "exit"`, if its worker died. */
+  class Dying extends RoostSaver {
+    override async put(...args: Parameters<RoostSaver["put"]>) {
+      return args[0].configurable?.checkpoint_ns ? super.put(...args) : args[0];
     }
-    const cashier = of((state) => interrupt(state.log) && state).compile({ checkpointer: true });
-    const builder = of((state) =>
-      cashier.invoke(state).finally(() => {
-        hasAsked = true;
-      }),
-    );
-    const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
-    await graph.invoke({ log: ["5"] }, thread);
-    hasAsked = false;
-    const dying = builder.compile({ checkpointer: new Dying(client) });
-    await expect(dying.invoke({ log: ["9000"] }, { ...thread, durability })).rejects.toThrow(Death);
-    expect((await graph.getState(thread)).tasks[0]?.interrupts[0]?.value).toEqual(["5"]);
-    expect(await graph.invoke(new Command({ resume: "yes" }), thread)).toEqual({ log: ["5"] });
-  },
-);
+    override async putWrites(...args: Parameters<RoostSaver["putWrites"]>) {
+      if (args[0].configurable?.checkpoint_ns) await super.putWrites(...args);
+    }
+  }
+  const cashier = of((state) => interrupt(state.log) && state).compile({ checkpointer: true });
+  const builder = of((state) => cashier.invoke(state));
+  const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
+  await graph.invoke({ log: ["5"] }, thread);
+  await builder.compile({ checkpointer: new Dying(client) }).invoke({ log: ["9000"] }, thread);
+  expect((await graph.getState(thread)).tasks[0]?.interrupts[0]?.value).toEqual(["5"]);
+  expect(await graph.invoke(new Command({ resume: "yes" }), thread)).toEqual({ log: ["5"] });
+});
 
 test.for(["two nodes ask", "a node asks twice", "a task asks"])(
   "a plain answer is not given to the next question too: %s",
@@ -149,22 +168,6 @@ test.for(["subgraph", "remembering"])(
     }
   },
 );
-
-test("a subgraph that times out in a stall starts no node in that attempt", async () => {
-  const [saver, paid] = [new Disturbed(client), [] as number[]];
-  let attempts = 0;
-  saver.before = async () => void (await vi.waitUntil(() => attempts !== 1, 60_000));
-  const call = () => {
-    const attempt = ++attempts;
-    return planner(() => paid.push(attempt))
-      .compile()
-      .invoke(input);
-  };
-  await of(call, { timeout: 1000, retryPolicy })
-    .compile({ checkpointer: saver })
-    .invoke(input, newThread());
-  expect(paid.sort()[0]).toBeGreaterThan(1);
-});
 
 test("an answer by id outlives its node's timeout, unless it is not valid", async () => {
   const [heard, thread] = [[] as string[], newThread()];

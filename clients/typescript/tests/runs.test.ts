@@ -81,17 +81,6 @@ test("a tool finds its plan saved, in each of many runs at once", async () => {
   await Promise.all(Array.from({ length: 20 }, run));
 });
 
-test("a caller who chooses async durability does not wait", async () => {
-  const [proxy, act] = [await startProxy(), vi.fn()];
-  proxy.judge = async (body) => {
-    if (body.includes("REPLACE")) await vi.waitUntil(() => act.mock.calls.length, 60_000);
-    return undefined;
-  };
-  const graph = planner(act).compile({ checkpointer: new RoostSaver(new Client(proxy.url)) });
-  const config = { ...newThread(), durability: "async" as const };
-  expect(await graph.invoke(input, config)).toEqual((await graph.getState(config)).values);
-});
-
 test.for(["an answer", "nothing"])(
   "of two workers that resume with %s, only one acts",
   async (kind) => {

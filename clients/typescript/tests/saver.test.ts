@@ -64,9 +64,7 @@ test.for([undefined, "sync", "async", "exit"] as const)(
   "a thread is what LangGraph's own saver makes of it: %s",
   async (durability) => {
     for (const state of [State, Delta]) {
-      expect(await play(saver, state, durability)).toEqual(
-        await play(new MemorySaver(), state, durability),
-      );
+      expect(await play(saver, state, durability)).toEqual(await play(new MemorySaver(), state));
     }
   },
 );

@@ -1,19 +1,16 @@
 /**
  * Makes one call of a graph or a subgraph wait for its saves.
  *
- * Unless the caller chose `durability: "async"` or `"exit"`:
+ * Whatever `durability` its caller chose:
  *
- * 1. No node starts until every save that its graph has begun is durable. The wait comes before the
- *    node's timeout begins.
+ * 1. No node starts until every save that its graph has begun is durable, and each step is saved.
+ *    No wait counts in a node's timeout.
  * 2. A task's result reaches its caller, and state reaches a stream, only once it is durable.
- *
- * Under any durability:
- *
  * 3. A graph that resumes first claims the thread, with its answer or else an empty write, and waits
  *    for that. The saver refuses the write if another worker has written since the read.
  * 4. Once a save has failed, no node or tool starts, no state is streamed, and the root throws that
  *    error.
- * 5. A subgraph starts no node for an attempt that has been given up.
+ * 5. No node, task or tool starts for an attempt that has been given up.
  * 6. A graph ends only after its saves.
  *
  * It sees each save as LangGraph begins it, so it also covers the time that a subclass or a wrapper
@@ -21,18 +18,17 @@
  */
 
 import { setImmediate } from "node:timers/promises";
-import { BaseCallbackHandler } from "@langchain/core/callbacks/base";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { isCommand } from "@langchain/langgraph";
-import type { PendingWrite } from "@langchain/langgraph-checkpoint";
+import { ERROR, INTERRUPT, type PendingWrite } from "@langchain/langgraph-checkpoint";
 import { Answers } from "./answers.js";
+import { Abandoned, ATTEMPT, Attempt } from "./attempts.js";
+import { guardedCallbacks, ToolGate } from "./callbacks.js";
 import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./private-types.js";
 import { Questions } from "./questions.js";
 import { resumeOnlyThisCall } from "./resuming.js";
 import { type Caller, type Run, unguarded } from "./runs.js";
-
-// In a config: the signals of the attempts that a subgraph is inside.
-const ATTEMPTS = Symbol("roost.attempts");
+import { takeOverTimeout } from "./timeouts.js";
 
 export async function runGuarded(
   graph: Caller,
@@ -43,12 +39,13 @@ export async function runGuarded(
   const { run } = graph;
   graph.hasBegun = true;
   if (graph.isRoot) run.hasAnswer = isCommand(loop.input) && loop.input.resume != null;
-  const guard = graph.usesRoost ? new Guard(graph, loop) : undefined;
+  const guard = graph.usesRoost ? new Guard(graph, loop, runner) : undefined;
   const tick = runner.tick.bind(runner);
   runner.tick = async (options) => {
     await guard?.beforeStep();
     // A graph that has no saver of its own stops too, if a subgraph's has failed.
     run.stopIfFailed();
+    graph.calledBy?.stopIfGivenUp();
     return tick(options);
   };
   await runLoop().finally(async () => {
@@ -61,10 +58,10 @@ export async function runGuarded(
 class Guard {
   readonly #run: Run;
   readonly #loop: Loop;
-  readonly #waits: boolean;
-  readonly #toolGate: ToolGate;
-  /** LangGraph gives a subgraph its node's signal only if the node passes its config on. */
-  readonly #attempts: (AbortSignal | undefined)[];
+  readonly #runner: Runner;
+  readonly #calledBy: Attempt | undefined;
+  /** Each task's latest attempt, and the functions that stream the messages which it returned. */
+  readonly #latest = new WeakMap<Task, { attempt: Attempt; messages: (() => void)[] }>();
   /** Resolves once the saves so far have ended, and the chunks so far have been streamed. */
   #settled: Promise<unknown> = Promise.resolve();
   #hasSaved = false;
@@ -72,15 +69,19 @@ class Guard {
   /** Resolves once the claim and the answers are saved. */
   #claimed: Promise<unknown> | undefined;
 
-  constructor(graph: Caller, loop: Loop) {
+  constructor(graph: Caller, loop: Loop, runner: Runner) {
     if (!LOOP_FIELDS.every((field) => field in loop)) {
       throw unguarded("roost-client does not support this release of @langchain/langgraph");
     }
     this.#run = graph.run;
     this.#loop = loop;
-    this.#waits = loop.durability !== "exit" && loop.config.durability !== "async";
-    this.#toolGate = new ToolGate(graph.run);
-    this.#attempts = graph.isRoot ? [] : (Object(loop.config.configurable)[ATTEMPTS] ?? []);
+    this.#runner = runner;
+    this.#calledBy = graph.calledBy;
+    if (loop.durability === "exit") {
+      // Otherwise there would be no save for a node to wait for.
+      loop.durability = "async";
+      loop._exitDeltaWrites = undefined;
+    }
     graph.deltaChannels = Object.keys(loop.deltaChannels);
     this.#watchSaves();
     this.#holdChunks();
@@ -93,8 +94,7 @@ class Guard {
     const isFirstStep = this.#answers === undefined;
     for (const task of Object.values(this.#loop.tasks)) this.#prepare(task);
     if (isFirstStep) this.#claim();
-    await (this.#waits ? this.#settled : this.#claimed);
-    this.#stopIfGivenUp();
+    await this.#settled;
   }
 
   async untilSettled(): Promise<void> {
@@ -113,29 +113,37 @@ class Guard {
         .then(() => void run.saves.delete(ended));
       run.saves.set(ended, loop.config.configurable?.checkpoint_ns ?? "");
       this.#settled = this.#settled.then(() => ended);
+      this.#calledBy?.untimed(ended);
       this.#hasSaved = true;
     };
   }
 
   #holdChunks(): void {
-    const { stream } = this.#loop;
-    const show = (chunk: unknown): void => {
-      if (!this.#run.failure) stream.push(withoutRun(chunk));
+    const loop = this.#loop;
+    const [{ stream }, output] = [loop, loop._outputWrites.bind(loop)];
+    const hold = (show: () => void): void => {
+      this.#settled = this.#settled.then(() => this.#run.failure ?? show());
     };
-    const hold = (chunk: unknown): void => {
-      this.#settled = this.#settled.then(() => show(chunk));
+    const push = (chunk: unknown): void => hold(() => stream.push(withoutRun(chunk)));
+    loop.stream = { modes: stream.modes, push };
+    loop._outputWrites = (taskId, writes, isCached) => {
+      const task = loop.tasks[taskId];
+      if (task && !writes.some(([channel]) => channel === ERROR || channel === INTERRUPT)) {
+        this.#latest.get(task)?.messages.splice(0).forEach(hold);
+      }
+      output(taskId, writes, isCached);
     };
-    this.#loop.stream = { modes: stream.modes, push: this.#waits ? hold : show };
   }
 
   /** A `task` and an error handler begin in the middle of a step. */
   #watchLateTasks(): void {
     const loop = this.#loop;
     const [push, handle] = [loop.acceptPush.bind(loop), loop.scheduleErrorHandler.bind(loop)];
-    loop.acceptPush = async (...args) => {
-      const task = await push(...args);
-      if (task) this.#prepare(task);
-      await this.#claimed;
+    loop.acceptPush = async (caller, ...args) => {
+      const outer = this.#latest.get(caller)?.attempt;
+      const task = await push(caller, ...args);
+      if (task) this.#prepare(task, { outer });
+      if (this.#claimed) await (outer?.untimed(this.#claimed) ?? this.#claimed);
       return task;
     };
     loop.scheduleErrorHandler = (...args) => {
@@ -147,8 +155,7 @@ class Guard {
   }
 
   #claim(): void {
-    const isResuming = this.#loop.config.configurable?.__pregel_resuming;
-    if (!this.#loop._hasPersistedParent || !(isResuming || this.#waits)) return;
+    if (!this.#loop._hasPersistedParent) return;
     if (!this.#hasSaved) this.#saveWrites(NULL_TASK_ID, []);
     this.#claimed = this.#settled;
   }
@@ -168,68 +175,68 @@ class Guard {
   }
 
   /** Gives a task its answer, and guards each of its attempts. */
-  #prepare(task: Task, { waitsInAttempt = false } = {}): void {
+  #prepare(task: Task, { outer = this.#calledBy, waitsInAttempt = false } = {}): void {
     this.#answers ??= this.#loadAnswers();
-    const [answers, { proc }] = [this.#answers, task];
+    const [answers, { proc }, timed] = [this.#answers, task, takeOverTimeout(task)];
     Questions.withholdStrayAnswers(task);
     answers.before(task);
-    const invoke = async (input: unknown, config: RunnableConfig): Promise<unknown> => {
-      if (waitsInAttempt) {
-        await this.#untilOutcomeIsSaved();
-        this.#stopIfGivenUp(config);
-      }
-      this.#run.stopIfFailed();
-      try {
-        return await proc.invoke(input, this.#guarded(config));
-      } catch (error) {
-        answers.afterError(task, error);
-        throw error;
-      }
+    const invoke = (input: unknown, config: RunnableConfig): Promise<unknown> => {
+      const signals = this.#loop.config.configurable?.__pregel_abort_signals;
+      const attempt = new Attempt(outer, config.signal, signals);
+      return timed(attempt.clock, config, async () => {
+        if (waitsInAttempt) await this.#untilOutcomeIsSaved(attempt);
+        this.#run.stopIfFailed();
+        try {
+          attempt.stopIfGivenUp();
+          return await proc.invoke(input, this.#guarded(task, attempt, config));
+        } catch (error) {
+          answers.afterError(task, error);
+          const isCalledTask = outer !== this.#calledBy;
+          throw isCalledTask && error === outer?.givenUpFor ? this.#abandoned(error) : error;
+        }
+      });
     };
     // Every task of a node shares its runnable.
     task.proc = Object.assign(Object.create(proc), { invoke });
   }
 
-  #guarded(config: RunnableConfig): RunnableConfig {
-    const { callbacks = [], configurable } = config;
+  #abandoned(cause: unknown): Abandoned {
+    const error = new Abandoned("the attempt that called this task was given up", { cause });
+    this.#runner.handledExceptions.add(error);
+    return error;
+  }
+
+  #guarded(task: Task, attempt: Attempt, config: RunnableConfig): RunnableConfig {
+    const [{ configurable }, messages] = [config, [] as (() => void)[]];
+    this.#latest.set(task, { attempt, messages });
     const call = (...args: unknown[]): Promise<unknown> => {
       const outcome: Promise<unknown> = configurable?.__pregel_call(...args);
       const saved = outcome
-        .finally(() => this.#untilOutcomeIsSaved())
-        .then((result) => {
-          // A task's own error aborts the step too, and must reach its caller as it is.
-          this.#stopIfGivenUp(config);
-          return result;
-        });
+        .finally(() => this.#untilOutcomeIsSaved(attempt))
+        .then(
+          (result) => {
+            attempt.stopIfGivenUp();
+            return result;
+          },
+          // The runner must not ignore the error of this task too.
+          (error: unknown) => Promise.reject(error instanceof Abandoned ? error.cause : error),
+        );
       // One failed save rejects every task that is under way, and a node awaits one at a time.
       saved.catch(() => {});
       return saved;
     };
-    const gate = [this.#toolGate];
     return {
       ...config,
-      callbacks: Array.isArray(callbacks) ? [...callbacks, ...gate] : callbacks.copy(gate),
-      configurable: {
-        ...configurable,
-        __pregel_call: call,
-        [ATTEMPTS]: [...this.#attempts, config.signal],
-      },
+      callbacks: guardedCallbacks(config, new ToolGate(this.#run, attempt), messages),
+      configurable: { ...configurable, __pregel_call: call, [ATTEMPT]: attempt },
     };
   }
 
   /** For an attempt that is about to learn how another task has ended. */
-  async #untilOutcomeIsSaved(): Promise<void> {
-    if (this.#waits) {
-      // LangGraph begins that save from a chain of promises, which must get to run first.
-      await setImmediate();
-      await this.#settled;
-    }
+  async #untilOutcomeIsSaved(attempt: Attempt): Promise<void> {
+    // LangGraph begins that save from a chain of promises, which must get to run first.
+    await attempt.untimed(setImmediate().then(() => this.#settled));
     this.#run.stopIfFailed();
-  }
-
-  /** An attempt may time out while it waits, and another take its place. */
-  #stopIfGivenUp({ signal }: RunnableConfig = {}): void {
-    for (const attempt of [...this.#attempts, signal]) attempt?.throwIfAborted();
   }
 }
 
@@ -248,30 +255,4 @@ function withoutRun(chunk: unknown): unknown {
     checkpoint[key] = { ...config, configurable };
   }
   return chunk;
-}
-
-/** Keeps a node that is still at work from starting a tool once its run has failed. */
-class ToolGate extends BaseCallbackHandler {
-  readonly name: string;
-  override awaitHandlers = true;
-  override raiseError = true;
-  readonly #run: Run;
-
-  constructor(run: Run) {
-    super();
-    this.name = `roost-gate-${run.id}`;
-    this.#run = run;
-  }
-
-  override handleToolStart(
-    ...[, , , , , metadata]: Parameters<NonNullable<BaseCallbackHandler["handleToolStart"]>>
-  ): void {
-    // A queue that a node began keeps that node's context, and may serve other runs in it.
-    const threadId = String(metadata?.thread_id ?? this.#run.threadId);
-    if (!this.#run.isOver && threadId === this.#run.threadId) this.#run.stopIfFailed();
-  }
-
-  override copy(): this {
-    return this;
-  }
 }

@@ -1,5 +1,6 @@
 /** The private parts of LangGraph that the saver relies on. */
 
+import type { BaseCallbackHandler } from "@langchain/core/callbacks/base";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import type {
   BaseCheckpointSaver,
@@ -16,6 +17,7 @@ export interface Task {
   id: string;
   writes: PendingWrite[];
   config: RunnableConfig;
+  timeout?: { runTimeout?: number; idleTimeout?: number } | undefined;
   /** Each attempt is one call of `invoke`. */
   proc: { invoke(input: unknown, config: RunnableConfig): Promise<unknown> };
 }
@@ -23,7 +25,7 @@ export interface Task {
 /** One call of a graph or a subgraph, after its read. */
 export interface Loop {
   input: unknown;
-  config: RunnableConfig & { durability?: string };
+  config: RunnableConfig;
   durability: string;
   checkpointer?: BaseCheckpointSaver;
   checkpoint: { id: string };
@@ -33,14 +35,18 @@ export interface Loop {
   deltaChannels: Record<string, unknown>;
   tasks: Record<string, Task>;
   stream: { modes: Set<string>; push(chunk: unknown): void };
+  /** Set only if the graph saves nothing until it ends. */
+  _exitDeltaWrites: unknown;
   _hasPersistedParent: boolean;
   /** False if it has no saver, or was told which checkpoint to read. */
   _loadedLatest: boolean;
   _pendingInterruptIds(): Set<string>;
   /** Is given each save as it begins. */
   _trackCheckpointerPromise(save: Promise<unknown>): void;
+  /** Streams a task's writes, once their save has begun. */
+  _outputWrites(taskId: string, writes: PendingWrite[], isCached?: boolean): void;
   /** Prepares a `task` that a node has called. */
-  acceptPush(...args: unknown[]): Promise<Task | undefined>;
+  acceptPush(caller: Task, ...args: unknown[]): Promise<Task | undefined>;
   scheduleErrorHandler(...args: unknown[]): Task | undefined;
 }
 
@@ -53,15 +59,32 @@ export const LOOP_FIELDS: readonly (keyof Loop)[] = [
   "durability",
   "stream",
   "tasks",
+  "_exitDeltaWrites",
   "_hasPersistedParent",
   "_loadedLatest",
+  "_outputWrites",
   "_pendingInterruptIds",
   "_trackCheckpointerPromise",
   "acceptPush",
   "scheduleErrorHandler",
 ];
 
+/** What can end a step: its caller, its timeout, and either of those or a task's error. */
+export type StepSignals = Partial<
+  Record<"externalAbortSignal" | "timeoutAbortSignal" | "composedAbortSignal", AbortSignal>
+>;
+
+/** The names of the callback handlers that serve the stream mode `"messages"`. */
+export const MESSAGE_STREAMERS = ["StreamMessagesHandler", "StreamProtocolMessagesHandler"];
+
+export interface MessageStreamer extends BaseCallbackHandler {
+  streamFn(chunk: [unknown, string, [unknown, { langgraph_checkpoint_ns?: string }]]): void;
+  handleChainEnd(...args: unknown[]): unknown;
+}
+
 export interface Runner {
+  /** The errors of tasks that do not fail the step. */
+  handledExceptions: WeakSet<object>;
   /** Runs one step's tasks. Their timeouts begin here. */
   tick(options: unknown): Promise<void>;
 }

@@ -10,6 +10,7 @@ import type { RunnableConfig } from "@langchain/core/runnables";
 import { Rejected } from "../errors.js";
 import type { Statement } from "../hrana.js";
 import { randomId } from "../names.js";
+import type { Attempt } from "./attempts.js";
 import { Writer } from "./writer.js";
 
 /** Carries a failure up to the root. Like an interrupt, it is neither retried nor handled. */
@@ -69,6 +70,8 @@ export class Caller {
   /** Until then its reads are the graph's own, and afterwards those of its nodes. */
   hasBegun = false;
   isOver = false;
+  /** For a subgraph: the attempt that has called it. */
+  calledBy: Attempt | undefined;
   deltaChannels: readonly string[] = [];
   /** The latest checkpoint that it has read or saved, by thread and namespace. */
   readonly latest = new Map<string, string | null>();
@@ -86,7 +89,8 @@ export class Caller {
   reading<T>(read: () => Promise<T>): Promise<T> {
     if (this.kind !== "graph" || this.hasBegun) return read();
     this.usesRoost = true;
-    return this.run.failingWith(read);
+    const reading = this.run.failingWith(read);
+    return this.calledBy?.untimed(reading) ?? reading;
   }
 }
 

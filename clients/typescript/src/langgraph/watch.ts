@@ -7,6 +7,7 @@
 
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
 import { Pregel } from "@langchain/langgraph/pregel";
+import { attemptOf } from "./attempts.js";
 import loadCommonJs from "./commonjs.cjs";
 import { runGuarded } from "./guard.js";
 import type { Graph } from "./private-types.js";
@@ -38,6 +39,7 @@ function watch(graphs: Graph): void {
     const configs = [options, this.config, ambient];
     const threadId = configs.map((it) => it?.configurable?.thread_id).find((it) => it != null);
     const graph = new Caller("graph", String(threadId), graphOf(options) ?? graphOf(ambient));
+    if (!graph.isRoot) graph.calledBy = attemptOf(options) ?? attemptOf(ambient);
     try {
       yield* stream.call(this, input, withGraph(options, graph));
     } catch (error) {

@@ -1,14 +1,11 @@
 """Subclasses of LangGraph's two private loops, which make a run wait for its saves.
 
-Unless the caller chose `durability="async"` or `"exit"`:
+Whatever `durability` its caller chose:
 
-1. No node starts until every save that its graph has begun is durable.
+1. No node starts until every save that its graph has begun is durable, and each step is saved.
 2. A `@task`'s result reaches its caller, and state reaches a stream, only once it is durable.
-
-Under any durability:
-
-3. A graph that resumes first claims the thread, with its answer or else an empty write, and waits
-   for that. The saver refuses the write if another worker has written since the read.
+3. A graph that resumes first claims the thread, with its answer or else an empty write. The saver
+   refuses the write if another worker has written since the read.
 4. Once a save has failed, no node or tool starts, no state is streamed, and the root raises that
    error.
 5. A run ends only after its saves, even if it is closed or cancelled.
@@ -30,11 +27,10 @@ from typing import Any, Self, cast
 
 from langchain_core.runnables.config import ContextThreadPoolExecutor
 from langgraph._internal._constants import (
-    CONFIG_KEY_DURABILITY,
     CONFIG_KEY_RESUME_MAP,
-    CONFIG_KEY_RESUMING,
     NULL_TASK_ID,
 )
+from langgraph.checkpoint.serde.types import ERROR, INTERRUPT
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel import main
 from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
@@ -42,10 +38,11 @@ from langgraph.pregel.protocol import StreamProtocol
 from langgraph.types import Command, PregelExecutableTask
 
 from ._answers import Answers
+from ._attempts import Attempt, GuardedProc, ToolGate, attempt_of, latest_attempt, untimed
 from ._chunks import HeldChunks
 from ._questions import bind_questions, withhold_stray_answers
 from ._resuming import resume_only_this_call
-from ._run import RUN_KEY, Run, ToolGate, run_of
+from ._run import RUN_KEY, Run, run_of
 
 FAILURE_NOTE = "The LangGraph run has stopped, because its checkpointer failed."
 
@@ -56,6 +53,12 @@ class _Loop(PregelLoop):
     _start_save: Callable[..., Any]
     _run_and_save: Callable[..., Any]
 
+    def __init__(self, *args: Any, **options: Any) -> None:
+        super().__init__(*args, **options)
+        # Unlike `self.stream`, it never leads to a parent's stream too.
+        self._own_stream = options["stream"]
+        self._own_handlers: list[object] = []
+
     def _join_run(self) -> None:
         thread_id = str(self.config["configurable"].get("thread_id"))
         inherited = run_of(self.config)
@@ -64,6 +67,8 @@ class _Loop(PregelLoop):
         self._is_root = self._run is not inherited
         for config in (self.config, self.checkpoint_config):
             config["configurable"][RUN_KEY] = self._run
+        # The attempt that has called this subgraph.
+        self._caller = None if self._is_root else attempt_of(self.config)
         self._has_saved = False
         self._prepared: set[str] = set()
         self._answers: Answers | None = None
@@ -74,27 +79,32 @@ class _Loop(PregelLoop):
         self._saves: dict[Future[None], str | None] = {}
         # The `@task`s whose result this loop has saved before LangGraph asks it to.
         self._saved_early: set[str] = set()
-        # The saves of a claim or an answer, which a node waits for under any durability.
-        self._claims: list[Future[None]] = []
         self._stock_stream = cast("Callable[[Any], None]", self.stream)
-        self._chunks = HeldChunks(self._run, self._stock_stream)
+        self._chunks = HeldChunks(self._run)
         if self.stream is not None:
             self.stream = StreamProtocol(self._show, self.stream.modes)
 
     def _show(self, chunk: Any) -> None:
-        if self._waits:
-            self._chunks.hold(chunk, self._saves.copy())
+        if self._run.uses_roost:
+            self._chunks.hold(self._stock_stream, chunk, self._saves.copy())
         else:
             self._stock_stream(chunk)
+
+    def output_writes(self, task_id: str, writes: Any, **options: Any) -> None:
+        """LangGraph calls this once it has begun to save a task's writes."""
+        attempt = latest_attempt(self.tasks.get(task_id))
+        if attempt and not any(channel in (ERROR, INTERRUPT) for channel, _ in writes):
+            while attempt.messages:
+                handler, chunk = attempt.messages.pop(0)
+                # An async handler's stream lags, which would put a message after its update.
+                is_own = handler in self._own_handlers
+                show = self._own_stream if is_own else handler.stream
+                self._chunks.hold(show, chunk, self._saves.copy())
+        super().output_writes(task_id, writes, **options)
 
     def _saves_of_earlier_attempts(self) -> list[Future[None]]:
         """A subgraph that was given up may still be saving what this one is about to read."""
         return [save for save, ns in self._run.saves.copy().items() if ns == self.checkpoint_ns]
-
-    @property
-    def _waits(self) -> bool:
-        chosen = self.config["configurable"].get(CONFIG_KEY_DURABILITY)
-        return self._run.uses_roost and chosen in (None, "sync")
 
     @property
     def submit(self) -> Any:
@@ -112,7 +122,7 @@ class _Loop(PregelLoop):
             task_id = args[2]
             return self._save(task_id if task_id in self._saved_early else None, work, *args)
         # Only the call of a `@task` has this option.
-        if options.get("__next_tick__") and self._waits:
+        if options.get("__next_tick__"):
             return self._stock_submit(self._run_and_save, work, *args, **options)
         return self._stock_submit(work, *args, **options)
 
@@ -130,9 +140,11 @@ class _Loop(PregelLoop):
             del self._saves[settled]
             del self._run.saves[settled]
             self._chunks.release()
+            stopped_clocks.close()
             settled.set_result(None)
 
         save = self._start_save(work, *args)
+        stopped_clocks = untimed(self._caller)
         self._has_saved = True
         self._run.saves[settled] = self.checkpoint_ns
         self._saves[settled] = waiter
@@ -143,7 +155,7 @@ class _Loop(PregelLoop):
         return [save for save, it in self._saves.copy().items() if it == waiter]
 
     def _saves_before_a_node(self) -> list[Future[None]]:
-        if not self._run.uses_roost or self.checkpointer_put_writes is None:
+        if not self._run.uses_roost:
             return []
         # Several threads may call `@task`s at once.
         with self._starting:
@@ -154,35 +166,53 @@ class _Loop(PregelLoop):
                     self._prepared.add(task.id)
                     withhold_stray_answers(task, self._is_root)
                     self._answers.before(task)
+                    self._guard(task)
             if is_first_step:
                 self._claim()
-        return self._saves_of(None) if self._waits else self._claims.copy()
+        return self._saves_of(None)
+
+    def _guard(self, task: PregelExecutableTask) -> GuardedProc:
+        proc: object = task.proc
+        if not isinstance(proc, GuardedProc):
+            proc = GuardedProc(task, self._run, self._caller)
+            # A task is a frozen dataclass.
+            object.__setattr__(task, "proc", proc)
+        return proc
+
+    def _note_call(self, task: PregelExecutableTask | None, caller: Attempt | None) -> None:
+        if task and caller:
+            self._guard(task).outer = caller
 
     def _load_answers(self) -> Answers:
         is_plain = self._run.has_answer and CONFIG_KEY_RESUME_MAP not in self.config["configurable"]
         return Answers(self.checkpoint_pending_writes, is_plain, self._save_writes)
 
     def _claim(self) -> None:
-        is_resuming = self.config["configurable"].get(CONFIG_KEY_RESUMING)
-        if self._has_persisted_parent and (is_resuming or self._waits):
-            if not self._has_saved:
-                self._save_writes(NULL_TASK_ID, ())
-            self._claims = self._saves_of(None)
+        if self._has_persisted_parent and not self._has_saved:
+            self._save_writes(NULL_TASK_ID, ())
 
     def _first(self, **options: Any) -> Any:
         """LangGraph calls this after its read, and before it prepares any task."""
         if not self._run.uses_roost:
             return super()._first(**options)
+        if self.durability == "exit":
+            # Otherwise there would be no save for a node to wait for.
+            self.durability, self._exit_delta_writes = "async", None
         if manager := self.manager:
+            # LangGraph tells the handlers of this graph's own stream their namespace only later.
+            self._own_handlers = [
+                it for it in manager.inheritable_handlers if getattr(it, "parent_ns", ()) is None
+            ]
             manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
         resume_only_this_call(self, self._run)
         bind_questions(self, self._is_root, self._save_writes)
         return super()._first(**options)
 
     def _save_writes(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:
+        if self.checkpointer_put_writes is None:
+            return
         path = [""] if self.checkpointer_put_writes_accepts_task_path else []
         self._submit(self.checkpointer_put_writes, self.checkpoint_config, writes, task_id, *path)
-        self._claims = self._saves_of(None)
 
     def _save_result(self, task: PregelExecutableTask) -> list[Future[None]]:
         self._saved_early.add(task.id)
@@ -209,7 +239,9 @@ class _Loop(PregelLoop):
         if not self._is_root:
             if is_quiet or isinstance(error, Exception):
                 self._run.stop_if_failed()
-        elif failure is not None and (is_quiet or isinstance(error, asyncio.CancelledError)):
+        elif failure is not None and (
+            is_quiet or isinstance(error, Exception | asyncio.CancelledError)
+        ):
             failure.add_note(FAILURE_NOTE)
             raise failure
 
@@ -217,13 +249,14 @@ class _Loop(PregelLoop):
 class _SyncLoop(_Loop, SyncPregelLoop):
     def __enter__(self) -> Self:
         self._join_run()
-        concurrent.futures.wait(self._saves_of_earlier_attempts())
         # The nodes in other threads whose writes the runner has not yet handed over.
         self._uncommitted: dict[str, tuple[Future[Any], threading.Event]] = {}
         self._savers = ContextThreadPoolExecutor()
         self._start_save = self._savers.submit
         try:
-            return super().__enter__()
+            with untimed(self._caller):
+                concurrent.futures.wait(self._saves_of_earlier_attempts())
+                return super().__enter__()
         except BaseException as error:
             self._finish(error)
             raise
@@ -260,15 +293,20 @@ class _SyncLoop(_Loop, SyncPregelLoop):
         self._wait_for(self._saves_before_a_node())
         return super().match_cached_writes()
 
-    def accept_push(self, *args: Any, **kwargs: Any) -> PregelExecutableTask | None:
+    def accept_push(
+        self, task: PregelExecutableTask, *args: Any, **kwargs: Any
+    ) -> PregelExecutableTask | None:
         """A `@task` whose result is in a cache does not run, so this waits for that save."""
-        if (task := super().accept_push(*args, **kwargs)) and task.writes:
-            self._wait_for(self._saves_before_a_node())
-        return task
+        with untimed(caller := latest_attempt(task)):
+            self._note_call(called := super().accept_push(task, *args, **kwargs), caller)
+            if called and called.writes:
+                self._wait_for(self._saves_before_a_node())
+        return called
 
     def _run_and_save(self, run: Any, task: PregelExecutableTask, *args: Any, **kwargs: Any) -> Any:
         result = run(task, *args, **kwargs)
-        self._wait_for(self._save_result(task))
+        with untimed(latest_attempt(task)):
+            self._wait_for(self._save_result(task))
         return result
 
     def _wait_for(self, saves: list[Future[None]]) -> None:
@@ -279,9 +317,10 @@ class _SyncLoop(_Loop, SyncPregelLoop):
 class _AsyncLoop(_Loop, AsyncPregelLoop):
     async def __aenter__(self) -> Self:
         self._join_run()
-        await _settled(self._saves_of_earlier_attempts())
         try:
-            return await super().__aenter__()
+            with untimed(self._caller):
+                await _settled(self._saves_of_earlier_attempts())
+                return await super().__aenter__()
         except BaseException as error:
             await _settled(self._saves)
             self._end(error)
@@ -322,16 +361,21 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
         await self._wait_for(self._saves_before_a_node())
         return await super().amatch_cached_writes()
 
-    async def aaccept_push(self, *args: Any, **kwargs: Any) -> PregelExecutableTask | None:
-        if (task := await super().aaccept_push(*args, **kwargs)) and task.writes:
-            await self._wait_for(self._saves_before_a_node())
-        return task
+    async def aaccept_push(
+        self, task: PregelExecutableTask, *args: Any, **kwargs: Any
+    ) -> PregelExecutableTask | None:
+        with untimed(caller := latest_attempt(task)):
+            self._note_call(called := await super().aaccept_push(task, *args, **kwargs), caller)
+            if called and called.writes:
+                await self._wait_for(self._saves_before_a_node())
+        return called
 
     async def _run_and_save(
         self, run: Any, task: PregelExecutableTask, *args: Any, **kwargs: Any
     ) -> Any:
         result = await run(task, *args, **kwargs)
-        await self._wait_for(self._save_result(task))
+        with untimed(latest_attempt(task)):
+            await self._wait_for(self._save_result(task))
         return result
 
     async def _wait_for(self, saves: list[Future[None]]) -> None:

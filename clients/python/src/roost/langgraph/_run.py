@@ -12,9 +12,7 @@ So a run keeps the saver's first error, and the saver serves that run no more. T
 import contextlib
 from collections.abc import Iterator
 from concurrent.futures import Future
-from typing import Any
 
-from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.runnables import RunnableConfig
 from langgraph.errors import GraphBubbleUp
 
@@ -46,22 +44,6 @@ class Run:
     def stop_if_failed(self) -> None:
         if self.failure is not None:
             raise RunFailed("RoostSaver has failed in this run") from self.failure
-
-
-class ToolGate(BaseCallbackHandler):
-    """Keeps a node that is still at work from starting a tool once its run has failed."""
-
-    raise_error = run_inline = True
-    ignore_llm = ignore_chat_model = ignore_chain = ignore_retriever = True
-
-    def __init__(self, run: Run) -> None:
-        self._run = run
-
-    def on_tool_start(self, *_: Any, metadata: dict[str, Any] | None = None, **__: Any) -> None:
-        # A queue that a node began keeps that node's context, and may serve other runs in it.
-        thread_id = str((metadata or {}).get("thread_id", self._run.thread_id))
-        if not self._run.is_over and thread_id == self._run.thread_id:
-            self._run.stop_if_failed()
 
 
 def run_of(config: RunnableConfig | None) -> Run | None:

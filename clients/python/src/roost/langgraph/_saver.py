@@ -20,12 +20,14 @@ from .._databases import Databases
 from .._errors import NotExecuted, OutcomeUnknown
 from .._plan import Plan
 from .._sync import Client
+from ._chunks import watch_messages
 from ._loop import install_loops
 from ._pieces import Hints
 from ._run import in_run
 from ._runner import install_runner
 from ._streams import watch_aborts, watch_logs
 from ._thread import Thread
+from ._timeouts import watch_timeouts
 from ._update import watch_updates
 
 
@@ -208,5 +210,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
 install_loops()
 install_runner()
 watch_updates()
+watch_messages()
+watch_timeouts()
 watch_aborts()
 watch_logs(RoostSaver)

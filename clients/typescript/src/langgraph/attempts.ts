@@ -1,0 +1,60 @@
+/**
+ * One attempt of a node or a task, which knows the attempt that it runs inside.
+ *
+ * LangGraph gives an attempt up by aborting its signal. That stops no code, and reaches neither the
+ * tasks that the attempt has called nor a subgraph that was not passed its config.
+ */
+
+import type { RunnableConfig } from "@langchain/core/runnables";
+import type { StepSignals } from "./private-types.js";
+import { Clock } from "./timeouts.js";
+
+// In a config: the attempt that it was made for.
+export const ATTEMPT = Symbol("roost.attempt");
+
+export function attemptOf(config: RunnableConfig | undefined): Attempt | undefined {
+  return Object(config?.configurable)[ATTEMPT];
+}
+
+export class Attempt {
+  readonly clock = new Clock();
+  readonly #outer: Attempt | undefined;
+  readonly #signal: AbortSignal | undefined;
+  readonly #step: StepSignals;
+
+  constructor(outer: Attempt | undefined, signal: AbortSignal | undefined, step: StepSignals) {
+    this.#outer = outer;
+    this.#signal = signal;
+    this.#step = step;
+  }
+
+  /** Why this attempt, or one around it, has been given up. Undefined if none has. */
+  get givenUpFor(): unknown {
+    const { externalAbortSignal, timeoutAbortSignal, composedAbortSignal } = this.#step;
+    // Another task's error aborts the step too, but LangGraph then waits for this one to finish.
+    const own = this.#signal?.reason;
+    const timeout = own === composedAbortSignal?.reason ? undefined : own;
+    return (
+      timeout ??
+      externalAbortSignal?.reason ??
+      timeoutAbortSignal?.reason ??
+      this.#outer?.givenUpFor
+    );
+  }
+
+  stopIfGivenUp(): void {
+    if (this.givenUpFor !== undefined) throw this.givenUpFor;
+  }
+
+  /** Keeps a wait for the saver out of the timeouts of this attempt and those around it. */
+  untimed<T>(wait: Promise<T>): Promise<T> {
+    this.clock.stopDuring(wait);
+    return this.#outer?.untimed(wait) ?? wait;
+  }
+}
+
+/** Ends a task whose caller has been given up. The runner ignores it, so that a retry can succeed. */
+export class Abandoned extends Error {
+  // LangGraph does not retry an error of this name.
+  override readonly name = "AbortError";
+}

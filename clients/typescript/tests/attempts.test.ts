@@ -1,0 +1,78 @@
+// Timeouts, retries and queues. `test_langgraph_attempts.py` tries the same in Python.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { NodeTimeoutError, START, StateGraph, task } from "@langchain/langgraph";
+import { tool } from "langchain";
+import { beforeEach, expect, inject, test, vi } from "vitest";
+import { z } from "zod";
+import { Client } from "../src/index.js";
+import { RoostSaver } from "../src/langgraph/index.js";
+import { Disturbed } from "./disturbed.js";
+import { newThread, State } from "./graphs.js";
+
+const client = new Client(inject("urls"));
+const retryPolicy = { initialInterval: 0, jitter: false, logWarning: false };
+
+// LangChain logs each error that a callback raises.
+beforeEach(() => vi.spyOn(console, "error").mockImplementation(() => {}).mockRestore);
+
+type Step = () => Promise<object>;
+const WORK = {
+  tasks: (plan: Step, pay: Step) => task("plan", plan)().then(task("pay", pay)),
+  "a subgraph": (plan: Step, pay: Step) =>
+    new StateGraph(State).addSequence({ plan, pay }).addEdge(START, "plan").compile().invoke({}),
+  "a tool": (plan: Step, pay: Step) =>
+    plan().then(() => tool(pay, { name: "pay", schema: z.object({}) }).invoke({})),
+};
+
+function run(node: Step, options: object, checkpointer = new RoostSaver(client)) {
+  const builder = new StateGraph(State).addNode("node", node, options).addEdge(START, "node");
+  return builder.compile({ checkpointer }).invoke({}, newThread());
+}
+
+const step = () => vi.fn(async () => ({}));
+
+test.concurrent.for([
+  ["tasks", "runTimeout"],
+  ["tasks", "idleTimeout"],
+  ["a subgraph", "runTimeout"],
+  ["a subgraph", "idleTimeout"],
+] as const)("a stalled save in %s does not count in its caller's %s", async ([kind, limit]) => {
+  const [saver, plan, pay, stalls] = [new Disturbed(client), step(), step(), [1500]];
+  saver.before = () => sleep(plan.mock.calls.length && stalls.pop());
+  const node = vi.fn(() => WORK[kind](plan, pay));
+  await run(node, { timeout: { [limit]: 1000 }, retryPolicy }, saver);
+  for (const each of [node, plan, pay]) expect(each).toHaveBeenCalledOnce();
+});
+
+test.for(Object.entries(WORK))(
+  "nothing starts for an attempt that has timed out: %s",
+  async ([, work]) => {
+    const pay = step();
+    let [isRetried, hasEnded] = [false, false];
+    const plan = vi.fn(() => vi.waitUntil(() => isRetried && {}, 60_000));
+    const steps = task("steps", () =>
+      work(plan, pay).finally(() => {
+        hasEnded = true;
+      }),
+    );
+    const node = async () => {
+      if (plan.mock.calls.length === 0) await steps();
+      isRetried = true;
+      return vi.waitUntil(() => hasEnded && { log: ["retried"] }, 60_000);
+    };
+    expect(await run(node, { timeout: 1000, retryPolicy })).toEqual({ log: ["retried"] });
+    expect(pay).not.toHaveBeenCalled();
+  },
+);
+
+test.for(["runTimeout", "idleTimeout"])("a node that hangs still meets its %s", async (limit) => {
+  const node = () => task("plan", step())().then(() => new Promise<object>(() => {}));
+  await expect(run(node, { timeout: { [limit]: 100 } })).rejects.toThrow(NodeTimeoutError);
+});
+
+test("a node may call a task to make up for one that has failed", async () => {
+  const [pay, refund] = [task("pay", () => Promise.reject(new Error("no funds"))), step()];
+  await expect(run(() => pay().catch(task("refund", refund)), {})).rejects.toThrow("no funds");
+  expect(refund).toHaveBeenCalledOnce();
+});

@@ -1,0 +1,16 @@
+# nested_saves_count_in_timeout: a stall timed out the node that called a task or a subgraph
+
+**Status:** fixed. **Kind:** wrong answer. **Found by** a tester of the savers' fixes.
+
+**How it showed.** A node with a `timeout` and a retry policy called two tasks. The first one's save stalled, the node timed out, and its retry ran that task again.
+
+**Cause.** The waits for those saves lie inside the caller's attempt.
+
+**Fix.** An attempt's clock stands still while a task or a subgraph of its own waits for the saver. In Python, LangGraph's two watchdogs sleep by that clock.
+LangGraph.js's timer cannot be reached, so the guard keeps the run timeout itself, and hands it back when it is over. For an idle timeout, a wait there counts as progress.
+
+A clock for the whole run would have been simpler, but a busy neighbour's saves would keep a hung node from timing out.
+
+**Test.** `test_a_stalled_save_does_not_time_out_the_node_that_waits_for_it`, and its twin in `attempts.test.ts`.
+
+**Cost.** A node can outlast its timeout by the time of those saves, each of which has the client's deadline. Python wraps three more of LangGraph's private functions. A graph's step timeout, which retries nothing, still counts them.
