@@ -85,21 +85,6 @@ impl fmt::Display for Child {
     }
 }
 
-/// An earlier run in the same directory may have had keys, and so left a fleet that requires tokens.
-pub async fn allow_keyless_nodes(bucket: SocketAddr) -> Result<()> {
-    // The command fails in a first run, which has no fleet yet. If it fails otherwise, the nodes say why they stay out.
-    Command::new(env::current_exe()?)
-        .args(["fleet", "set", "--tokens=optional", "--bucket=s3://roost"])
-        .arg(format!("--endpoint=http://{bucket}"))
-        .env_clear()
-        .envs([("AWS_ACCESS_KEY_ID", "operator"), ("AWS_SECRET_ACCESS_KEY", "unused")])
-        .kill_on_drop(true)
-        .output()
-        .await
-        .context("cannot run `roost fleet set`")?;
-    Ok(())
-}
-
 fn last_words(name: &str, log: &Path) -> Error {
     let text = fs::read_to_string(log).unwrap_or_default();
     let lines: Vec<&str> = text.lines().collect();

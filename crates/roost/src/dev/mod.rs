@@ -1,16 +1,15 @@
 //! `roost dev`: a whole fleet on this machine, each part a process of its own.
 
 mod child;
+mod http;
+mod stored;
 
 use std::fs::{self, File};
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all, try_join_all};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use self::child::Child;
@@ -19,7 +18,6 @@ use crate::stop::StopSignals;
 
 const START_TIMEOUT: Duration = Duration::from_secs(90);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
-const READY_POLL: Duration = Duration::from_millis(25);
 
 const WITH_TOKEN: &str = r#"-H "Authorization: Bearer $(roost token create --db hello)" "#;
 const FIRST_QUERY: &str = r#"{"requests": [
@@ -66,7 +64,7 @@ pub fn run(args: Args) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut stop = StopSignals::catch()?;
         let (mut bucket, mut nodes) = tokio::select! {
-            started = timeout(START_TIMEOUT, start(&args)) => started.context("the fleet did not start")??,
+            started = start(&args) => started?,
             () = stop.next() => return Ok(()),
         };
         tokio::select! {
@@ -93,12 +91,15 @@ fn lock(data: &Path) -> Result<File> {
 
 async fn start(args: &Args) -> Result<(Child, Vec<Child>)> {
     let flags = ["bucket", "--listen", "127.0.0.1:0", "--latency", &args.latency];
-    let bucket = Child::start("bucket", &flags, &args.data).await?;
+    let bucket = timeout(START_TIMEOUT, Child::start("bucket", &flags, &args.data));
+    let bucket = bucket.await.context("the bucket did not start")??;
+    // A conversion has no limit, since its time depends on how much is stored.
+    let place = stored::open(bucket.address, args.test_format).await?;
     if args.keys.is_none() {
-        child::allow_keyless_nodes(bucket.address).await?;
+        stored::allow_keyless_nodes(&place).await;
     }
-    let nodes = (0..args.nodes).map(|index| start_node(args, index, bucket.address));
-    let nodes = try_join_all(nodes).await?;
+    let nodes = try_join_all((0..args.nodes).map(|index| start_node(args, index, &place)));
+    let nodes = timeout(START_TIMEOUT, nodes).await.context("the fleet did not start")??;
 
     println!("Roost is running. Any node takes any request, and Ctrl-C stops them all.\n");
     for child in nodes.iter().chain([&bucket]) {
@@ -110,13 +111,13 @@ async fn start(args: &Args) -> Result<(Child, Vec<Child>)> {
     Ok((bucket, nodes))
 }
 
-async fn start_node(args: &Args, index: u16, bucket: SocketAddr) -> Result<Child> {
+async fn start_node(args: &Args, index: u16, [bucket, endpoint]: &stored::Place) -> Result<Child> {
     let name = format!("n{index}");
     let port = if args.port == 0 { 0 } else { args.port + index };
     let flags = [
         "serve",
-        "--bucket=s3://roost",
-        &format!("--endpoint=http://{bucket}"),
+        bucket,
+        endpoint,
         &format!("--listen=127.0.0.1:{port}"),
         "--peer-listen=127.0.0.1:0",
         "--sqlite-vec",
@@ -128,20 +129,12 @@ async fn start_node(args: &Args, index: u16, bucket: SocketAddr) -> Result<Child
     let passed_on: Vec<String> = keys.into_iter().chain(origins).collect();
     let flags: Vec<&str> = flags.into_iter().chain(passed_on.iter().map(String::as_str)).collect();
     let mut node = Child::start(&name, &flags, &args.data).await?;
-    while !is_ready(node.address).await.unwrap_or(false) {
-        if let Ok(error) = timeout(READY_POLL, node.failure()).await {
+    while !matches!(http::get(node.address, "/ready").await, Ok((200, _))) {
+        if let Ok(error) = timeout(http::POLL, node.failure()).await {
             return Err(error);
         }
     }
     Ok(node)
-}
-
-async fn is_ready(node: SocketAddr) -> Result<bool> {
-    let mut stream = TcpStream::connect(node).await?;
-    stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await?;
-    let mut reply = String::new();
-    stream.read_to_string(&mut reply).await?;
-    Ok(reply.split(' ').nth(1) == Some("200"))
 }
 
 /// Killing a node to watch a failover is what `dev` is for, so the others carry on.

@@ -10,6 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
 
 use crate::harness::{Db, Issuer, roost, run, signal, until};
+use crate::stored_buckets::StoredBucket;
 
 /// What `serve` says as it fails. Its settings come from the environment, and `flags` override them.
 async fn refusal(flags: &[&str]) -> String {
@@ -100,6 +101,34 @@ async fn dev_keeps_its_data_and_leaves_no_process_behind_however_it_ends() {
     assert_eq!(Db::new(addresses[1], "a").notes().await, ["kept"]);
     second.kill().await.unwrap();
     all_close(&addresses).await;
+}
+
+#[tokio::test]
+async fn dev_opens_a_folder_of_format_1() {
+    let data = tempfile::tempdir().unwrap();
+    let mut store = roost();
+    store.args(["bucket", "--listen=127.0.0.1:0", "--latency=none", "--data"]);
+    let mut store = store.arg(data.path().join("bucket")).stdout(Stdio::piped()).spawn().unwrap();
+    let said = BufReader::new(store.stdout.as_mut().unwrap()).lines().next_line().await;
+    let url = said.unwrap().unwrap().replace("listening on ", "http://");
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    for (key, bytes) in StoredBucket::read("format-1-b536d18").objects {
+        let put = client.put(format!("{url}/roost/{key}")).body(bytes).send().await;
+        put.unwrap().error_for_status().unwrap();
+    }
+    store.kill().await.unwrap();
+
+    let mut counts = Vec::new();
+    for _ in 0..2 {
+        let (mut dev, addresses) = dev(data.path(), &[]).await;
+        let db = Db::new(addresses[0], "forked");
+        let count = db.call(&["SELECT count(*) FROM notes"]).executed().await.column();
+        counts.push(count[0].parse::<u32>().unwrap());
+        db.run(&["INSERT INTO notes (body) VALUES ('later')"]).await;
+        signal(&dev, Signal::INT);
+        assert!(dev.wait().await.unwrap().success());
+    }
+    assert!(counts[0] > 0 && counts[1] == counts[0] + 1, "{counts:?}");
 }
 
 #[tokio::test]
