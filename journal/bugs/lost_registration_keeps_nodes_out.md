@@ -1,13 +1,13 @@
-# lost_registration_keeps_nodes_out: a new node cannot serve once the objects under `peers/` are removed
+# lost_registration_keeps_nodes_out: a new node could not serve once the objects under `peers/` were removed
 
-**Status:** open. **Kind:** hang. **Found by** an independent tester.
+**Status:** fixed. **Kind:** hang. **Found by** an independent tester.
 
 **How it showed.** Those objects were removed under three running nodes. A fourth was ready for a few seconds, and then answered 503. The three served on.
 
-**Cause.** A node registers its key once for each term, and never looks again.
+**Cause.** A node registered its key once for each term, and never looked again.
 
-**What a fix needs.** A node that a peer refuses must write its registration again. None has been tried.
+**Fix.** A node reads its own registration every 5 s, and at once when a peer disowns it, and writes it again if it is gone. It writes only to its own bucket, so a node on a copy of that is still refused.
 
-**Test.** `tests/repro/lost_registration_keeps_nodes_out.py`, which is expected to fail.
+**Test.** `tests/repro/lost_registration_keeps_nodes_out.py`, which failed before.
 
-**Until then.** A node that is restarted registers anew.
+**Cost.** One read for each node every 5 s.

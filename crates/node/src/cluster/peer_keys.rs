@@ -56,6 +56,8 @@ pub(crate) struct PeerKeys {
     own: OnceLock<OwnKeys>,
     known: Mutex<Known>,
     changed: Notify,
+    /// A peer has not found this node's registration.
+    disowned: Notify,
 }
 
 struct OwnKeys {
@@ -138,6 +140,7 @@ pub(crate) fn secure_network(cluster: &Arc<Cluster>, shared: [u8; 32]) {
     if let Some(public) = cluster.network.set_registry(Arc::new(registry)) {
         cluster.peer_keys.own.get_or_init(|| OwnKeys { shared, public });
         cluster.tasks.spawn(Runtime::Log, keep_surveying(cluster.clone()));
+        cluster.tasks.spawn(Runtime::Log, stay_registered(cluster.clone()));
     }
     cluster.network.set_key(&shared);
 }
@@ -150,6 +153,23 @@ pub(super) async fn register(cluster: &Cluster, &Member { term, started_ms, .. }
     cluster.store.write(WHY, &name, Bytes::new(), Condition::Absent).await;
     cluster.peer_keys.known.lock().own_entry = Some(entry);
     cluster.peer_keys.learn([name]);
+}
+
+/// Writes this node's registration again if something has removed it. Its peers remember it, but a node that
+/// starts later would refuse this one, and would take it for a reason to accept the secret alone.
+async fn stay_registered(cluster: Arc<Cluster>) {
+    let Cluster { tasks, store, peer_keys, .. } = &*cluster;
+    loop {
+        tasks.sleep(SURVEY_GAP).await;
+        tasks.within(SURVEY_EVERY, peer_keys.disowned.notified()).await;
+        let own_entry = peer_keys.known.lock().own_entry;
+        let Some((own, entry)) = peer_keys.own.get().zip(own_entry) else { continue };
+        let name = own.registration(entry, &own.public);
+        if store.get(WHY, &name, None).await.is_none() {
+            tracing::warn!(key = name, "this node's registration is missing, and is written again");
+            store.write(WHY, &name, Bytes::new(), Condition::Absent).await;
+        }
+    }
 }
 
 /// The open terms whose registration this node has not seen.
@@ -265,6 +285,7 @@ impl Registry for InBucket {
 
     fn note_disowned_by(&self, entry: KeyEntry) {
         if let Some(cluster) = self.cluster.upgrade() {
+            cluster.peer_keys.disowned.notify_one();
             report_disowning(&cluster, Entry::from(entry).term);
         }
     }
