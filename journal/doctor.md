@@ -59,5 +59,5 @@ The volume's index file was not synced in any of them. We did not cut the power,
 ## Sizes
 
 Every conditional write of the doctor's had under 20 bytes, so it passed a store that ignored conditions above 1 KB, where nearly all of a fleet's writes are.
-It now tries each condition at five sizes up to 6 MiB, which moves about 60 MB. The races stay small: 8,000 writes of a segment's size would move 32 GB.
-So a store that checks large writes, but not atomically, still passes.
+It now tries each condition at five sizes up to 6 MiB, which moves about 60 MB. Most races stay small, since 8,000 writes of a segment's size would move 32 GB.
+[A few at each size](bugs/unsafe_store_passes_doctor.md) catch a store that checks large writes, but not atomically.

@@ -35,6 +35,12 @@ pub struct Settings {
     /// Ignore the condition of any write that is larger than this
     #[arg(long, value_name = "BYTES")]
     pub unconditional_above_bytes: Option<u64>,
+    /// Check the condition of any write that is larger than this some time before it takes effect
+    #[arg(long, value_name = "BYTES")]
+    pub racy_above_bytes: Option<u64>,
+    /// The `Server` header of replies about objects
+    #[arg(long, value_name = "NAME")]
+    pub server_name: Option<http::HeaderValue>,
 }
 
 impl Settings {

@@ -1,5 +1,6 @@
 //! The `roost` command.
 
+mod bucket_settings;
 mod crash;
 mod dev;
 mod logs;

@@ -15,11 +15,9 @@ use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use clap::value_parser;
 use futures::FutureExt;
 use roost_cli::Place;
-use roost_format::keys;
-use roost_host::settings::{Finding, Grade, MANY_ATTEMPTS, Review, Survey, Witness};
 use roost_host::{
-    CloudBucket, Handles, Location, OnProbation, PeerServer, Port, Runtimes, ScratchFile,
-    TcpNetwork, machine_memory_bytes, memory_limit_bytes,
+    CloudBucket, Handles, OnProbation, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork,
+    machine_memory_bytes, memory_limit_bytes,
 };
 use roost_node::world::World;
 use roost_node::{Config, Node, ReadMode, Retention};
@@ -31,7 +29,7 @@ use tokio::time::timeout;
 
 use crate::security::{self, Security};
 use crate::stop::StopSignals;
-use crate::{crash, purge};
+use crate::{bucket_settings, crash, purge};
 
 const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 const MAX_CLIENT_CONNECTIONS: u64 = 100_000;
@@ -176,7 +174,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     let started = async { Ok(Node::start(config, world).await) };
     // A fleet that is restarting serves nobody, so it does not wait long for a store that is slow to
     // tell its settings. If they turn out to lose data, the node leaves again.
-    let mut review = pin!(check_settings(&args).fuse());
+    let mut review = pin!(bucket_settings::check(&args.place, args.allow_expiry).fuse());
     let reviewed = async {
         timeout(SETTINGS_TIMEOUT, &mut review).await.unwrap_or(Ok(())).with_context(unusable)
     };
@@ -213,6 +211,9 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
         () = stop.next() => Ok(()),
         why = put_out => Err(why).context("cannot stay in the fleet"),
         Err(unfit) = &mut review => Err(unfit).with_context(unusable),
+        Err(unfit) = bucket_settings::watch(&args.place), if !args.allow_expiry => {
+            Err(unfit).with_context(unusable)
+        }
     };
     tracing::info!("draining; a second signal stops at once");
     tokio::select! {
@@ -220,40 +221,6 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
         () = stop.next() => {}
     }
     outcome
-}
-
-/// Fails if the bucket is set to lose data.
-async fn check_settings(args: &Args) -> Result<()> {
-    let review = report_settings(args.place.bucket.clone(), args.place.endpoint.clone());
-    let lifecycle = tokio::spawn(review).await?;
-    ensure!(
-        lifecycle.grade != Grade::Failed || args.allow_expiry,
-        "{}; remove that lifecycle rule, or pass --allow-expiry",
-        lifecycle.detail
-    );
-    Ok(())
-}
-
-/// Says in the log if the bucket is set to lose data, or to keep too much. Returns what it found of
-/// the lifecycle rules.
-async fn report_settings(bucket: Location, endpoint: Option<String>) -> Finding {
-    // The store may be failing for now. And at a fleet's first start, this object is not there yet.
-    let witness = Witness::Existing(keys::FLEET.into());
-    let surveyed = Survey::begin(&bucket, endpoint.as_deref(), witness, MANY_ATTEMPTS).await;
-    let review = match surveyed {
-        Ok(survey) => survey.review(keys::ROOTS, keys::Layout::spellings),
-        Err(why) => Review::unknown(&why),
-    };
-    let lifecycle = review.lifecycle.clone();
-    for (setting, Finding { grade, detail }) in review.findings() {
-        match grade {
-            Grade::Failed => tracing::error!(setting, detail, "the bucket is unfit for a fleet"),
-            Grade::Warning => tracing::warn!(setting, detail, "a setting of the bucket is costly"),
-            Grade::Unknown => tracing::info!(setting, detail, "a setting of the bucket is unknown"),
-            Grade::Ok => {}
-        }
-    }
-    lifecycle
 }
 
 /// Cutting either step short is as safe as a crash, and costs only what a failover costs.

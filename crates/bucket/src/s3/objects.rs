@@ -1,6 +1,7 @@
 //! Putting, getting and deleting objects.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use s3s::dto::{
     self, CopyObjectInput, CopyObjectOutput, CopySource, DeleteObjectInput, DeleteObjectOutput,
@@ -16,16 +17,24 @@ use crate::inject::{Access, Charge, Exceeded};
 use crate::store::{Condition, Object, path};
 
 const BATCH_KEYS_MAX: usize = 1_000;
+/// From the check of a write's condition to its effect, where the bucket is set to keep those apart.
+const RACY_GAP: Duration = Duration::from_millis(500);
 
 pub(super) async fn put(mut request: S3Request<PutObjectInput>) -> S3Result<PutObjectOutput> {
     let headers = std::mem::take(&mut request.headers);
     let (passage, input) = Passage::of(request);
     let body = Body::receive(&passage.bucket, &headers, input.body).await?;
     let (condition, access) = conditions::of_write(input.if_match, input.if_none_match)?;
-    let condition = passage.bucket.settings.read().enforced(&input.key, body.size(), condition);
+    let mut condition = passage.bucket.settings.read().enforced(&input.key, body.size(), condition);
     passage.admit(Charge::Put, &input.key).await?;
     passage.upload(&input.key, body.size()).await;
     let path = path(&input.bucket, &input.key);
+    let is_racy =
+        passage.bucket.settings.read().racy_above_bytes.is_some_and(|it| body.size() > it);
+    if is_racy && condition.check(passage.bucket.store.get(&path).as_deref()).is_ok() {
+        condition = Condition::Always;
+        tokio::time::sleep(RACY_GAP).await;
+    }
     let written = passage.write(access, move |store| {
         Ok(store.commit(&path, store.stage(&path, body.chunks())?, &condition)?)
     });

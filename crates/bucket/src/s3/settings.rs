@@ -1,5 +1,6 @@
 //! Reporting the bucket's [`Settings`], when asked for them and in replies about objects.
 
+use http::header::SERVER;
 use http::{HeaderMap, HeaderValue};
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, dto, s3_error};
 
@@ -53,7 +54,7 @@ pub(super) fn headers<T>(request: &S3Request<T>, key: &str) -> HeaderMap {
     let settings = passage.bucket.settings.read();
     let expires = settings.expire_prefix.as_ref().is_some_and(|prefix| key.starts_with(prefix));
     let expiry = r#"expiry-date="Sun, 01 Jan 2040 00:00:00 GMT", rule-id="expire""#;
-    let mut headers = HeaderMap::new();
+    let mut headers = HeaderMap::from_iter(settings.server_name.clone().map(|it| (SERVER, it)));
     for (applies, name, value) in [
         (expires, "x-amz-expiration", expiry),
         (settings.versioning, "x-amz-version-id", "1"),

@@ -56,7 +56,7 @@ pub(crate) enum Condition {
 }
 
 impl Condition {
-    fn check(&self, current: Option<&Object>) -> Result<(), Error> {
+    pub(crate) fn check(&self, current: Option<&Object>) -> Result<(), Error> {
         match (self, current) {
             (Self::Always, _) | (Self::Absent, None) | (Self::Present, Some(_)) => Ok(()),
             (Self::Matches(etag), Some(object)) if *etag == object.etag.to_string() => Ok(()),

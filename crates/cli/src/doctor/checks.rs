@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
-use roost_host::probe::{ProbeError, persist, try_write};
+use roost_host::probe::{ProbeError, noise, persist, try_write};
 use roost_host::settings::Grade;
 use roost_node::world::{Bucket, Condition, Object, Runtime, Version};
 
@@ -14,13 +14,19 @@ use super::{Check, Scratch};
 /// A store may take another path for a large object, as one does that keeps small ones in its metadata.
 /// These span what Roost writes: a seal, a quiet segment, a database's record, a busy segment, and more
 /// than a full segment or a layer's part, which have 4 MiB.
-const SIZES: [ByteSize; 5] =
+pub(super) const SIZES: [ByteSize; 5] =
     [ByteSize::b(16), ByteSize::kib(8), ByteSize::kib(200), ByteSize::mib(1), ByteSize::mib(6)];
 
 /// What was seen, if all is well.
 pub(super) type Outcome<T = String> = Result<T, Fault>;
 
 pub(super) struct Fault(String);
+
+impl Fault {
+    pub fn at_size(self, size: ByteSize) -> Self {
+        Self(format!("{}, with objects of {size}", self.0))
+    }
+}
 
 impl From<ProbeError> for Fault {
     fn from(error: ProbeError) -> Self {
@@ -48,18 +54,11 @@ pub(super) fn expect(holds: bool, otherwise: &str) -> Outcome<()> {
     if holds { Ok(()) } else { Err(Fault(otherwise.into())) }
 }
 
-/// Bytes that a store can neither compress nor find elsewhere.
-fn noise(len_bytes: usize) -> Bytes {
-    let mut bytes = vec![0; len_bytes];
-    rand::fill(&mut bytes[..]);
-    bytes.into()
-}
-
 impl Scratch {
     async fn conditions(&self) -> Outcome {
         for size in SIZES {
             let outcome = self.conditions_at(size.as_u64() as usize).await;
-            outcome.map_err(|Fault(why)| Fault(format!("{why}, with objects of {size}")))?;
+            outcome.map_err(|fault| fault.at_size(size))?;
         }
         let [smallest, .., largest] = SIZES;
         Ok(format!(
@@ -68,7 +67,7 @@ impl Scratch {
     }
 
     async fn conditions_at(&self, len_bytes: usize) -> Outcome<()> {
-        let [first, second, intruder] = [(); 3].map(|()| noise(len_bytes));
+        let [first, second, intruder] = [(); 3].map(|()| noise("", len_bytes));
         let (key, missing) = (self.new_key(), self.new_key());
         expect(self.read(&key, None).await?.is_none(), "a key that was never written can be read")?;
         let created = self.write(&key, first, Condition::Absent).await?;
@@ -84,7 +83,7 @@ impl Scratch {
         // As when a small seal meets a large segment.
         for stale in [Condition::Absent, Condition::Matches(created)] {
             expect(
-                self.is_refused(&key, &noise(8), stale).await?,
+                self.is_refused(&key, &noise("", 8), stale).await?,
                 "a small write ignored its condition",
             )?;
         }
@@ -100,9 +99,11 @@ impl Scratch {
     }
 
     async fn ranges(&self) -> Outcome {
+        const DIGITS: &str = "0123456789";
         let key = self.new_key();
-        self.write(&key, "0123456789", Condition::Absent).await?;
-        for (range, part) in [(0..1, "0"), (3..7, "3456"), (8..100, "89"), (50..60, "")] {
+        self.write(&key, DIGITS, Condition::Absent).await?;
+        let parts = [(0..1, "0"), (3..7, "3456"), (8..100, "89"), (50..60, "")];
+        for (range, part) in parts.into_iter().chain([(0..10, DIGITS), (0..100, DIGITS)]) {
             let read = self.read(&key, Some(range.clone())).await?;
             expect(
                 read.is_some_and(|read| read.bytes == part),
@@ -133,7 +134,7 @@ impl Scratch {
         expect(self.read(&key, None).await?.is_none(), "a deleted key can still be read")?;
         expect(!self.list(None).await?.contains(&key), "a deleted key is still listed")?;
         expect(
-            self.is_refused(&key, &noise(8), Condition::Matches(version)).await?,
+            self.is_refused(&key, &noise("", 8), Condition::Matches(version)).await?,
             "a deleted key was swapped",
         )?;
         Ok("take effect at once".into())

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use roost_host::settings::{Finding, Grade};
+use roost_host::settings::{Finding, Grade, UnsafeDefault};
 use roost_node::world::{Bucket, Runtime};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -25,7 +25,7 @@ const DELETE_PAUSE: Duration = Duration::from_millis(250);
 const DELETES_AT_ONCE: usize = 100;
 
 const DURABILITY: &str = "cannot be tested by a client. Make sure that the store acknowledges a write only once it \
-    would survive a power cut: SeaweedFS, for one, does not by default (docs/bucket.md)";
+    would survive a power cut";
 
 const EXAMPLES: &str =
     "Run it where the nodes will run, with their credentials. It writes under probes/, and deletes
@@ -47,6 +47,12 @@ pub struct Args {
     /// How many races to hold to create a key, and how many to swap one. More catch rarer flaws
     #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(10..=1_000_000))]
     races: u32,
+    // Gains a pass for such a store once it is set up safely; there is no figure to measure. Off because
+    // no request shows that it is. Turn it on after following docs/bucket.md. See
+    // journal/bugs/unsafe_store_passes_doctor.md.
+    /// Pass SeaweedFS or Tigris, which lose data with their defaults. Give it once you have changed those
+    #[arg(long)]
+    store_is_configured: bool,
     #[command(flatten)]
     pace: Pace,
 }
@@ -106,11 +112,13 @@ async fn examine(scratch: &Scratch, args: &Args, progress: &ProgressBar) -> Resu
     let all_passed = |checks: &[Check]| checks.iter().all(|check| check.passed);
     progress.set_message("requests");
     let mut checks = checks::requests(scratch).await;
+    let are_conditions_kept = all_passed(&checks);
 
     progress.set_message("settings");
     let review = settings::review(scratch, &args.place).await;
     let keeps_everything =
         review.versioning.grade == Grade::Failed || review.object_lock.grade == Grade::Failed;
+    let unsafe_default = review.unsafe_default.map(|it| judge(it, args.store_is_configured));
     checks.extend(review.findings().map(|(name, finding)| Check::new(name, finding)));
 
     // Before the races, which may leave the store throttling.
@@ -125,11 +133,27 @@ async fn examine(scratch: &Scratch, args: &Args, progress: &ProgressBar) -> Resu
     checks.push(if keeps_everything {
         Check::new("races", Grade::Unknown.because("not run, since the store would keep them"))
     } else {
-        checks::check("races", races::run(scratch, args.races, args.pace.requests_per_s).await)
+        let races = races::run(scratch, args.races, args.pace.requests_per_s, are_conditions_kept);
+        checks::check("races", races.await)
     });
-    checks.push(Check::new("durability", Grade::Unknown.because(DURABILITY)));
+    checks.extend(unsafe_default);
+    if !checks.iter().any(|check| check.name == "durability") {
+        checks.push(Check::new("durability", Grade::Unknown.because(DURABILITY)));
+    }
     let fit = all_passed(&checks);
     Ok(Report { fit, checks, timing: timing.filter(|_| fit) })
+}
+
+/// Only the operator can know that a default has been changed.
+fn judge(UnsafeDefault { lacks, detail }: UnsafeDefault, is_configured: bool) -> Check {
+    let finding = if is_configured {
+        Grade::Unknown.because(format!("taken on your word: {detail}"))
+    } else {
+        Grade::Failed.because(format!(
+            "{detail}. No request shows whether that has been done; if it has, pass --store-is-configured"
+        ))
+    };
+    Check::new(lacks, finding)
 }
 
 impl Check {

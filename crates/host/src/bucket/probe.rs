@@ -14,7 +14,8 @@ use futures::future::try_join_all;
 use roost_node::world::{Bucket, BucketError, Condition, Put, Runtime, Version};
 use tokio::time::{Instant, sleep, timeout};
 
-const RACERS: usize = 3;
+/// The size of each racer's object. A fleet that restarts waits for these races, so they are tiny.
+const RACERS: &[usize] = &[0; 3];
 /// How long one request may go on failing. It outlasts the stalls that a fleet is meant to ride out.
 const PATIENCE: Duration = Duration::from_secs(60);
 const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -56,15 +57,16 @@ pub async fn probe(bucket: Arc<dyn Bucket>) -> Result<(), ProbeError> {
     verdict
 }
 
-/// Returns the winner's version.
+/// Returns the winner's version. There is a racer for each of `sizes`, whose object has at least that many bytes.
 pub async fn race(
     bucket: &dyn Bucket,
     key: &str,
-    racers: usize,
+    sizes: &[usize],
     when: Condition,
 ) -> Result<Version, ProbeError> {
     let goal = if when == Condition::Absent { "create one key" } else { "swap one version" };
-    let entries: Vec<Bytes> = (0..racers).map(|racer| format!("{goal} {racer}").into()).collect();
+    let entry = |(racer, &size)| noise(&format!("{goal} {racer}"), size);
+    let entries: Vec<Bytes> = sizes.iter().enumerate().map(entry).collect();
     // A store that allows one write a second to a key would take that long for each racer. Two are a race.
     let racers = (entries.iter().enumerate())
         .map(|(racer, entry)| write_unless_busy(bucket, key, entry, &when, racer >= 2));
@@ -84,6 +86,14 @@ pub async fn race(
             Err(ProbeError::NoWinner(goal))
         }
     }
+}
+
+/// `start`, filled up to `len_bytes` with bytes that a store can neither compress nor find elsewhere.
+pub fn noise(start: &str, len_bytes: usize) -> Bytes {
+    let mut bytes = Vec::from(start);
+    bytes.resize(len_bytes.max(start.len()), 0);
+    rand::fill(&mut bytes[start.len()..]);
+    bytes.into()
 }
 
 /// `None` if it lost, perhaps to an earlier copy of itself.

@@ -6,7 +6,7 @@ use roost_bucket::{Callers, Fault, Requests, Settings};
 use roost_layout as layout;
 use serde_json::Value;
 
-use crate::harness::{Fleet, run, until};
+use crate::harness::{Fleet, PATIENCE, run, until};
 
 fn expiring(prefix: &str) -> Settings {
     Settings { expire_prefix: Some(prefix.into()), ..Settings::default() }
@@ -84,6 +84,44 @@ async fn a_store_that_ignores_conditions_on_larger_objects_is_caught() {
         assert_eq!(graded(&fleet, "failed", &["--races=10"]).await, ["conditional writes"]);
         assert_eq!(fleet.objects().keys("").await, [""; 0]);
     }
+}
+
+#[tokio::test]
+async fn a_store_whose_large_conditional_writes_are_not_atomic_is_caught() {
+    let fleet = Fleet::start(0).await;
+    for bytes in [100 << 10, 4 << 20] {
+        fleet
+            .bucket
+            .set_settings(Settings { racy_above_bytes: Some(bytes), ..Settings::default() });
+        assert_eq!(graded(&fleet, "failed", &["--races=40"]).await, ["races"]);
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_loses_data_by_default_fails_unless_it_is_said_to_be_configured() {
+    let fleet = Fleet::start(0).await;
+    for (name, lacks) in [("SeaweedFS 30GB 4.48", "durability"), ("Tigris OS", "consistency")] {
+        fleet
+            .bucket
+            .set_settings(Settings { server_name: name.parse().ok(), ..Settings::default() });
+        assert_eq!(graded(&fleet, "failed", &["--races=10"]).await, [lacks]);
+        assert!(
+            graded(&fleet, "failed", &["--races=10", "--store-is-configured"]).await.is_empty()
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_running_node_leaves_a_bucket_that_is_given_an_expiry() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.db(0, "notes").create_notes().await;
+    fleet.bucket.set_settings(expiring(&format!("test/{}", layout::prefix_of(layout::LOG))));
+    let exit = tokio::time::timeout(PATIENCE, fleet.exits_cleanly(0)).await;
+    assert!(!exit.expect("the node serves on"));
+
+    fleet.bucket.set_settings(Settings::default());
+    fleet.start_node(0).await;
+    assert_eq!(fleet.get(0, "/db/notes").await.status, 200);
 }
 
 #[tokio::test]

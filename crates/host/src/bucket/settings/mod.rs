@@ -6,6 +6,7 @@
 //! fills them in. So harm that either source shows counts, and only the settings can rule it out.
 
 mod client;
+mod defaults;
 mod lifecycle;
 mod review;
 
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use self::client::{Client, Reply};
+pub use self::defaults::UnsafeDefault;
 use self::lifecycle::Lifecycle;
 pub use self::review::{Finding, Grade, Review};
 use self::review::{Sample, Settings};
@@ -39,7 +41,7 @@ pub struct Survey {
     location: Location,
     settings: Settings,
     samples: Vec<Sample>,
-    consistency: Option<Finding>,
+    unsafe_default: Option<UnsafeDefault>,
 }
 
 /// The prefixes under which the keys of a root may be stored.
@@ -67,13 +69,13 @@ impl Survey {
             Cloud::Amazon | Cloud::Google => s3_settings(&client, &reply, attempts).await,
             Cloud::Azure => azure_settings(&client, &reply, &sample).await,
         };
-        let consistency = review::consistency(&reply.bucket_url);
+        let unsafe_default = UnsafeDefault::of(&reply.bucket_url, &sample.headers);
         Ok(Self {
             client,
             location: location.clone(),
             settings,
             samples: vec![sample],
-            consistency,
+            unsafe_default,
         })
     }
 
@@ -94,7 +96,7 @@ impl Survey {
     pub fn review(&self, roots: &[&str], spellings: Spellings) -> Review {
         let review =
             Review::of(&self.settings, &self.samples, &self.location.prefix, roots, spellings);
-        Review { consistency: self.consistency.clone(), ..review }
+        Review { unsafe_default: self.unsafe_default, ..review }
     }
 }
 

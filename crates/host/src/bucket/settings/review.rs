@@ -4,7 +4,7 @@ use http::HeaderMap;
 use serde::Serialize;
 
 use super::lifecycle::{Effect, Lifecycle};
-use super::{Known, Spellings};
+use super::{Known, Spellings, UnsafeDefault};
 
 pub(super) struct Settings {
     pub lifecycle: Known<Lifecycle>,
@@ -40,8 +40,7 @@ pub struct Review {
     pub lifecycle: Finding,
     pub versioning: Finding,
     pub object_lock: Finding,
-    /// Only of a store that is known to offer buckets which are not consistent.
-    pub consistency: Option<Finding>,
+    pub unsafe_default: Option<UnsafeDefault>,
 }
 
 impl Review {
@@ -59,14 +58,19 @@ impl Review {
             },
             versioning: versioning(settings, samples, prefix),
             object_lock: object_lock(settings, samples),
-            consistency: None,
+            unsafe_default: None,
         }
     }
 
     /// For a bucket that could not be asked at all.
     pub fn unknown(why: &str) -> Self {
         let it = Grade::Unknown.because(format!("could not be read: {why}"));
-        Self { lifecycle: it.clone(), versioning: it.clone(), object_lock: it, consistency: None }
+        Self {
+            lifecycle: it.clone(),
+            versioning: it.clone(),
+            object_lock: it,
+            unsafe_default: None,
+        }
     }
 
     pub fn findings(self) -> impl Iterator<Item = (&'static str, Finding)> {
@@ -75,7 +79,7 @@ impl Review {
             ("versioning", self.versioning),
             ("object lock", self.object_lock),
         ];
-        settings.into_iter().chain(self.consistency.map(|finding| ("consistency", finding)))
+        settings.into_iter()
     }
 }
 
@@ -171,17 +175,6 @@ fn object_lock(settings: &Settings, samples: &[Sample]) -> Finding {
     }
 }
 
-/// A test from one place cannot find that a read in another is stale, so the store is known by its address.
-pub(super) fn consistency(bucket_url: &str) -> Option<Finding> {
-    let host = format!(".{}", bucket_url.parse::<http::Uri>().ok()?.host()?);
-    let is_tigris = [".tigris.dev", ".t3.storage.dev"].iter().any(|it| host.ends_with(it));
-    is_tigris.then(|| {
-        Grade::Unknown.because(
-            "a global bucket, which is Tigris's default, gives stale reads across regions, and a fleet can lose data by those. Use a single-region or a multi-region bucket",
-        )
-    })
-}
-
 impl Sample {
     fn expiry(&self) -> Option<Finding> {
         let when = self.any_of(&["x-amz-expiration", "x-goog-expiration", "x-ms-expiry-time"])?;
@@ -228,14 +221,6 @@ mod tests {
             vec![root.into(), format!("3f/{root}")]
         });
         Vec::from_iter(review.findings().map(|(_, it)| it.grade)).try_into().unwrap()
-    }
-
-    #[test]
-    fn only_a_bucket_at_tigris_has_its_consistency_doubted() {
-        for url in ["https://t3.storage.dev/b", "https://b.fly.storage.tigris.dev/"] {
-            assert_eq!(consistency(url).unwrap().grade, Grade::Unknown);
-        }
-        assert!(consistency("https://s3.amazonaws.com/b.tigris.dev").is_none());
     }
 
     #[test]

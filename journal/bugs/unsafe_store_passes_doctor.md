@@ -1,0 +1,21 @@
+# unsafe_store_passes_doctor: `doctor` passed three kinds of store that can lose commits
+
+**Status:** fixed for `doctor`; a node still starts on such a store. **Kind:** lost data. **Found by** the review of `f8073616`, among the limits that the manual admitted.
+
+**How it showed.** `doctor` exited 0 on SeaweedFS with its defaults, which syncs nothing; on any bucket at Tigris, whose default gives stale reads across regions; and on a store that checks a large write's condition some time before the write takes effect.
+
+**Cause.** Its races were all of under 20 bytes. And what it could not test it called `unknown`, which passes, even where the store is known to be unsafe as it comes.
+
+**Fix.** Races are also held at 8 KiB, 200 KiB, 1 MiB and 6 MiB: two large writes against each other, and a large one against a tiny one, as a segment meets a seal. They are fewer as they grow, down to three keys at the largest size.
+The flaw that only large writes have is a gap as long as the upload, so nearly every such race falls into it.
+
+SeaweedFS and Tigris are recognised by their replies' headers, and Tigris by its address too. `doctor` fails both, unless the operator says with `--store-is-configured` that the defaults have been changed.
+
+**Test.** `a_store_whose_large_conditional_writes_are_not_atomic_is_caught` and `a_store_that_loses_data_by_default_fails_unless_it_is_said_to_be_configured`, on the test bucket. A real SeaweedFS 4.48 gets exit code 8, and 0 with the flag. Tigris's headers have not been seen at first hand.
+
+**Cost.** A run moves about 200 MB more. A script that runs `doctor` on a well-configured SeaweedFS or Tigris needs the flag.
+
+**What is left.** The S3 interface does not show SeaweedFS's settings, and a write that is not synced reads back like any other. So a node cannot tell a safe installation from an unsafe one, and refusing both would stop the rolling upgrade of fleets that followed the manual. It logs a warning, and starts.
+Nor does a node hold large races, since a fleet that restarts waits for its probe. An unknown store that does not sync passes `doctor`, with `durability` as `unknown`.
+
+Older pages of Tigris's manual offer a header, `X-Tigris-Consistent`, that sends a request to the leader. The present ones make consistency depend on the bucket's kind alone, and the header cannot be tested from one region, so nothing rests on it.
