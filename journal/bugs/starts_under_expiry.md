@@ -10,7 +10,7 @@
 
 **Test.** `a_node_does_not_start_on_a_bucket_with_an_expiry_unless_told_to`. It fails without the fix.
 
-**Cost.** Availability: after such a rule is added, nodes that restart stay down until it is removed or the flag is given. A start waits up to 3 s for a store that is slow to tell its settings. A rule that is added later is not noticed.
+**Cost.** Availability: after such a rule is added, nodes that restart stay down until it is removed or the flag is given. A start waits up to 3 s for a store that is slow to tell its settings. A rule that is added later [stops running nodes too](expired_seal_lets_owner_back.md).
 
 **Attacked.** A stall of the bucket for the first 4 s let the node serve for good, and a busy machine could have failed the test in that way. Now a node that learns of the rule late drains and exits. The test plays that too, and failed before.
 

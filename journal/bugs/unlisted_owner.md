@@ -1,6 +1,6 @@
 # unlisted_owner: an owner whose entry in `members/` was removed acknowledged writes to a deleted database
 
-**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) if its term's record is removed too. **Kind:** lost data. **Found by** an attack on the fix of [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md).
+**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) if its term's record and its registration are removed too. **Kind:** lost data. **Found by** an attack on the fix of [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md).
 
 **How it showed.** In the simulator a living term's entry was removed, and its database's record was damaged. A node that started later deleted the database. The owner went on serving the old tables, and acknowledged a write to them.
 Without the damaged record, the two nodes merely did not know of each other.
@@ -18,8 +18,12 @@ Also, a node that misses its own term in a listing of the members, which it make
 **Cost.** One write after a listing that lacks the entry. Only where a database's record is lost: at least 16 listings for each attempt, and on each node one read and one remembered number for every term there ever was.
 At 100 ms a request that is 1,280 terms a second at best. An attempt that runs out of time must be sent again, and reads only the rest.
 
-**What is left.** With the term's record removed as well, only its log leads to the owner. That owner stops at its next renewal, within about 4 s unless it is frozen or cannot reach `terms/`.
-A store that leaves the term out of both listings does the same. `nor_if_its_terms_record_is_removed_too` is expected to fail.
+**With the term's record removed as well,** the owner was still missed. But every term has a registration under `peers/`, which is one key, and those are listed from the newest on.
+The search now takes the latest 20,000 of them beside `terms/`, so such a term is fenced like one whose record is damaged. That costs up to 20 listings for each attempt, and no further read unless a record is missing.
+`nor_if_only_its_registration_is_left` failed before.
+
+**What is left.** With its objects under `members/`, `terms/` and `peers/` all removed, only its log leads to the owner. It is the same for a node of a release that does not register, or one that has outlived 20,000 later terms.
+That owner stops at its next renewal, within about 4 s unless it is frozen or cannot reach `terms/`. The simulator's nodes do not register, so `nor_if_its_terms_record_is_removed_too` shows this, and is expected to fail.
 
 **What failed.** A build listed `log/` in place of `terms/`, and passed that test. But every term leaves 32 seals there for good, and a listing cannot be remembered from one attempt to the next.
 Taken page by page it ended for 2,000 terms, and never for 5,000. Ranges side by side would put that off, but each attempt would still list 32 times as many keys as now.

@@ -119,7 +119,11 @@ impl Draft<'_> {
     async fn fill_from_node(&self, client: &Client, db: &DatabaseName, when: When) -> Result<u64> {
         if when.point().is_some() {
             // An older node refuses this, where it would ignore the query and give the latest state.
-            client.get::<serde_json::Value>(&format!("db/{db}/history")).await?;
+            match client.get::<serde_json::Value>(&format!("db/{db}/history")).await {
+                // The state that is wanted may not need what is damaged.
+                Err(error) if error.exit != Exit::Damaged => return Err(error),
+                _ => {}
+            }
         }
         let attempt = async |request: RequestBuilder| {
             let mut response = client.while_alive(client.send(request)).await??;

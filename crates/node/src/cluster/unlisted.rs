@@ -4,10 +4,12 @@
 //! lost, the owner may be any term that is not sealed, and only `terms/` has them all. It also has those that
 //! never joined, which stay open for good. But a term claims nothing before it has a read lease, and so a
 //! segment in its log, which stays there until the term is sealed.
+//!
+//! A term whose record is gone too is still named by its [registration](super::peer_keys) under `peers/`.
 
 use std::collections::BTreeSet;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roost_format::bundle::{Index, Label};
@@ -18,6 +20,8 @@ use crate::runtime::purpose::Purpose;
 use crate::storage::store::{PAGE_KEYS, Store};
 
 const READS_AT_ONCE: usize = 8;
+/// As many pages as a request has time for at 500 ms each.
+const MOST_REGISTRATIONS: usize = 20 * PAGE_KEYS;
 
 /// The terms that a search has found sealed, so that one which runs out of time is not begun again from nothing.
 /// It grows to one number for each term in the bucket.
@@ -28,31 +32,48 @@ pub(crate) struct KnownSealed(Mutex<BTreeSet<TermId>>);
 pub(crate) async fn find(cluster: &Cluster, why: Purpose<'_>, listed: &[TermId]) -> Vec<TermId> {
     // Pages come one after another, and an old fleet has more of them than a request has time for.
     let ranges = (0..16).map(|digit| format!("{}{digit:x}", keys::TERMS));
-    join_all(ranges.map(|prefix| find_under(cluster, why, listed, prefix))).await.concat()
+    let search = Search { cluster, why, seen: Mutex::new(listed.iter().copied().collect()) };
+    let recorded = join_all(ranges.map(|prefix| search.under(prefix)));
+    let (recorded, registered) = join(recorded, latest_registered(&cluster.store, why)).await;
+    [recorded.concat(), search.among(registered).await].concat()
 }
 
-async fn find_under(
-    cluster: &Cluster,
-    why: Purpose<'_>,
-    listed: &[TermId],
-    prefix: String,
-) -> Vec<TermId> {
-    let (mut found, mut after) = (Vec::new(), prefix.clone());
-    loop {
-        let mut page = cluster
-            .store
-            .list_page_for(why, keys::TERMS, &prefix[keys::TERMS.len()..], Some(&after))
-            .await;
-        page.retain(|it| it.key.starts_with(&prefix));
-        let terms = page.iter().filter_map(|it| keys::term_of(&it.key));
-        let unlisted = terms.filter(|term| !listed.contains(term));
-        let judged = Vec::from_iter(unlisted.map(|term| if_it_may_own(cluster, why, term)));
-        let judged: Vec<_> = stream::iter(judged).buffer_unordered(READS_AT_ONCE).collect().await;
-        found.extend(judged.into_iter().flatten());
-        match page.last() {
-            Some(last) if page.len() >= PAGE_KEYS => after.clone_from(&last.key),
-            _ => return found,
+/// Registrations are listed from the newest to the oldest.
+async fn latest_registered(store: &Store, why: Purpose<'_>) -> Vec<TermId> {
+    let listed = store.list_objects(why, keys::PEERS, None, MOST_REGISTRATIONS).await;
+    listed.iter().filter_map(|it| keys::term_of_peer_key(&it.key)).collect()
+}
+
+struct Search<'a> {
+    cluster: &'a Cluster,
+    why: Purpose<'a>,
+    /// The members, and the terms that have been looked at.
+    seen: Mutex<BTreeSet<TermId>>,
+}
+
+impl Search<'_> {
+    async fn under(&self, prefix: String) -> Vec<TermId> {
+        let (mut found, mut after) = (Vec::new(), prefix.clone());
+        let (store, digit) = (&self.cluster.store, &prefix[keys::TERMS.len()..]);
+        loop {
+            let mut page = store.list_page_for(self.why, keys::TERMS, digit, Some(&after)).await;
+            page.retain(|it| it.key.starts_with(&prefix));
+            let terms = page.iter().filter_map(|it| keys::term_of(&it.key)).collect();
+            found.extend(self.among(terms).await);
+            match page.last() {
+                Some(last) if page.len() >= PAGE_KEYS => after.clone_from(&last.key),
+                _ => return found,
+            }
         }
+    }
+
+    /// Those of `terms` that may own a database, and have not been seen before.
+    async fn among(&self, mut terms: Vec<TermId>) -> Vec<TermId> {
+        terms.retain(|&term| self.seen.lock().insert(term));
+        let judge = |term| if_it_may_own(self.cluster, self.why, term);
+        let judged = stream::iter(Vec::from_iter(terms.into_iter().map(judge)));
+        let judged: Vec<_> = judged.buffer_unordered(READS_AT_ONCE).collect().await;
+        judged.into_iter().flatten().collect()
     }
 }
 

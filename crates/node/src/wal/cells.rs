@@ -6,6 +6,11 @@
 //! *announces* the version that the write will replace, and never changes that entry. The sealer swaps
 //! on the same version, and only one of the two can win. If the holder replaces anything else, no
 //! sealer was racing it for that. So it counts the segment only once it has found its term still open.
+//!
+//! **Why a seal is a fence even if it is removed.** A cell that was announced as full and is found empty falls
+//! under that rule. But in the ring's first round an empty cell is what the holder expects. So it also looks
+//! at its term whenever its log has been silent for a whole lease. Every seal is younger than the last
+//! segment that counted, so without such a silence no seal is old enough to have expired.
 
 use std::collections::BTreeMap;
 
@@ -53,8 +58,14 @@ impl Cells {
     /// One attempt, and another if the cell held something unexpected.
     ///
     /// It replaces only a segment of an earlier round, so it can undo neither a seal
-    /// nor a later segment, however late it lands.
-    pub async fn write(&self, store: &Store, segment: Segment) -> Fate {
+    /// nor a later segment, however late it lands. `was_silent` tells whether the newest segment that counts
+    /// was sent over a lease ago.
+    pub async fn write(
+        &self,
+        store: &Store,
+        segment: Segment,
+        was_silent: impl Fn() -> bool,
+    ) -> Fate {
         let (slot, cell) = (segment.slot, self.ring.cell(segment.slot));
         let (key, bytes) = (keys::cell(self.term, cell), segment.encode(self.term));
         let announced = self.announced.lock().versions.get(&slot).cloned();
@@ -69,7 +80,8 @@ impl Cells {
                 None => return Fate::Failed,
                 Some(Written::Won(version)) => {
                     self.learn(cell, slot.next(), Condition::Matches(version));
-                    let counts = is_as_announced || self.open_watermark(store).await.is_some();
+                    let counts = is_as_announced && !was_silent()
+                        || self.open_watermark(store).await.is_some();
                     return if counts { Fate::Landed } else { Fate::Sealed };
                 }
                 Some(Written::Lost(None)) => Condition::Absent,

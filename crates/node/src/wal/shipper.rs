@@ -24,7 +24,7 @@ use super::shelf::{Logged, is_needed};
 use crate::config::Config;
 use crate::runtime::tasks::{Tasks, unless, until};
 use crate::storage::store::Store;
-use crate::world::{Condition, Runtime};
+use crate::world::{Condition, Instant, Runtime};
 
 /// How long a watermark may wait for news of the writes that were left in doubt.
 const SETTLING_TIME: Duration = Duration::from_millis(300);
@@ -40,6 +40,7 @@ pub(crate) struct Shipper {
     work_arrived: Notify,
     landed: Notify,
     tail_changed: Notify,
+    began: Instant,
     tasks: Tasks,
 }
 
@@ -97,6 +98,7 @@ impl Shipper {
             work_arrived: Notify::new(),
             landed: Notify::new(),
             tail_changed: Notify::new(),
+            began: tasks.now(),
             tasks,
         }
     }
@@ -209,6 +211,11 @@ impl Shipper {
 
     pub fn read_lease_age(&self) -> Option<Duration> {
         self.read_lease.lock().age(self.tasks.now())
+    }
+
+    /// How long ago the newest segment that has landed was sent, or else the log began.
+    fn silence(&self) -> Duration {
+        self.read_lease_age().unwrap_or_else(|| self.tasks.now() - self.began)
     }
 
     /// The time between segments while the log is busy.
@@ -358,7 +365,8 @@ pub(super) async fn watch_target(wal: Arc<Wal>, target: Duration) {
 
 async fn send(wal: Arc<Wal>, segment: Segment) {
     let slot = segment.slot;
-    let fate = wal.log.cells.write(&wal.cluster.store, segment).await;
+    let was_silent = || wal.log.silence() > wal.cluster.config.lease;
+    let fate = wal.log.cells.write(&wal.cluster.store, segment, was_silent).await;
     wal.log.state.lock().writes_under_way -= 1;
     match fate {
         Fate::Landed => wal.log.handle_landed(slot),
@@ -380,7 +388,7 @@ async fn clear_cell(wal: &Wal, slot: Slot) {
         if is_needless && wal.log.cells.may_clear(slot) {
             let empty =
                 Segment { slot, witnessed: Vec::new(), read_lease_ms: 0, records: Vec::new() };
-            wal.log.cells.write(&wal.cluster.store, empty).await;
+            wal.log.cells.write(&wal.cluster.store, empty, || false).await;
         }
     }
 }

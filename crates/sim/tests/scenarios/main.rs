@@ -56,6 +56,7 @@ mod stalls;
 mod succession;
 mod successors;
 mod sweeps;
+mod tampering;
 mod tenants;
 mod transfers;
 mod upgrade;

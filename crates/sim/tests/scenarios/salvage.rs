@@ -295,7 +295,17 @@ fn nor_while_that_owner_is_frozen() {
     }
 }
 
-/// A known issue: only its log is left to lead to it.
+/// The simulator's network needs no keys, so the story writes the registration that a real node would have.
+#[test]
+fn nor_if_only_its_registration_is_left() {
+    play(1, config(), async |stage| {
+        let term = layout::term_of(&stage.bucket.keys(layout::LOG)[0]).unwrap();
+        stage.bucket.restore(&keys::peer_key(term, 0, "digest"), Vec::new());
+        delete_behind_a_frozen_unlisted_owner(&stage, REMOVE).await;
+    });
+}
+
+/// A known issue: with no registration either, only its log is left to lead to it.
 #[test]
 #[should_panic(expected = "a write to the deleted database is acknowledged")]
 fn nor_if_its_terms_record_is_removed_too() {

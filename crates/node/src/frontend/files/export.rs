@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 
 use super::download::{Download, PAGES_PER_CHUNK};
 use super::limits::size_buffer;
-use super::past::state_at;
+use super::past::{record_that_covers, state_at};
 use super::stalls::stalled;
 use super::{ask, in_background, refused, stay};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
@@ -143,11 +143,21 @@ impl Snapshot {
         arrived: Instant,
     ) -> Result<Self, Failure> {
         let name = &account.database;
-        let (mut record, history) = match ask(frontend, account, AdminOp::Snapshot).await? {
-            Answer::Snapshot(record, history) => (*record, history),
-            other => return Err(refused(name, &other)),
+        let (mut record, history, is_owned) = match ask(frontend, account, AdminOp::Snapshot).await
+        {
+            Ok(Answer::Snapshot(record, history)) => (*record, *history, true),
+            Ok(other) => return Err(refused(name, &other)),
+            Err(damage @ Failure::Damaged(_)) => {
+                let sound = Box::pin(record_that_covers(frontend, account, point, arrived)).await?;
+                let record = sound.ok_or(damage)?;
+                let history = record.history().clone();
+                (record, history, false)
+            }
+            Err(failure) => return Err(failure),
         };
-        let (latest, present) = (record.txid, Vec::from_iter(record.layers.iter().map(|it| it.id)));
+        // Only an owner can lend a layer, or keep one for a restore.
+        let present = Vec::from_iter(record.layers.iter().filter(|_| is_owned).map(|it| it.id));
+        let latest = record.txid;
         let mut due = Some(frontend.first_answer_due(arrived));
         if let Some(point) = point {
             let (node, own, holder) = (frontend.clone(), account.clone(), holder.clone());

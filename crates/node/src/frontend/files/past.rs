@@ -12,6 +12,7 @@ use crate::request::{Extent, Failure, ReadMode};
 use crate::runtime::purpose::Purpose;
 use crate::storage::history::HistoryReader;
 use crate::storage::record::read_record;
+use crate::world::Instant;
 
 impl Frontend {
     /// A database that is asleep stays so.
@@ -46,6 +47,30 @@ impl Frontend {
             None => Err(Failure::retry("The fleet's format could not be read in time")),
         }
     }
+}
+
+/// For a database that is too damaged to wake: its stored record, if that alone decides the state at `point`.
+///
+/// Commits after the record's last may have been acknowledged and lost. So a time is covered only if the
+/// record has a commit that was made after it.
+pub(super) async fn record_that_covers(
+    frontend: &Frontend,
+    account: &Account,
+    point: Option<Point>,
+    arrived: Instant,
+) -> Result<Option<DatabaseRecord>, Failure> {
+    let Some(point) = point else { return Ok(None) };
+    let read = read_record(&frontend.store, Purpose::Client(account), &account.database);
+    let left = frontend.first_answer_due(arrived) - frontend.tasks.now();
+    let read = frontend.tasks.within(left, read).await;
+    let (record, _) =
+        read.ok_or_else(|| Failure::retry("The history could not be read in time"))??;
+    let history = record.history();
+    let is_covered = match point {
+        Point::TxId(txid) => txid <= record.txid,
+        Point::At(at) => at < history.written_at_or(at),
+    };
+    Ok((is_covered && record.page_count > 0).then_some(record))
 }
 
 /// The state at `point`, given a record with all that was committed. It keeps that record's version.

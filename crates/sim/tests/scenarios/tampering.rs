@@ -1,0 +1,175 @@
+//! Older copies that are put back, seals that have expired, and what can still be read after damage.
+
+use futures::TryStreamExt;
+use roost_format::{Format, Point, Stored, TermRecord, TermState, keys};
+use roost_layout as layout;
+use roost_node::{Account, Caller, Config, Failure, Inspector, Node};
+use roost_sim::Unanswered;
+use roost_sim::world::{BucketFault, Cut, Machine};
+
+use crate::damage::{REMOVE, expect_damage, replace_the_node};
+use crate::stage::{Stage, config, name, pipeline, play, seconds, sleepy};
+
+const CREATE: &str = "CREATE TABLE t (x)";
+const INSERT: &str = "INSERT INTO t VALUES (1)";
+/// Enough for a layer of its own.
+const INSERT_MUCH: &str = "INSERT INTO t VALUES (randomblob(400000))";
+
+impl Stage {
+    /// `None` if the database is reported as damaged.
+    async fn rows_unless_damaged(&self) -> Option<u64> {
+        let count = r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT count(*) FROM t"}}]}"#;
+        let reply = match self.request(self.running()[0], pipeline(0, count)).await {
+            Err(Unanswered::Failed(Failure::Damaged(_))) => return None,
+            reply => reply.unwrap(),
+        };
+        let reply: serde_json::Value = serde_json::from_slice(&reply).unwrap();
+        let count = &reply["results"][0]["response"]["result"]["rows"][0][0]["value"];
+        Some(count.as_str().map_or(0, |it| it.parse().unwrap()))
+    }
+
+    /// Adds a row, and then puts back the record of the sleep before. Returns an export that has the row.
+    async fn set_the_record_back(&self) -> bytes::Bytes {
+        let record = keys::database(&name(0));
+        self.run(0, &[CREATE]).await;
+        self.until_asleep(0).await;
+        let older = self.bucket.bytes(&record);
+        self.run(0, &[INSERT]).await;
+        let file = self.export(0).await.unwrap();
+        self.until_asleep(0).await;
+        self.sim.sleep(seconds(1)).await;
+        self.bucket.tamper(&record, |_| Some(older));
+        file
+    }
+}
+
+/// Its log is in its first round, so it expects its next cells to be empty.
+fn thaw_an_owner_whose_seals_have_expired(is_pause_hidden: bool) {
+    play(1, config(), move |stage| async move {
+        stage.run(0, &[CREATE]).await;
+        let (owner, term) = (stage.owner(0), stage.audit.record(&name(0)).unwrap().owner.unwrap());
+        let host = stage.host(owner).unwrap();
+        let paused = (host.freeze(None), is_pause_hidden.then(|| host.stop_clock()));
+        let successor = Machine(1);
+        let _no_news = stage.network.split(&[owner], &[successor], Cut::Silent);
+        stage.start(successor);
+        stage.sim.sleep(seconds(100)).await;
+        let record = TermRecord::decode(&stage.bucket.bytes(&keys::term(term))).unwrap();
+        assert_eq!(record.state, TermState::Sealed);
+        stage.bucket.keys(&keys::log(term)).iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
+
+        let _slow_to_learn =
+            stage.bucket.inject(Some(owner), BucketFault::StallUnder(layout::TERMS));
+        drop(paused);
+        let insert =
+            format!(r#"{{"requests":[{{"type":"execute","stmt":{{"sql":"{INSERT}"}}}}]}}"#);
+        let reply = stage.request(owner, pipeline(0, insert)).await;
+        assert!(reply.is_err(), "a replaced owner acknowledges a write");
+    });
+}
+
+#[test]
+fn a_replaced_owner_acknowledges_nothing_though_its_seals_have_expired() {
+    thaw_an_owner_whose_seals_have_expired(false);
+}
+
+/// A known issue: the owner has no reason to look at its term's record.
+#[test]
+#[should_panic(expected = "a replaced owner acknowledges a write")]
+fn nor_if_its_clock_has_not_counted_the_pause() {
+    thaw_an_owner_whose_seals_have_expired(true);
+}
+
+#[test]
+fn an_older_copy_of_a_dead_terms_record_loses_no_commit_unnoticed() {
+    for (age_s, is_drained) in [5, 30, 200].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        play(1, config(), move |stage| async move {
+            stage.run(0, &[CREATE]).await;
+            let term = stage.bucket.keys(layout::TERMS).remove(0);
+            let (older, end) = (stage.bucket.bytes(&term), stage.sim.now() + seconds(age_s));
+            let mut rows = 0;
+            while stage.sim.now() < end {
+                stage.run(0, &[INSERT]).await;
+                rows += 1;
+            }
+            if is_drained {
+                stage.drain(Machine(0)).await;
+            }
+            stage.crash(Machine(0));
+            stage.sim.sleep(seconds(1)).await;
+            stage.bucket.tamper(&term, |_| Some(older));
+            stage.grow(1).await;
+            let found = stage.rows_unless_damaged().await;
+            assert!(found.is_none_or(|it| it == rows), "{age_s} {is_drained}: {found:?} of {rows}");
+        });
+    }
+}
+
+/// A known issue: the bucket has no other object that names the record's version.
+#[test]
+#[should_panic(expected = "an acknowledged row is gone")]
+fn a_record_that_is_set_back_is_refused_by_a_node_that_never_had_it() {
+    play(1, sleepy(), async |stage| {
+        stage.set_the_record_back().await;
+        stage.crash(Machine(0));
+        stage.grow(1).await;
+        assert_ne!(stage.rows_unless_damaged().await, Some(0), "an acknowledged row is gone");
+    });
+}
+
+/// A known issue: only the record has the key of those commits, and says where they are.
+#[test]
+#[should_panic(expected = "sound commits are out of reach")]
+fn the_commits_in_a_log_can_be_saved_without_their_databases_record() {
+    play(1, config(), async |stage| {
+        stage.run(0, &[CREATE, INSERT]).await;
+        stage.crash(Machine(0));
+        stage.bucket.tamper(&keys::database(&name(0)), REMOVE);
+        let is_read = async |it: Inspector| it.state_however_old(&name(0)).await.is_ok();
+        assert!(stage.inspect(Machine(9), 1000.0, is_read).await, "sound commits are out of reach");
+    });
+}
+
+#[test]
+fn sound_earlier_states_are_exported_and_forked_while_the_latest_is_damaged() {
+    for kind in [layout::LAYERS, layout::PACKS, layout::TERMS] {
+        play(1, Config { format: Format::V4, ..config() }, move |stage| async move {
+            let (from, to) = (|| Account::own(&name(0)), || Account::own(&name(1)));
+            stage.run(0, &[&[CREATE][..], &[INSERT_MUCH; 8]].concat()).await;
+            let sound = stage.export(0).await.unwrap();
+            let history = async move |node: Node| node.history(&from()).await;
+            let earlier = stage.call(Machine(0), history).await.unwrap().newest;
+            let spared = stage.bucket.keys(layout::LAYERS);
+            stage.run(0, &[INSERT_MUCH]).await;
+            let latest = stage.call(Machine(0), history).await.unwrap().newest;
+            if kind == layout::LAYERS {
+                stage.export(0).await.unwrap();
+            }
+            stage.sim.sleep(seconds(10)).await;
+            let harm = || {
+                let keys = stage.bucket.keys(kind).into_iter().filter(|key| !spared.contains(key));
+                keys.for_each(|key| stage.bucket.tamper(&key, REMOVE));
+            };
+            replace_the_node(&stage, harm).await;
+            expect_damage(&stage, kind).await;
+
+            let export_at = |point| {
+                stage.call(stage.running()[0], async move |node: Node| {
+                    let chunks = node.export_at(&from(), Some(point)).await?.chunks;
+                    Ok(chunks.try_collect::<Vec<_>>().await?.concat())
+                })
+            };
+            assert!(export_at(Point::TxId(earlier.txid)).await.unwrap() == sound);
+            for lost in [Point::TxId(latest.txid), Point::At(latest.at)] {
+                let refusal = export_at(lost).await.err();
+                assert!(matches!(refusal, Some(Unanswered::Failed(Failure::Damaged(_)))), "{lost}");
+            }
+            let fork = async move |node: Node| {
+                let point = Some(Point::TxId(earlier.txid));
+                node.fork_at((&from(), point), &to(), Caller::ANY_WRITER, None).await
+            };
+            stage.call(stage.running()[0], fork).await.unwrap();
+            assert!(stage.export(1).await.unwrap() == sound);
+        });
+    }
+}
