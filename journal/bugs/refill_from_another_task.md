@@ -50,3 +50,8 @@ The cap on the SDK's version excludes no version that exists, and no document pr
 The import accepts only a tested release of the SDK, in place of the check of its functions and that check's test.
 A store that makes a new object for each call, or that dies between its clear and its addition, has still cleared the session as any application may.
 The session gets the very call that an application's own clear makes, and must obey it. `test_a_service_that_dies_between_a_refills_two_calls_leaves_the_history` is expected to fail.
+
+**Why the rest has no fix.** Take two programs that each call `clear_session` and then die. The first meant to erase the conversation, and the second would have added a summary next.
+The session has had the same calls from both, so it must leave the same state. An acknowledged clear must leave it empty, and the compaction must leave it whole.
+Only the caller can tell them apart, and a compaction in another process does not. For a cache in the same process, the refill could be refused if the cache has a `RoostSession` among its attributes.
+That was not built: it would fail every compaction of the caches that the README describes, and leave services as they are.

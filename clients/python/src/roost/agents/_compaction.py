@@ -7,6 +7,7 @@ worker's turn. So this wraps the one private method in which every compaction ru
 """
 
 import functools
+from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
@@ -22,6 +23,9 @@ from agents.run_internal.items import (
 
 from .._errors import Conflict
 from ._items import CHANGED, changed
+
+# The limit with which the SDK reads a whole history. None would mean the session's own limit.
+_ALL_ITEMS = 2**31 - 1
 
 
 @dataclass
@@ -46,10 +50,13 @@ class Response:
 
 @dataclass
 class Compaction:
-    """One that is under way, of a `RoostSession` with no wrapper in between."""
+    """One that is under way."""
 
-    session: object
+    session: object | None
+    """Its `RoostSession`. With a wrapper in between, None until one is asked for a snapshot."""
     response: Response
+    read_visible: Callable[[], Awaitable[list[TResponseInputItem]]]
+    """Reads the whole history as the model would be shown it: decrypted, and with none expired."""
     newest_ids: set[int | None] = field(default_factory=set)
     """What its reads found. A subclass may make any number of them, from tasks of its own."""
     is_of_the_response: bool = False
@@ -58,13 +65,24 @@ class Compaction:
     window_holds_all: bool = True
     has_read_all: bool = False
     """One of its reads found the whole history, with none hidden by a limit."""
+    has_lost_any: bool = False
+    """That history lacked an item which the session object had seen."""
     response_saw_more: bool = False
     """Someone has removed items, and a summary of the response would bring them back."""
 
-    def note_whole_history(self, length: int, has_lost_any: bool) -> None:
+    def note_whole_history(self, has_lost_any: bool) -> None:
         self.has_read_all = True
-        # If they went before the response's turn, it saw no more items than there are.
-        self.response_saw_more |= has_lost_any and len(self.response.digests) > length
+        self.has_lost_any |= has_lost_any
+
+    async def check_removals(self) -> None:
+        """A removal is harmless if it came before the response, which then saw just what is left.
+
+        The stored rows cannot show that, since a wrapper or a subclass may change or hide some.
+        """
+        if self.has_lost_any:
+            items = await self.read_visible()
+            is_same = len(items) >= len(self.response.digests) and self.response.has_seen(items)
+            self.response_saw_more |= not is_same
 
     def response_stands_for_all(self) -> bool:
         is_its_summary = self.newest_ids <= self.response.summaries
@@ -92,30 +110,51 @@ def compaction_of(session: object) -> Compaction | None:
     return compaction if compaction is not None and compaction.session is session else None
 
 
+def join_compaction(session: object) -> Compaction | None:
+    """As `compaction_of`, for a session that a compaction may have reached through wrappers."""
+    if (compaction := _compaction.get()) and compaction.session is None:
+        compaction.session = session
+    return compaction_of(session)
+
+
 def watch_compactions(session_type: type[Any]) -> None:
     run = OpenAIResponsesCompactionSession._run_compaction_locked
 
     @functools.wraps(run)
     async def watched(sdk: Any, args: Any, *, wrapper: Any, **readers: Any) -> None:
         session = sdk.underlying_session
+        is_direct = isinstance(session, session_type)
+        is_automatic = getattr(wrapper, "_session_compaction_is_automatic", False)
+        read_visible = functools.partial(_read_visible, session, readers.get("read_items"))
         compaction = None
-        if isinstance(session, session_type):
-            compaction = Compaction(session, session._latest_response)
+        if is_automatic:
+            # The runner offers a compaction after each turn, whether or not one is due.
+            exchange = getattr(wrapper, "_session_compaction_model_exchange", ())
+            response = Response((args or {}).get("response_id"), *exchange)
+            compaction = Compaction(session if is_direct else None, response, read_visible)
+            if is_direct:
+                session._latest_response = response
+        elif is_direct:
+            compaction = Compaction(session, session._latest_response, read_visible)
+        if compaction:
             compaction.is_of_the_response = _is_of_a_response(sdk, args or {})
         token = _compaction.set(compaction)
         try:
-            if compaction and getattr(wrapper, "_session_compaction_is_automatic", False):
-                # The runner offers a compaction after each turn, whether or not one is due.
-                exchange = getattr(wrapper, "_session_compaction_model_exchange", ())
-                compaction.response = Response(args["response_id"], *exchange)
-                session._latest_response = compaction.response
-            elif compaction:
+            if compaction and not is_automatic:
                 await _examine(compaction, sdk, args or {}, readers.get("read_items"))
             await run(sdk, args, wrapper=wrapper, **readers)
         finally:
             _compaction.reset(token)
 
     OpenAIResponsesCompactionSession._run_compaction_locked = watched  # type: ignore[method-assign, assignment]
+
+
+async def _read_visible(session: Any, read_items: Any) -> list[TResponseInputItem]:
+    # An `EncryptedSession` has this reader, whether it is around the compaction or inside it.
+    if read_items := read_items or getattr(session, "_read_compaction_items", None):
+        items, _ = await read_items(_ALL_ITEMS)
+        return list(items)
+    return list(await session.get_items(limit=_ALL_ITEMS))
 
 
 def _is_of_a_response(sdk: Any, args: Any) -> bool:

@@ -9,7 +9,7 @@ Two invariants:
 
 import json
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from .._databases import expect, inserts, or_empty, read
@@ -24,7 +24,8 @@ _SCHEMA = "CREATE TABLE IF NOT EXISTS items (id INTEGER PRIMARY KEY, item TEXT N
 _NEWEST = "SELECT id, item FROM items ORDER BY id DESC LIMIT ?"
 _NEWEST_ID = "SELECT max(id) FROM items"
 _OLDEST = "SELECT id, item FROM items ORDER BY id LIMIT 256"
-_POP = f"DELETE FROM items WHERE id = ({_NEWEST_ID}) RETURNING id, item"
+# It takes the id that the newest item must have, or NULL for any.
+_POP = f"DELETE FROM items WHERE id = ({_NEWEST_ID}) AND id = ifnull(?, id) RETURNING id, item"
 _ADD_FIRST = "INSERT INTO items VALUES (? + (SELECT coalesce(max(id), 0) FROM items), ?)"
 _ID_GAP_BITS = 36
 _EXPECT_NEWEST = expect(CHANGED, f"({_NEWEST_ID}) IS ?")
@@ -90,12 +91,23 @@ class Items:
         self._seen = (self._seen or set()) - replaced
         return summary
 
-    def pop(self) -> Plan[Any]:
+    def pop(self, validate: Callable[[Any], None] | None) -> Plan[Any]:
+        """If `validate` raises for the newest item, that stays."""
         if self._was_clear_refused:
             # When a clear fails, the SDK reads the session and pops whatever it finds to be new.
             message = "this object's clear was refused, so it pops nothing until it adds or clears"
             raise Conflict(CHANGED, message)
-        batch = self._batch([*self._if_used(_EXPECT_NEWEST_SEEN), _POP, _NEWEST_ID])
+        if validate is None:
+            return (yield from self._pop(None))
+        while rows := (yield from self._rows(_NEWEST, [1])):
+            [(newest, item)] = rows
+            validate(json.loads(item))
+            if (popped := (yield from self._pop(newest))) is not None:
+                return popped
+        return None
+
+    def _pop(self, only: int | None) -> Plan[Any]:
+        batch = self._batch([*self._if_used(_EXPECT_NEWEST_SEEN), (_POP, [only]), _NEWEST_ID])
         results = yield from or_empty(batch, [])
         if not results or not results[-2]:
             return None

@@ -26,7 +26,7 @@ from .._hrana import Row
 from .._plan import Plan, T
 from .._sync import Client
 from . import _refills as refills
-from ._compaction import Response, compaction_of, watch_compactions
+from ._compaction import Response, compaction_of, join_compaction, watch_compactions
 from ._items import Items
 
 
@@ -104,11 +104,20 @@ class RoostSession(SessionABC):
             await self._change(self._table.add(items))
 
     async def pop_item(self) -> TResponseInputItem | None:
+        return await self._pop_item_with_validation(None)
+
+    # An `EncryptedSession` looks for the next two by name. It pops until it can read an item, so
+    # without them a wrong key would empty the session.
+    _validatable_pop = pop_item
+
+    async def _pop_item_with_validation(
+        self, validate: Callable[[TResponseInputItem], None] | None
+    ) -> TResponseInputItem | None:
         if replacement := self._replacement_that_is("open"):
             items = await self._items_of(replacement)
             return items.pop() if items else None
         await self._check_removal()
-        popped: TResponseInputItem | None = await self._change(self._table.pop())
+        popped: TResponseInputItem | None = await self._change(self._table.pop(validate))
         return popped
 
     async def clear_session(self) -> None:
@@ -129,6 +138,7 @@ class RoostSession(SessionABC):
         """
         if (compaction := compaction_of(self)) is None:
             raise refills.unsafe_compaction()
+        await compaction.check_removals()
         summarised = compaction.summarised_id()
         replacement = _Replacement(self.database_name)
         token = _replacement.set(replacement)
@@ -160,11 +170,13 @@ class RoostSession(SessionABC):
         """
         if self._has_storage_of_its_own():
             return None
+        compaction = join_compaction(self)
         rows, is_complete = await self._newest_rows(limit)
-        compaction = compaction_of(self)
-        if compaction and compaction.is_of_the_response and compaction.response_saw_more:
-            # The SDK then summarises the stored items and not the response, or else skips.
-            is_complete = False
+        if compaction and is_complete:
+            await compaction.check_removals()
+            if compaction.is_of_the_response and compaction.response_saw_more:
+                # The SDK then summarises the stored items and not the response, or else skips.
+                is_complete = False
 
         async def replace_suffix(start: int, output: list[TResponseInputItem]) -> bool:
             if not (suffix := rows[start:]):
@@ -233,7 +245,7 @@ class RoostSession(SessionABC):
         if compaction := compaction_of(self):
             compaction.newest_ids.add(rows[-1][0] if rows else hidden)
             if hidden is None:
-                compaction.note_whole_history(len(rows), self._table.has_lost_any(rows))
+                compaction.note_whole_history(self._table.has_lost_any(rows))
         return rows, hidden is None
 
     def _change(self, plan: Plan[T]) -> Awaitable[T]:

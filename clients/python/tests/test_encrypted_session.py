@@ -1,0 +1,65 @@
+"""The session under the SDK's `EncryptedSession`, which changes every item and hides some."""
+
+import contextlib
+import json
+from types import SimpleNamespace
+from typing import Any, cast
+
+import pytest
+from agents import Agent, Runner
+from agents.extensions.memory.encrypt_session import EncryptedSession
+from agents.testing import ModelStep, ScriptedModel, assistant_message
+from compactions import compacting, encrypted
+from cryptography.fernet import InvalidToken
+from test_session import OFFLINE, said
+
+import roost
+from roost.agents import RoostSession
+
+
+class Subclass(RoostSession):
+    async def clear_session(self) -> None:
+        await super().clear_session()
+
+
+@pytest.mark.parametrize("kind", ["inside", "around", "around a subclass", "around, on request"])
+@pytest.mark.parametrize("expired", [0, 1])
+@pytest.mark.parametrize("is_during_turn", [False, True])
+async def test_a_response_is_summarised_only_if_it_saw_no_item_that_was_removed(
+    client: roost.Client, name: str, kind: str, expired: int, is_during_turn: bool
+) -> None:
+    async def compact(previous_response_id: str | None = None, **_: object) -> object:
+        return SimpleNamespace(output=said("of the response" if previous_response_id else "other"))
+
+    async def respond(_: object) -> ModelStep:
+        if is_during_turn:
+            await other.pop_item()
+        return ModelStep([assistant_message("Hello.")])
+
+    store = (Subclass if "subclass" in kind else RoostSession)(name, client)
+    compaction = compacting(encrypted(store) if kind == "inside" else store)
+    compaction.compaction_mode = "auto"
+    compaction.should_trigger_compaction = lambda _: "request" not in kind
+    cast(Any, compaction.client).responses.compact = compact
+    session: Any = compaction if kind == "inside" else encrypted(compaction)
+    other = encrypted(RoostSession(name, client))
+    old = other.cipher.encrypt_at_time(json.dumps(said("old")[0]).encode(), 0).decode()
+    await store.add_items([cast(Any, {"__enc__": 1, "v": 1, "kid": "", "payload": old})] * expired)
+    await session.add_items(said("kept", "withdrawn"))
+    if not is_during_turn:
+        await other.pop_item()
+
+    agent = Agent(name="scripted", model=ScriptedModel([ModelStep(responder=respond)]))
+    with contextlib.suppress(roost.Conflict):
+        await Runner.run(agent, "Hi.", session=session, run_config=OFFLINE)
+        if "request" in kind:
+            await session.run_compaction({"force": True})
+    assert (await other.get_items() == said("of the response")) != is_during_turn
+
+
+async def test_a_pop_with_the_wrong_key_removes_nothing(client: roost.Client, name: str) -> None:
+    session = encrypted(RoostSession(name, client))
+    await session.add_items(said("a", "b"))
+    with pytest.raises(InvalidToken):
+        await EncryptedSession(name, RoostSession(name, client), "another key").pop_item()
+    assert [await session.pop_item() for _ in range(3)] == [*said("b", "a"), None]
