@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Annotated, Any, TypedDict
 
+import anyio
 import pytest
 from conversation import thread
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
@@ -279,4 +280,19 @@ async def test_a_run_that_is_cancelled_in_a_save_finishes_the_save_and_stays_can
     running = asyncio.create_task(graph.ainvoke({"log": []}, thread(name), durability=durability))
     with pytest.raises(asyncio.CancelledError):
         await running
+    assert graph.get_state(thread(name)).metadata["step"] == 1
+
+
+async def test_so_does_one_whose_anyio_scope_is_cancelled(client: roost.Client, name: str) -> None:
+    class Cancelling(RoostSaver):
+        async def aput(self, config: Any, checkpoint: Any, *args: Any, **kwargs: Any) -> Any:
+            if "PLAN" in str(checkpoint):
+                scope.cancel()
+                await asyncio.sleep(0.2)
+            return await super().aput(config, checkpoint, *args, **kwargs)
+
+    graph = chain(plan).compile(Cancelling(client))
+    with anyio.CancelScope() as scope:
+        await graph.ainvoke({"log": []}, thread(name))
+    assert scope.cancelled_caught
     assert graph.get_state(thread(name)).metadata["step"] == 1

@@ -104,8 +104,9 @@ def test_a_node_that_swallows_a_conflict_starts_no_tool(client: roost.Client, na
     assert paid == []
 
 
+@pytest.mark.parametrize("then", ["", "edit", "prune", "edit and prune"])
 def test_an_answer_goes_to_the_question_shown_though_a_dead_runs_subgraph_saved_another(
-    client: roost.Client, name: str
+    client: roost.Client, name: str, then: str
 ) -> None:
     class Dying(RoostSaver):
         """Stores what an earlier release did under `durability="exit"`, if its worker died."""
@@ -128,6 +129,10 @@ def test_an_answer_goes_to_the_question_shown_though_a_dead_runs_subgraph_saved_
     graph.invoke({"amount": 5}, thread(name))
     of(cashier).compile(Dying(client)).invoke({"amount": 9000}, thread(name))
     assert [it.value for it in graph.get_state(thread(name)).interrupts] == [5]
+    if "edit" in then:
+        graph.update_state(thread(name), {"amount": 5}, START)
+    if "prune" in then:
+        RoostSaver(client).prune([name])
     assert graph.invoke(Command(resume="yes"), thread(name)) == {"amount": 5}
 
 

@@ -8,7 +8,7 @@ import { z } from "zod";
 import { Client } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
 import { Disturbed } from "./disturbed.js";
-import { newThread, State } from "./graphs.js";
+import { newThread, planner, State } from "./graphs.js";
 
 const client = new Client(inject("urls"));
 const retryPolicy = { initialInterval: 0, jitter: false, logWarning: false };
@@ -75,4 +75,19 @@ test("a node may call a task to make up for one that has failed", async () => {
   const [pay, refund] = [task("pay", () => Promise.reject(new Error("no funds"))), step()];
   await expect(run(() => pay().catch(task("refund", refund)), {})).rejects.toThrow("no funds");
   expect(refund).toHaveBeenCalledOnce();
+});
+
+test.for([0, 1, 2, 3])("the turn after an aborted one is not refused: save %i", async (at) => {
+  const [slow, next] = [new Disturbed(client), new Disturbed(client)];
+  const [thread, stop] = [newThread(), new AbortController()];
+  slow.before = async (save) => {
+    if (save === at) await sleep(200, stop.abort());
+  };
+  next.before = async () => void (await vi.waitUntil(() => slow.ended > at, 60_000));
+  const turn = (checkpointer: RoostSaver, options = {}) =>
+    planner()
+      .compile({ checkpointer })
+      .invoke({}, { ...thread, ...options });
+  await expect(turn(slow, { signal: stop.signal })).rejects.toThrow(/abort/i);
+  expect((await turn(next)).log).toContain("acted");
 });

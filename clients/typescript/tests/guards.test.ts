@@ -121,24 +121,28 @@ test("a node may handle the failure of a graph that has a thread of its own", as
   });
 });
 
-test("an answer goes to the question shown, though a dead run's subgraph saved another", async () => {
-  /** Stores what an earlier release did under `durability: "exit"`, if its worker died. */
-  class Dying extends RoostSaver {
-    override async put(...args: Parameters<RoostSaver["put"]>) {
-      return args[0].configurable?.checkpoint_ns ? super.put(...args) : args[0];
+test.for(["at once", "after an edit"])(
+  "an answer goes to the question shown, though a dead run's subgraph saved another: %s",
+  async (when) => {
+    /** Stores what an earlier release did under `durability: "exit"`, if its worker died. */
+    class Dying extends RoostSaver {
+      override async put(...args: Parameters<RoostSaver["put"]>) {
+        return args[0].configurable?.checkpoint_ns ? super.put(...args) : args[0];
+      }
+      override async putWrites(...args: Parameters<RoostSaver["putWrites"]>) {
+        if (args[0].configurable?.checkpoint_ns) await super.putWrites(...args);
+      }
     }
-    override async putWrites(...args: Parameters<RoostSaver["putWrites"]>) {
-      if (args[0].configurable?.checkpoint_ns) await super.putWrites(...args);
-    }
-  }
-  const cashier = of((state) => interrupt(state.log) && state).compile({ checkpointer: true });
-  const builder = of((state) => cashier.invoke(state));
-  const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
-  await graph.invoke({ log: ["5"] }, thread);
-  await builder.compile({ checkpointer: new Dying(client) }).invoke({ log: ["9000"] }, thread);
-  expect((await graph.getState(thread)).tasks[0]?.interrupts[0]?.value).toEqual(["5"]);
-  expect(await graph.invoke(new Command({ resume: "yes" }), thread)).toEqual({ log: ["5"] });
-});
+    const cashier = of((state) => interrupt(state.log) && state).compile({ checkpointer: true });
+    const builder = of((state) => cashier.invoke(state));
+    const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
+    await graph.invoke({ log: ["5"] }, thread);
+    await builder.compile({ checkpointer: new Dying(client) }).invoke({ log: ["9000"] }, thread);
+    expect((await graph.getState(thread)).tasks[0]?.interrupts[0]?.value).toEqual(["5"]);
+    if (when === "after an edit") await graph.updateState(thread, { log: ["5"] }, START);
+    expect(await graph.invoke(new Command({ resume: "yes" }), thread)).toEqual({ log: ["5"] });
+  },
+);
 
 test.for(["two nodes ask", "a node asks twice", "a task asks"])(
   "a plain answer is not given to the next question too: %s",

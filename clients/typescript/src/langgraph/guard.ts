@@ -21,9 +21,11 @@ import { setImmediate } from "node:timers/promises";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { isCommand } from "@langchain/langgraph";
 import { ERROR, INTERRUPT, type PendingWrite } from "@langchain/langgraph-checkpoint";
+import { noteEnd } from "./aborts.js";
 import { Answers } from "./answers.js";
 import { Abandoned, ATTEMPT, Attempt } from "./attempts.js";
 import { guardedCallbacks, ToolGate } from "./callbacks.js";
+import { keepUpdates } from "./commands.js";
 import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./private-types.js";
 import { Questions } from "./questions.js";
 import { resumeOnlyThisCall } from "./resuming.js";
@@ -38,7 +40,9 @@ export async function runGuarded(
 ): Promise<void> {
   const { run } = graph;
   graph.hasBegun = true;
-  if (graph.isRoot) run.hasAnswer = isCommand(loop.input) && loop.input.resume != null;
+  const isAnswered = isCommand(loop.input) && loop.input.resume != null;
+  // A subgraph of another thread is still given its parent's answer.
+  if (graph.isRoot) run.hasAnswer = isAnswered || (loop.isNested && graph.parentHasAnswer);
   const guard = graph.usesRoost ? new Guard(graph, loop, runner) : undefined;
   const tick = runner.tick.bind(runner);
   runner.tick = async (options) => {
@@ -48,9 +52,10 @@ export async function runGuarded(
     graph.calledBy?.stopIfGivenUp();
     return tick(options);
   };
+  await guard?.beforeInput(graph);
   await runLoop().finally(async () => {
     await guard?.untilSettled();
-    run.isOver ||= graph.isRoot;
+    if (graph.isRoot) noteEnd(run);
     if (run.failure) throw run.failure.error;
   });
 }
@@ -86,8 +91,13 @@ class Guard {
     this.#watchSaves();
     this.#holdChunks();
     this.#watchLateTasks();
-    resumeOnlyThisCall(loop, graph.run);
-    Questions.bind(loop, graph.isRoot, this.#saveWrites.bind(this));
+  }
+
+  async beforeInput(graph: Caller): Promise<void> {
+    const save = this.#saveWrites.bind(this);
+    resumeOnlyThisCall(this.#loop, this.#run);
+    if (keepUpdates(this.#loop, graph, save)) await this.#settled;
+    Questions.bind(this.#loop, save);
   }
 
   async beforeStep(): Promise<void> {

@@ -27,6 +27,9 @@ export interface Loop {
   input: unknown;
   config: RunnableConfig;
   durability: string;
+  isNested: boolean;
+  /** Whether it began from a checkpoint that is not the latest. */
+  addressedCheckpointSuperseded: boolean;
   checkpointer?: BaseCheckpointSaver;
   checkpoint: { id: string };
   checkpointMetadata: CheckpointMetadata;
@@ -43,6 +46,7 @@ export interface Loop {
   _pendingInterruptIds(): Set<string>;
   /** Is given each save as it begins. */
   _trackCheckpointerPromise(save: Promise<unknown>): void;
+  putWrites(taskId: string, writes: PendingWrite[], isCached?: boolean): void;
   /** Streams a task's writes, once their save has begun. */
   _outputWrites(taskId: string, writes: PendingWrite[], isCached?: boolean): void;
   /** Prepares a `task` that a node has called. */
@@ -51,12 +55,15 @@ export interface Loop {
 }
 
 export const LOOP_FIELDS: readonly (keyof Loop)[] = [
+  "addressedCheckpointSuperseded",
   "checkpoint",
   "checkpointConfig",
   "checkpointMetadata",
   "checkpointPendingWrites",
   "deltaChannels",
   "durability",
+  "isNested",
+  "putWrites",
   "stream",
   "tasks",
   "_exitDeltaWrites",

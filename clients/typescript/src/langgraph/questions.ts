@@ -28,13 +28,13 @@ export class Questions {
   readonly #answered: Set<string>;
 
   /** Call it before the loop takes its input. */
-  static bind(loop: Loop, isRoot: boolean, save: Save): void {
+  static bind(loop: Loop, save: Save): void {
     const configurable = Object(loop.config.configurable);
-    if (isRoot) {
+    if (!loop.isNested || answerOf(loop) != null) {
       const questions = new Questions(loop, save);
       const hasAny = questions.#shown.size > 0 || questions.#answered.size > 0;
       configurable[QUESTIONS] = hasAny ? questions : null;
-    } else if (takesAnyAnswer(loop)) {
+    } else if (asksUnderNewIds(loop)) {
       configurable[QUESTIONS] = null;
     }
   }
@@ -89,10 +89,10 @@ function isById(answer: NonNullable<unknown>): boolean {
   return keys.length > 0 && keys.every((key) => /^[0-9a-f]{32}$/.test(key));
 }
 
-/** Whether a subgraph was answered by its own caller, or asks the shown question under a new id. */
-function takesAnyAnswer(loop: Loop): boolean {
+/** True of a subgraph that is edited, replayed or never saved. */
+function asksUnderNewIds(loop: Loop): boolean {
   const isEdited = wasEdited(loop) && loop._pendingInterruptIds().size === 0;
-  return answerOf(loop) != null || !loop._loadedLatest || isEdited;
+  return !loop._loadedLatest || isEdited;
 }
 
 /** LangGraph does not export its hash, so this asks a question that has no answer. */

@@ -66,7 +66,7 @@ export class Reader {
     const { known } = writer;
     let snapshot = await this.#read(choose({ ns, id }, 1));
     writer.noteRead(snapshot.stamp, known);
-    if (ns && !id && caller.kind === "graph")
+    if (ns && !id && config.configurable?.__pregel_resuming)
       snapshot = await this.#beforeOrphans(snapshot, config);
     const [[stored], place] = [snapshot.checkpoints, keyOf(this.key, ns)];
     if (id && !stored && snapshot.stamp.text && caller.kind !== "hand" && !caller.hasBegun) {
@@ -82,15 +82,17 @@ export class Reader {
   /**
    * Passes over what a subgraph saved for a root checkpoint that was itself never saved.
    *
-   * Under `durability: "exit"` or `"async"` a subgraph saves first, and its run may then die or be
+   * Earlier releases left these if a run under `durability: "exit"` or `"async"` died or was
    * refused. The root still shows the earlier question, and an answer must go to that one.
    */
   async #beforeOrphans(latest: Snapshot, config: RunnableConfig): Promise<Snapshot> {
     const current: string | undefined = config.configurable?.checkpoint_map?.[""];
-    if (!current || (await rootOf(latest)) <= current) return latest;
-    const saved = (await this.#read(choose({ ns: "" }, 1))).checkpoints[0]?.id ?? "";
+    const isMissing = async (id: string): Promise<boolean> =>
+      id !== "" && (await this.#read(choose({ ns: "", id }, 1))).checkpoints.length === 0;
+    // If the root is another thread's, this one cannot tell which of its checkpoints exist.
+    if (!current || (await rootOf(latest)) === current || (await isMissing(current))) return latest;
     let snapshot = latest;
-    while ((await rootOf(snapshot)) > (saved > current ? saved : current)) {
+    while (await isMissing(await rootOf(snapshot))) {
       const [stored] = snapshot.checkpoints;
       if (!stored?.parent) return latest;
       snapshot = await this.#read(choose({ ns: stored.ns, id: stored.parent }, 1));

@@ -65,6 +65,8 @@ export class Caller {
   readonly kind: "graph" | "update" | "hand";
   readonly run: Run;
   readonly isRoot: boolean;
+  /** Whether the run that has called it, of this thread or another, answers an interrupt. */
+  readonly parentHasAnswer: boolean;
   /** Set by its first read, so it is also true of a saver that wraps a RoostSaver. */
   usesRoost = false;
   /** Until then its reads are the graph's own, and afterwards those of its nodes. */
@@ -72,6 +74,8 @@ export class Caller {
   isOver = false;
   /** For a subgraph: the attempt that has called it. */
   calledBy: Attempt | undefined;
+  /** The checkpoint at which each save of a `Command` has the earlier ones' updates too. */
+  sendsAllUpdatesAt: string | undefined;
   deltaChannels: readonly string[] = [];
   /** The latest checkpoint that it has read or saved, by thread and namespace. */
   readonly latest = new Map<string, string | null>();
@@ -82,6 +86,7 @@ export class Caller {
     this.kind = kind;
     // A graph that a node calls for another thread is a run of its own.
     this.run = parent?.run.threadId === threadId ? parent.run : new Run(threadId);
+    this.parentHasAnswer = parent?.run.hasAnswer ?? false;
     this.isRoot = this.run !== parent?.run;
   }
 

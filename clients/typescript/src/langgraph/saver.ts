@@ -14,6 +14,7 @@ import {
 } from "@langchain/langgraph-checkpoint";
 import type { Client } from "../client.js";
 import { checkedName, databaseName } from "../names.js";
+import { endAbortedRuns } from "./aborts.js";
 import { choose, type Place, type Selection } from "./reader.js";
 import { callerOf } from "./runs.js";
 import { Snapshot } from "./snapshot.js";
@@ -137,7 +138,10 @@ type Work<T> = (thread: Thread) => Promise<T>;
 
 function reading<T>(place: Place, config: RunnableConfig, read: Work<T>): Promise<T> {
   const caller = callerOf(config);
-  return caller.reading(() => read(new Thread(place, threadOf(config), caller)));
+  return caller.reading(async () => {
+    await endAbortedRuns(threadOf(config), caller.run);
+    return read(new Thread(place, threadOf(config), caller));
+  });
 }
 
 function saving<T>(place: Place, config: RunnableConfig, save: Work<T>): Promise<T> {

@@ -67,6 +67,8 @@ export const PUT_PIECE = "INSERT OR IGNORE INTO pieces VALUES (?, ?, ?, ?, ?, ?,
 /** A task's first results stand. Its errors, interrupts and resumptions, below zero, are replaced. */
 export const PUT_WRITE = `INSERT INTO writes VALUES (?, ?, ?, ?, ?, ?, ?, ?)
   ON CONFLICT DO UPDATE SET type = excluded.type, data = excluded.data WHERE idx < 0`;
+export const DROP_RESULTS =
+  "DELETE FROM writes WHERE ns = ? AND checkpoint = ? AND task = ? AND idx >= 0";
 
 /** The type of a write that is too large for one value. Its data is the version of its pieces. */
 export const IN_PIECES = "pieces";

@@ -13,6 +13,7 @@ import { Rejected, SqlError } from "../errors.js";
 import type { Statement } from "../hrana.js";
 import { randomId } from "../names.js";
 import { cut, type Piece, split, type Tip } from "./pieces.js";
+import { NULL_TASK_ID } from "./private-types.js";
 import { namespaceOf, Reader } from "./reader.js";
 import { lacksTable, write } from "./requests.js";
 import { keyOf } from "./snapshot.js";
@@ -94,6 +95,9 @@ export class Thread extends Reader {
       return [...before, [sql.PUT_WRITE, [ns, id, taskId, taskPath, index, channel, ...stored]]];
     };
     const statements = (await Promise.all(writes.map(putWrite))).flat();
+    if (taskId === NULL_TASK_ID && writes.length > 0 && id === caller.sendsAllUpdatesAt) {
+      statements.unshift([sql.DROP_RESULTS, [ns, id, taskId]]);
+    }
     if (caller.kind !== "update") return this.#save(statements);
     // A step saves its writes before its checkpoint, and they would count even if that were refused.
     const earlier = caller.unsent.get(this.key)?.statements ?? [];

@@ -7,6 +7,7 @@
 
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
 import { Pregel } from "@langchain/langgraph/pregel";
+import { noteEnd, watchAbort } from "./aborts.js";
 import { attemptOf } from "./attempts.js";
 import loadCommonJs from "./commonjs.cjs";
 import { runGuarded } from "./guard.js";
@@ -39,11 +40,13 @@ function watch(graphs: Graph): void {
     const configs = [options, this.config, ambient];
     const threadId = configs.map((it) => it?.configurable?.thread_id).find((it) => it != null);
     const graph = new Caller("graph", String(threadId), graphOf(options) ?? graphOf(ambient));
-    if (!graph.isRoot) graph.calledBy = attemptOf(options) ?? attemptOf(ambient);
+    if (graph.isRoot) watchAbort(graph.run, options?.signal);
+    else graph.calledBy = attemptOf(options) ?? attemptOf(ambient);
     try {
       yield* stream.call(this, input, withGraph(options, graph));
     } catch (error) {
-      if (!graph.isRoot) graph.run.stopIfFailed();
+      if (graph.isRoot) noteEnd(graph.run);
+      else graph.run.stopIfFailed();
       throw error instanceof RunFailed ? error.cause : error;
     }
   };

@@ -25,6 +25,7 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from typing import Any, Self, cast
 
+import anyio
 from langchain_core.runnables.config import ContextThreadPoolExecutor
 from langgraph._internal._constants import (
     CONFIG_KEY_RESUME_MAP,
@@ -73,8 +74,13 @@ class _Loop(PregelLoop):
         self._prepared: set[str] = set()
         self._answers: Answers | None = None
         self._starting = threading.Lock()
-        if self._is_root and isinstance(self.input, Command):
-            self._run.has_answer = self.input.resume is not None
+        if self._is_root:
+            is_answered = isinstance(self.input, Command) and self.input.resume is not None
+            # A subgraph of another thread is still given its parent's answer.
+            self._run.has_answer = is_answered or bool(
+                self.is_nested and inherited and inherited.has_answer
+            )
+        self._holds_plain_answer = False
         # The saves under way. Each is under the id of the `@task` that waits for it, or else None.
         self._saves: dict[Future[None], str | None] = {}
         # The `@task`s whose result this loop has saved before LangGraph asks it to.
@@ -164,7 +170,7 @@ class _Loop(PregelLoop):
             for task in self.tasks.copy().values():
                 if not task.writes and task.id not in self._prepared:
                     self._prepared.add(task.id)
-                    withhold_stray_answers(task, self._is_root)
+                    withhold_stray_answers(task, self._holds_plain_answer)
                     self._answers.before(task)
                     self._guard(task)
             if is_first_step:
@@ -205,7 +211,7 @@ class _Loop(PregelLoop):
             ]
             manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
         resume_only_this_call(self, self._run)
-        bind_questions(self, self._is_root, self._save_writes)
+        self._holds_plain_answer = bind_questions(self, self._save_writes)
         return super()._first(**options)
 
     def _save_writes(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:
@@ -322,7 +328,8 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
                 await _settled(self._saves_of_earlier_attempts())
                 return await super().__aenter__()
         except BaseException as error:
-            await _settled(self._saves)
+            with _past_anyios_cancellation():
+                await _settled(self._saves)
             self._end(error)
             raise
 
@@ -335,7 +342,8 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
         except asyncio.CancelledError as cancellation:
             # This is how a stream of events is closed. Only a second cancellation ends the wait.
             error = cancellation
-            await asyncio.wait([leaving])
+            with _past_anyios_cancellation():
+                await asyncio.wait([leaving])
             raise
         finally:
             self._end(error)
@@ -381,6 +389,11 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
     async def _wait_for(self, saves: list[Future[None]]) -> None:
         await _settled(saves)
         self._run.stop_if_failed()
+
+
+def _past_anyios_cancellation() -> anyio.CancelScope:
+    """A scope of anyio, as Starlette uses, would cancel its task again at every await."""
+    return anyio.CancelScope(shield=True)
 
 
 async def _settled(saves: Iterable[Future[None]]) -> None:

@@ -42,21 +42,22 @@ class Questions:
 
 
 def bind_questions(
-    loop: PregelLoop, is_root: bool, save: Callable[[str, Sequence[tuple[str, Any]]], None]
-) -> None:
-    """Call it before the loop takes its input."""
+    loop: PregelLoop, save: Callable[[str, Sequence[tuple[str, Any]]], None]
+) -> bool:
+    """Call it before the loop takes its input. False if its answers come from a parent."""
     configurable, shown = loop.config["configurable"], loop._pending_interrupts()
-    if not is_root:
+    answer, answered = loop.input.resume if isinstance(loop.input, Command) else None, shown
+    if loop.is_nested and answer is None:
         # A subgraph that is edited, replayed or never saved asks the shown question under a new id.
         if not loop._loaded_latest or (was_edited(loop) and not shown):
             configurable[QUESTIONS_KEY] = None
-        return
-    answer, answered = loop.input.resume if isinstance(loop.input, Command) else None, shown
+        return False
     if answer is None or (isinstance(answer, dict) and all(map(is_xxh3_128_hexdigest, answer))):
         answered = _load_plain_answer(loop.checkpoint_pending_writes, shown)
     elif loop._has_persisted_parent:
         save(PLAIN_ANSWER, [(RESUME, [sorted(shown), answer])])
     configurable[QUESTIONS_KEY] = Questions(shown, answered) if shown or answered else None
+    return True
 
 
 def _load_plain_answer(writes: list[PendingWrite], shown: set[str]) -> set[str]:
@@ -73,7 +74,7 @@ def _load_plain_answer(writes: list[PendingWrite], shown: set[str]) -> set[str]:
     return {*ids}
 
 
-def withhold_stray_answers(task: PregelExecutableTask, is_of_root: bool) -> None:
+def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool) -> None:
     configurable = task.config["configurable"]
     questions: Questions | None = configurable.get(QUESTIONS_KEY)
     if questions is None:
@@ -91,7 +92,7 @@ def withhold_stray_answers(task: PregelExecutableTask, is_of_root: bool) -> None
         return get_plain_answer(consume) if _may_take_plain_answer() else None
 
     # A subgraph's task asks through its parent's scratchpad, which is a frozen dataclass.
-    if is_of_root:
+    if holds_plain_answer:
         object.__setattr__(scratchpad, "get_null_resume", get_if_answered)
 
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
+from langgraph._internal._constants import CONFIG_KEY_RESUMING
 from langgraph.checkpoint.base import CheckpointTuple, DeltaChannelHistory, get_checkpoint_id
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
@@ -55,25 +56,25 @@ class Reader:
         if not stored.is_listed:
             # Its subgraphs may have lost the state that they had then.
             raise Conflict(sql.THREAD_CHANGED, "this checkpoint has been pruned")
-        if ns and not wanted and run_of(config):
-            stored = yield from self._before_orphans(stored, config)
+        if ns and not wanted and config["configurable"].get(CONFIG_KEY_RESUMING):
+            root = config["configurable"].get("checkpoint_map", {}).get("")
+            # If the root is another thread's, this one cannot tell which of its checkpoints exist.
+            if self._root_of(stored) != root and (
+                yield from self._rows((sql.METADATA, ["", root]))
+            ):
+                stored = yield from self._before_orphans(stored)
         read_id = stored.read_id()
         read_id.latest = first_read.setdefault(place, stored.latest)
         return self.decode(stored, read_id)
 
-    def _before_orphans(self, latest: Stored, config: RunnableConfig) -> Plan[Stored]:
+    def _before_orphans(self, latest: Stored) -> Plan[Stored]:
         """Passes over what a subgraph saved for a root checkpoint that was itself never saved.
 
-        Under `durability="exit"` or `"async"` a subgraph saves first, and its run may then die or
-        be refused. The root still shows the earlier question, and an answer must go to that one.
+        Earlier releases left these if a run under `durability="exit"` or `"async"` died or was
+        refused. The root still shows the earlier question, and an answer must go to that one.
         """
-        root = config["configurable"].get("checkpoint_map", {}).get("")
-        if not root or self._root_of(latest) <= root:
-            return latest
-        for ns, saved, *_ in (yield from self._rows(sql.LATEST)):
-            root = root if ns else max(root, saved)
         stored = latest
-        while self._root_of(stored) > root:
+        while (yield from self._rows((sql.WAS_NEVER_SAVED, [self._root_of(stored)]))):
             found = yield from self._read(sql.GET_ONE, [stored.ns, stored.parent or ""])
             if not found:
                 return latest

@@ -147,6 +147,9 @@ BEFORE_THE_ROOTS = """SELECT id, metadata_type, metadata FROM checkpoints WHERE 
   SELECT coalesce(parent, id) FROM checkpoints WHERE ns = '' ORDER BY id DESC LIMIT 1)
   ORDER BY id DESC LIMIT 1"""
 METADATA = "SELECT id, metadata_type, metadata FROM checkpoints WHERE ns = ? AND id = ?"
+# It takes the id of a root's checkpoint. One older than all the others may have been pruned.
+WAS_NEVER_SAVED = """SELECT 1 WHERE ?1 > (SELECT min(id) FROM checkpoints WHERE ns = '')
+  AND NOT EXISTS (SELECT 1 FROM checkpoints WHERE ns = '' AND id = ?1)"""
 # The oldest checkpoint that a DeltaChannel (?3) is rebuilt from: the nearest with a value for it.
 DELTA_ORIGIN = """WITH RECURSIVE line(id) AS (
   SELECT ?2 UNION SELECT c.parent FROM line JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id

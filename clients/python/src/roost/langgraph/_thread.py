@@ -24,7 +24,7 @@ from . import _sql as sql
 from ._pieces import INLINE_BYTES, Piece, Tip, Tips, cut, split
 from ._reader import Reader, namespace
 from ._run import require_watched
-from ._stored import ReadId
+from ._stored import ReadId, Stored
 from ._update import Update, update_of
 from ._writer import Stamp, conflict
 
@@ -187,6 +187,7 @@ class Thread(Reader):
         rows = yield from self._rows(sql.LATEST)
         # After a replay inside a subgraph, the root's latest names where that goes on from.
         named = next((self._unpack(*row[2:]).get("parents") for row in rows if not row[0]), None)
+        behind = yield from self._behind_orphans(rows)
         for ns, latest, *packed in rows:
             kept = [(latest, *packed)]
             if ns:
@@ -194,8 +195,13 @@ class Thread(Reader):
                 earlier = yield from self._rows((sql.BEFORE_THE_ROOTS, [ns]))
                 if named and ns in named:
                     earlier += yield from self._rows((sql.METADATA, [ns, named[ns]]))
+                if ns in behind:
+                    earlier += yield from self._rows((sql.METADATA, [ns, behind[ns].id]))
                 kept += sorted((row for row in earlier if row[0] < latest), reverse=True)
             oldest = first = kept[-1][0]
+            if not ns:
+                # Otherwise the orphans' root could pass for one that was pruned.
+                oldest = min([oldest, *map(self._root_of, behind.values())])
             for kept_id, *metadata in kept:
                 for channel in self._unpack(*metadata).get("counters_since_delta_snapshot") or ():
                     origin = yield from self._rows((sql.DELTA_ORIGIN, [ns, kept_id, channel]))
@@ -209,6 +215,16 @@ class Thread(Reader):
             if sql.THREAD_CHANGED in error.message:
                 raise conflict() from None
             raise
+
+    def _behind_orphans(self, latest: list[Row]) -> Plan[dict[str, Stored]]:
+        """For each namespace whose latest checkpoint is an orphan, the one that it resumes from."""
+        behind = {}
+        for ns, checkpoint_id, *packed in latest:
+            root = (self._unpack(*packed).get("parents") or {}).get("")
+            if ns and root and (yield from self._rows((sql.WAS_NEVER_SAVED, [root]))):
+                for orphan in (yield from self._read(sql.GET_ONE, [ns, checkpoint_id])).values():
+                    behind[ns] = yield from self._before_orphans(orphan)
+        return behind
 
     def _pack(self, value: object) -> tuple[str, bytes]:
         kind, data = self._serde.dumps_typed(value)

@@ -1,0 +1,35 @@
+/**
+ * Keeps a run that was aborted from changing its thread behind the back of its caller.
+ *
+ * LangChain rejects the caller as soon as the signal fires, while the run may still be saving. So
+ * the next read of that thread in this process waits for those saves, and allows no more.
+ */
+
+import { setImmediate } from "node:timers/promises";
+import type { Run } from "./runs.js";
+
+/** Those that have not ended yet, each with the signal's reason. */
+const aborted = new Map<Run, unknown>();
+
+export function watchAbort(run: Run, signal: AbortSignal | undefined): void {
+  const note = (): unknown => run.isOver || aborted.set(run, signal?.reason);
+  if (signal?.aborted) note();
+  else signal?.addEventListener("abort", note, { once: true });
+}
+
+export function noteEnd(run: Run): void {
+  run.isOver = true;
+  aborted.delete(run);
+}
+
+export async function endAbortedRuns(threadId: string, reader: Run): Promise<void> {
+  for (const [run, error] of aborted) {
+    if (run === reader || run.threadId !== threadId) continue;
+    do {
+      await Promise.all(run.saves.keys());
+      // The end of one save may begin the next.
+      await setImmediate();
+    } while (run.saves.size > 0);
+    run.failure ??= { error };
+  }
+}

@@ -1,0 +1,14 @@
+# js_second_update_not_saved: a node acted on an update that the saver had dropped
+
+**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
+
+**How it showed.** A node asked two questions, and each answer's `Command` had an `update`. The node saw the second update, but `getState` and a resumed run did not.
+
+**Cause.** LangGraph.js numbers each `Command`'s writes from zero under one task, and a task's first writes stand. The run, for its part, forgot the first update.
+
+**Fix.** The run keeps the earlier updates, and each save replaces the stored list with the whole. To append alone would count a `Command` twice if it was sent again after an error.
+So a note says how many updates preceded the shown questions, and a channel's update after those is replaced. A `Command` to an earlier checkpoint is as before.
+
+**Test.** `commands.test.ts`.
+
+**Cost.** The first `Command` with an update or a `goto` at each question waits for one more commit.
