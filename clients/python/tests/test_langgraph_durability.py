@@ -265,18 +265,22 @@ async def test_tasks_that_wait_for_their_saves_leave_room_for_those_and_are_save
     assert graph.get_state(thread(name)).values == 56
 
 
+def cancelled_in_a_save(client: roost.Client, cancel: Callable[[], object]) -> Any:
+    class Cancelling(RoostSaver):
+        async def aput(self, config: Any, checkpoint: Any, *args: Any, **kwargs: Any) -> Any:
+            if "PLAN" in str(checkpoint):
+                cancel()
+                await asyncio.sleep(0.05)
+            return await super().aput(config, checkpoint, *args, **kwargs)
+
+    return chain(plan).compile(Cancelling(client))
+
+
 @pytest.mark.parametrize("durability", [None, "sync", "async"])
 async def test_a_run_that_is_cancelled_in_a_save_finishes_the_save_and_stays_cancelled(
     client: roost.Client, name: str, durability: str | None
 ) -> None:
-    class Cancelling(RoostSaver):
-        async def aput(self, config: Any, checkpoint: Any, *args: Any, **kwargs: Any) -> Any:
-            if "PLAN" in str(checkpoint):
-                running.cancel()
-                await asyncio.sleep(0.05)
-            return await super().aput(config, checkpoint, *args, **kwargs)
-
-    graph = chain(plan).compile(Cancelling(client))
+    graph = cancelled_in_a_save(client, lambda: running.cancel())
     running = asyncio.create_task(graph.ainvoke({"log": []}, thread(name), durability=durability))
     with pytest.raises(asyncio.CancelledError):
         await running
@@ -284,15 +288,8 @@ async def test_a_run_that_is_cancelled_in_a_save_finishes_the_save_and_stays_can
 
 
 async def test_so_does_one_whose_anyio_scope_is_cancelled(client: roost.Client, name: str) -> None:
-    class Cancelling(RoostSaver):
-        async def aput(self, config: Any, checkpoint: Any, *args: Any, **kwargs: Any) -> Any:
-            if "PLAN" in str(checkpoint):
-                scope.cancel()
-                await asyncio.sleep(0.2)
-            return await super().aput(config, checkpoint, *args, **kwargs)
-
-    graph = chain(plan).compile(Cancelling(client))
-    with anyio.CancelScope() as scope:
+    graph = cancelled_in_a_save(client, (scope := anyio.CancelScope()).cancel)
+    with scope:
         await graph.ainvoke({"log": []}, thread(name))
     assert scope.cancelled_caught
     assert graph.get_state(thread(name)).metadata["step"] == 1

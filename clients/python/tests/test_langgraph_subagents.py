@@ -1,5 +1,6 @@
 """A subgraph under a thread id of its own. `subagents.test.ts` tries the same in TypeScript."""
 
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -55,3 +56,19 @@ async def test_a_new_answer_replaces_the_one_that_was_kept(client: roost.Client,
         database.restore(txid)
     await take(graph, {"answer": "no"}, thread(name))
     assert heard == ["yes", "no"]
+
+
+async def test_one_that_has_a_new_thread_each_time_can_be_answered(
+    client: roost.Client, name: str
+) -> None:
+    def call(state: Any, config: RunnableConfig) -> Any:
+        own = {**config["configurable"], "thread_id": uuid.uuid4().hex}
+        return (
+            chain(lambda _: {"log": [interrupt("pay?")]})
+            .compile()
+            .invoke(state, {"configurable": own})
+        )
+
+    graph = chain(call).compile(RoostSaver(client))
+    await take(graph, {"input": "one"}, thread(name))
+    assert "yes" in await take(graph, {"answer": "yes"}, thread(name))

@@ -211,7 +211,7 @@ class _Loop(PregelLoop):
             ]
             manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
         resume_only_this_call(self, self._run)
-        self._holds_plain_answer = bind_questions(self, self._save_writes)
+        self._holds_plain_answer = bind_questions(self, self._is_root, self._save_writes)
         return super()._first(**options)
 
     def _save_writes(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:

@@ -39,36 +39,51 @@ class Questions:
     """The ids of those that the root showed as the run began."""
     answered: set[str]
     """The ids of those that the plain answer, new or stored, was given to."""
+    is_first_answer: bool
+    """No earlier run can have got past those questions with a plain answer."""
 
 
 def bind_questions(
-    loop: PregelLoop, save: Callable[[str, Sequence[tuple[str, Any]]], None]
+    loop: PregelLoop, has_own_thread: bool, save: Callable[[str, Sequence[tuple[str, Any]]], None]
 ) -> bool:
     """Call it before the loop takes its input. False if its answers come from a parent."""
-    configurable, shown = loop.config["configurable"], loop._pending_interrupts()
+    configurable = loop.config["configurable"]
+    # An `Interrupt` that a node has made by hand has no id that `interrupt` could match.
+    shown = {*filter(is_xxh3_128_hexdigest, loop._pending_interrupts())}
     answer, answered = loop.input.resume if isinstance(loop.input, Command) else None, shown
     if loop.is_nested and answer is None:
-        # A subgraph that is edited, replayed or never saved asks the shown question under a new id.
-        if not loop._loaded_latest or (was_edited(loop) and not shown):
+        if _asks_under_new_ids(loop, has_own_thread):
             configurable[QUESTIONS_KEY] = None
         return False
+    kept = next((it for key, _, it in loop.checkpoint_pending_writes if key == PLAIN_ANSWER), None)
+    is_repeat = kept is not None and {*kept[0]} == shown
     if answer is None or (isinstance(answer, dict) and all(map(is_xxh3_128_hexdigest, answer))):
-        answered = _load_plain_answer(loop.checkpoint_pending_writes, shown)
+        answered = _load_plain_answer(loop.checkpoint_pending_writes, *kept) if kept else shown
     elif loop._has_persisted_parent:
         save(PLAIN_ANSWER, [(RESUME, [sorted(shown), answer])])
-    configurable[QUESTIONS_KEY] = Questions(shown, answered) if shown or answered else None
+    questions = Questions(shown, answered, is_first_answer=answered == shown and not is_repeat)
+    configurable[QUESTIONS_KEY] = questions if shown or answered else None
     return True
 
 
-def _load_plain_answer(writes: list[PendingWrite], shown: set[str]) -> set[str]:
+def _asks_under_new_ids(loop: PregelLoop, has_own_thread: bool) -> bool:
+    """True of a subgraph that is edited, replayed, never saved, or given a new thread each time."""
+    questions: Questions | None = loop.config["configurable"].get(QUESTIONS_KEY)
+    if (
+        has_own_thread
+        and not loop._has_persisted_parent
+        and questions
+        and questions.is_first_answer
+    ):
+        return True
+    return not loop._loaded_latest or (was_edited(loop) and not loop._pending_interrupts())
+
+
+def _load_plain_answer(writes: list[PendingWrite], ids: list[str], answer: Any) -> set[str]:
     """The ids of the questions that an earlier run's plain answer was given to.
 
     LangGraph's copy of the answer is a separate save, and may be older. So ours replaces it.
     """
-    kept = next((value for key, _, value in writes if key == PLAIN_ANSWER), None)
-    if kept is None:
-        return shown
-    ids, answer = kept
     writes[:] = [it for it in writes if it[:2] != (NULL_TASK_ID, RESUME)]
     writes.append((NULL_TASK_ID, RESUME, answer))
     return {*ids}
