@@ -1,6 +1,6 @@
 # foreign_keys_off: a rebuild of a table deleted every child row, after a pragma that had been forgotten
 
-**Status:** fixed by [the last fix](#the-last-fix), which names what is left. The sections before it describe mechanisms that have been removed. **Kind:** lost data. **Found by** the review of `b536d18`.
+**Status:** fixed, but for the two cases that [one rule](#one-rule) names. The sections before [the last fix](#the-last-fix) describe mechanisms that have been removed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** Python's `libsql` sent `PRAGMA foreign_keys=OFF` and closed its stream in one pipeline, and was told OK. The DROP on its next stream cascaded.
 
@@ -54,6 +54,18 @@ and if the owner [cannot renew the record](../dropped-state.md#how-long-an-unuse
 
 Counting every `OFF` as unused until an `ON` is a change of one line. With it `a_delete_after_a_script_that_left_foreign_keys_off_keeps_children` passed, and three other tests of the simulator failed.
 After a dump, or any script that the manual allows, every cascade of that caller was refused for good, and default tokens are all one caller. A database's 401st caller could not run such a script at all.
-So a fix exists, but it stops working applications, as [dry_run_blocks_cascades](dry_run_blocks_cascades.md) did. It was not kept, and that test is expected to fail.
+So a fix exists, but it stops working applications, as [dry_run_blocks_cascades](dry_run_blocks_cascades.md) did. It was not kept then.
 
 An `ON` from another client of the same subject has the same bytes and token as one from the client that said `OFF`. No server can honour one and not the other.
+
+## One rule
+
+The note now follows the flag that one local connection would have: an `OFF` outside a transaction sets it, an `ON` outside a transaction clears it, and either does nothing inside one.
+A write in the `OFF`'s own request no longer takes it back, since that is how a stock client sends any script. Only a write in a later request of that stream does, which shows a client that keeps its streams.
+
+**Test.** `a_delete_after_a_script_that_left_foreign_keys_off_keeps_children` passes. `foreign_keys_differential.py` now has scripts with no `ON`.
+
+**Cost.** The one that was refused above, because a refusal that names its remedy is better than lost rows. After a client's script that leaves foreign keys off, that caller's cascades are refused until its `ON`.
+`roost sql` marks such a script as self-contained, so a dump that is run by the command leaves nothing behind.
+
+**What is left.** The `ON` of another client of the same subject, for which no fix exists, and the eight minutes without a renewal before format 4, which `roost upgrade` ends.

@@ -4,8 +4,7 @@ Each step is sent as a stock client sends it, or as a job of `roost sql --prefix
 restores and failovers. After each step the database must be as the local one is, or the step must have failed and changed nothing.
 A delete may fail only if the program has an `OFF` with no `ON` since.
 
-Two differences are documented, and left out: an `OFF` whose own stream writes must be followed by an `ON` there, and a table is dropped
-only while foreign keys are off."""
+One difference is documented, and left out: a table is dropped only while foreign keys are off."""
 import json, random, sqlite3, subprocess
 from fleet import BIN, Fleet, each, verdict
 
@@ -69,7 +68,7 @@ class Program:
         self.log.append((statements, told))
         if told == "ok":
             self.local.executescript(";".join(statements))
-            self.has_said_off = (self.has_said_off or statements == [OFF]) and statements[-1] != ON
+            self.has_said_off = (self.has_said_off or statements[0] == OFF) and statements[-1] != ON
         return told == "ok" or told == "PRAGMA_WITHOUT_EFFECT" and self.has_said_off
 
     def step(self):
@@ -83,7 +82,7 @@ class Program:
         match kind:
             case "client":
                 in_batch = [["BEGIN", *pragmas, *work, "COMMIT"] for pragmas in ([], [ON], [OFF, ON])]
-                return self.run(rng.choice([[OFF], [OFF], [ON], *DELETES, *in_batch, migration]))
+                return self.run(rng.choice([[OFF], [OFF], [ON], *DELETES, *in_batch, migration, migration[:-1], ["BEGIN", OFF, "ROLLBACK"]]))
             case "job":
                 # A job is a connection of its own.
                 self.local.executescript(";".join([*script, ON if is_on else OFF]))

@@ -5,8 +5,10 @@
 //!
 //! - `DROP TABLE` ignores the table's children unless its own stream has said `ON` outside a
 //!   transaction. Migration tools rebuild a table by dropping it.
-//! - After an `OFF` whose stream has committed no change since, the caller presumably meant it for
-//!   other streams. Until it says `ON`, a statement of its fails if an action would change a row.
+//! - An `OFF` outside a transaction is presumably meant for its caller's other streams too. Until the
+//!   caller says `ON`, a statement of its fails if an action would change a row. Such an `OFF` is
+//!   *unused* until a later request of its stream commits a change, which shows that the client keeps
+//!   its streams. A change in the same request shows nothing: a stock client sends any script so.
 //!
 //! A request with `PRAGMA roost_self_contained` says that it means its pragmas for no other stream, as
 //! `roost sql --prefix` does. It neither leaves an unused `OFF` nor ends one.
@@ -89,17 +91,20 @@ impl ForeignKeys {
             {
                 self.settle_own_off(KeysPragma::Unsaid);
             }
-            (Some(false), KeysPragma::Unsaid | KeysPragma::On | KeysPragma::Off) => {
+            (Some(false), KeysPragma::UnusedOff) => {}
+            (Some(false), _) if connection.is_autocommit() => {
                 (self.pragma, self.news.left_off) = (KeysPragma::UnusedOff, true);
             }
-            (None, KeysPragma::UnusedOff) if has_committed => self.settle_own_off(KeysPragma::Off),
+            // SQLite ignores it, so on a local connection the caller's later statements would cascade.
+            (Some(false), _) => self.pragma = KeysPragma::Off,
+            (None, KeysPragma::UnusedOff) if has_committed && !self.news.left_off => {
+                self.settle_own_off(KeysPragma::Off);
+            }
             _ => {}
         }
     }
 
     fn settle_own_off(&mut self, next: KeysPragma) {
-        if std::mem::replace(&mut self.pragma, next) == KeysPragma::UnusedOff {
-            self.news.used_off |= !std::mem::take(&mut self.news.left_off);
-        }
+        self.news.used_off |= std::mem::replace(&mut self.pragma, next) == KeysPragma::UnusedOff;
     }
 }

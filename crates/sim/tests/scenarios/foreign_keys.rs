@@ -91,14 +91,15 @@ fn children_are_kept_if_the_pragma_was_in_the_transaction() {
 #[test]
 fn actions_fire_for_a_caller_that_has_no_unused_off() {
     type Stream = &'static [&'static str];
-    let cases: [(&[Stream], Option<&str>, Stream); 6] = [
+    let cases: [(&[Stream], Option<&str>, Stream); 7] = [
         (&[&[OFF, ON]], None, &[DELETE]),
         (&[&[OFF], &[ON]], None, &[DELETE]),
         (&[&[OFF]], None, &[ON, DELETE]),
         (&[&[OFF]], None, &[ON, DROP]),
         (&[&[OFF]], Some("another"), &[DELETE]),
-        // As a dump does.
-        (&[&[OFF, "BEGIN", "INSERT INTO parent VALUES (2)", "COMMIT"]], None, &[DELETE]),
+        (&[&[OFF, "BEGIN", NEW_PARENT, "COMMIT", ON]], None, &[DELETE]),
+        // SQLite ignores the pragma in a transaction.
+        (&[&["SELECT 1", "BEGIN", OFF, "ROLLBACK"]], None, &[DELETE]),
     ];
     for (earlier, subject, last) in cases {
         play(1, config(), move |stage| async move {
@@ -254,7 +255,7 @@ fn an_off_that_cannot_be_remembered_is_refused() {
             assert_eq!(stage.tells(&subject.to_string(), &[OFF]).await, "ok");
         }
         assert_eq!(stage.is_told(&[OFF]).await, NO_EFFECT);
-        stage.must(&[OFF, NEW_PARENT]).await;
+        stage.must(&[OFF, NEW_PARENT, ON]).await;
         stage.replace_the_owner(0).await;
         assert_eq!(stage.tells("0", &[DELETE]).await, NO_EFFECT);
         assert_eq!(stage.tells("0", &[ON]).await, "ok");
@@ -286,14 +287,12 @@ fn an_on_inside_a_transaction_ends_no_earlier_off() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the children were deleted")]
 fn a_delete_after_a_script_that_left_foreign_keys_off_keeps_children() {
     play(1, config(), async |stage| {
         stage.make_family("CASCADE").await;
         stage.must(&[OFF, NEW_PARENT]).await;
-        stage.is_told(&[DELETE]).await;
+        assert_eq!(stage.is_told(&[DELETE]).await, NO_EFFECT);
         assert_eq!(stage.rows().await, "1", "the children were deleted");
     });
 }
