@@ -5,6 +5,7 @@ use roost_format::DatabaseName;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::foreign_keys;
 use super::rows::Rows;
 use crate::client::Client;
 use crate::error::{Error, Result};
@@ -74,7 +75,13 @@ impl<'a> Stream<'a> {
     }
 
     pub async fn run_and_close(&mut self, statements: &[&str], args: &[String]) -> Result<Ran> {
-        self.run_steps_and_close(statements.iter().map(|sql| (*sql, args))).await
+        // The command is a connection of its own, so the caller's other streams may go on cascading.
+        let prelude =
+            foreign_keys::uses_its_own_off(statements).then_some(foreign_keys::SELF_CONTAINED);
+        let steps = prelude.iter().chain(statements).map(|sql| (*sql, args));
+        let mut ran = self.run_steps_and_close(steps).await?;
+        ran.results.drain(..prelude.iter().len().min(ran.results.len()));
+        Ok(ran)
     }
 
     pub async fn run_steps_and_close(

@@ -1,0 +1,13 @@
+# job_commits_deferred_violation: a job committed a broken foreign key that its script's `COMMIT` would have refused
+
+**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
+
+**How it showed.** After `defer_foreign_keys = ON`, a `DELETE`, a `COMMIT` and `defer_foreign_keys = OFF`, a parent was gone despite `ON DELETE RESTRICT`.
+
+**Cause.** A job leaves out its script's `COMMIT`s. The `OFF` then ran inside the job's transaction, where it makes SQLite forget the deferred violations.
+
+**Fix.** A job leaves that `OFF` out too, so its own `COMMIT` finds them.
+
+**Test.** `tests/repro/job_commits_deferred_violation.py`.
+
+**Cost.** Keys stay deferred to the job's end. A script cannot use that `OFF` to commit a broken key on purpose.
