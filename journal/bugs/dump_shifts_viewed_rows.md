@@ -1,13 +1,15 @@
 # dump_shifts_viewed_rows: an import misses that a dump has renumbered the rows behind a view
 
-**Status:** open. **Kind:** wrong answer. **Found by** an independent tester.
+**Status:** fixed, but for some search tables that have no content. **Kind:** wrong answer. **Found by** an independent tester.
 
 **How it showed.** A search table's content was a view with a `WHERE`, over a table with no `INTEGER PRIMARY KEY` and a deleted row. After `.dump` and an import, a search found another row. A table with `content=''` that is joined by rowid shifts unnoticed too.
 
 **Cause.** The check of [dump_shifts_search_rows](dump_shifts_search_rows.md) wants content that is numbered with no gap, and the view leaves gaps.
 
-**Why it is open.** No fix has been run. Without that condition, sound dumps would be refused whose view hides a row that was once indexed.
+**Fix.** The index is compared with its content, whatever the rowids are. A view counts as renumbered if any table that it reads is.
 
-**Way out.** Import the database's file, or dump with `.dump --preserve-rowids`.
+A search table with no content names no table, so nothing can be compared. It is refused if no table has all of its ids as rowids, and a renumbered one has enough rows to have had them, but ends below the highest.
 
-**Test.** `tests/repro/dump_shifts_viewed_rows.py` is expected to fail.
+**What is left.** That misses one which keeps no sizes, or whose highest id is still a rowid. The second is byte for byte the dump of a sound database that has indexed other words for those rows.
+
+**Test.** `tests/repro/dump_shifts_viewed_rows.py` and `dumps_differential.py`.

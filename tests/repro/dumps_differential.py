@@ -14,10 +14,12 @@ def virtual(module, columns, values, queries):
     return [f"CREATE VIRTUAL TABLE t USING {module}"], columns, values, queries, []
 
 
-def external(table, module):
-    found = ["SELECT body FROM s WHERE s MATCH 'w3' ORDER BY 1"]
-    search = [f"CREATE VIRTUAL TABLE s USING {module}(body, content=t)", "INSERT INTO s(s) VALUES ('rebuild')"]
-    return [f"CREATE TABLE t({table})"], "rowid, body", f"i, {WORDS}", found, search
+def external(table, module, options="content=t"):
+    found = ["SELECT body FROM t WHERE rowid IN (SELECT rowid FROM s WHERE s MATCH 'w3') ORDER BY 1"]
+    search = [f"CREATE VIRTUAL TABLE s USING {module}(body, {options})",
+              f"INSERT INTO s(rowid, body) SELECT rowid, body FROM {'shown' if 'shown' in options else 't'}"]
+    view = "CREATE VIEW shown AS SELECT rowid AS rowid, body FROM t WHERE body NOT LIKE '%5'"
+    return [f"CREATE TABLE t({table})", view], "rowid, body", f"i, {WORDS}", found, search
 
 
 # The schema, the columns of `t` with its key first, their values for row `i`, the queries, and what to run last.
@@ -27,7 +29,9 @@ KINDS = {
         "fts5(body, content='', contentless_delete=1)"]},
     **{module: virtual(module, "id, a, b", "i, i / 3, i + 1", ["SELECT * FROM t WHERE a < 30 AND b > 40 ORDER BY 1"])
        for module in ["rtree(id, a, b, +note)", "rtree_i32(id, a, b)"]},
-    **{f"{module} on {table}": external(table, module) for module in ("fts4", "fts5") for table in ("id INTEGER PRIMARY KEY, body", "body")},
+    **{f"{module}({options}) on {table}": external(table, module, options) for table in ("id INTEGER PRIMARY KEY, body", "body")
+       for module, no_sizes in (("fts4", "matchinfo=fts3"), ("fts5", "columnsize=0"))
+       for options in ("content=t", f"content='t', {no_sizes}", "content=shown", "content=''")},
     "fts5vocab": (["CREATE VIRTUAL TABLE t USING fts5(body)", "CREATE VIRTUAL TABLE v USING fts5vocab(t, row)"],
                   "rowid, body", f"i, {WORDS}", ["SELECT * FROM v"], []),
     "vec0": virtual("vec0(e float[2], n integer, tag text, +note text, chunk_size=8)", "rowid, e, n, tag, note",

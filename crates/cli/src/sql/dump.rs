@@ -3,6 +3,8 @@
 //! A dump may do what no node lets a client do: write `sqlite_schema` and a search table's inner tables,
 //! or hold one transaction or one statement of any size. The node then judges the file like any other.
 
+mod rowids;
+
 use std::path::Path;
 
 use rusqlite::fallible_iterator::FallibleIterator;
@@ -32,13 +34,7 @@ pub fn load(dump: &Path, database: &Path) -> Result<()> {
         })?;
     }
     check_is_whole(&sqlite, &statements).map_err(Error::failed)?;
-    if let Some(name) = shifted_search_table(&sqlite).map_err(Error::failed)? {
-        return Err(Error::failed(format!(
-            "its search table {name} has indexed rows that its content lacks, as when a dump has \
-            renumbered them. Dump with `.dump --preserve-rowids`, or end the dump with: PRAGMA \
-            writable_schema = RESET; INSERT INTO {name}({name}) VALUES ('rebuild');"
-        )));
-    }
+    rowids::check(&sqlite, &statements)?;
     sqlite.close().map_err(|(_, error)| Error::failed(error))
 }
 
@@ -84,24 +80,4 @@ fn check_is_whole(sqlite: &Connection, statements: &[&str]) -> std::result::Resu
     } else {
         Ok(())
     }
-}
-
-/// A dump renumbers the rows of a table with no `INTEGER PRIMARY KEY`. A search table that has it for its
-/// content would then find other rows than those that match.
-fn shifted_search_table(sqlite: &Connection) -> rusqlite::Result<Option<String>> {
-    const CHECKS: &str = r#"
-        SELECT name, format('SELECT (SELECT max(rowid) FROM "%w_docsize") > max(rowid)
-            AND max(rowid) = count(*) FROM "%w"', name, name)
-        FROM sqlite_schema WHERE sql LIKE 'CREATE VIRTUAL TABLE %USING%fts%=%'"#;
-    // A dump makes its virtual tables by writing the schema, which must be read again.
-    sqlite.execute_batch("PRAGMA writable_schema = RESET")?;
-    let mut checks = sqlite.prepare(CHECKS)?;
-    for check in checks.query_map([], |row| <(String, String)>::try_from(row))? {
-        let (name, query) = check?;
-        // The query fails for a search table that keeps no sizes, or has no content.
-        if sqlite.query_row(&query, [], |row| row.get(0)).unwrap_or(false) {
-            return Ok(Some(name));
-        }
-    }
-    Ok(None)
 }
