@@ -91,7 +91,6 @@ def test_a_child_does_not_inherit_a_lock_that_another_thread_holds() -> None:
     assert os.waitpid(child, 0)[1] == 0
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/import_without_its_wal.md")
 def test_a_file_whose_commits_are_in_its_wal_is_refused_or_imported_whole(
     fleet: LocalFleet, db: roost.Database, tmp_path: Path
 ) -> None:

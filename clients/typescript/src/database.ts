@@ -160,7 +160,7 @@ export class Database {
     });
   }
 
-  /** Replaces it with an ordinary SQLite file. What is still in that file's `-wal` is left out. */
+  /** Replaces it with an ordinary SQLite file. One that is in WAL mode is refused. */
   async importFile(file: Blob | Uint8Array): Promise<void> {
     if (!(file instanceof Blob || file instanceof Uint8Array)) {
       throw new TypeError("give the file's contents, as from fs.openAsBlob(path)");

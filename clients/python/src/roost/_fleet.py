@@ -227,13 +227,21 @@ def _token_text(token: str) -> str:
     return token
 
 
+def _out_of_wal_mode(start: bytes) -> bytes:
+    """A node refuses a file in WAL mode, since it cannot look for the log as `import_file` has."""
+    # These bytes of the header are 2 with a write-ahead log, and 1 with a rollback journal.
+    return start[:18] + b"\1\1" + start[20:] if start[18:20] == b"\2\2" else start
+
+
 def _chunks(file: BinaryIO, repeat_by: Deadline | None) -> Iterator[bytes]:
     try:
         file.seek(0)
-        while chunk := file.read(CHUNK_BYTES):
+        chunk = _out_of_wal_mode(file.read(CHUNK_BYTES))
+        while chunk:
             if repeat_by is not None and repeat_by.left_s() <= 0:
                 raise TimeoutError("the deadline has passed")
             yield chunk
+            chunk = file.read(CHUNK_BYTES)
     except OSError as error:
         if repeat_by is None:
             raise

@@ -132,6 +132,14 @@ async fn in_scratch_file<T: Send + 'static>(
     working.await.map_err(Error::failed)?
 }
 
+/// A node refuses a file in WAL mode, since it cannot look for the log. We have looked, and found none.
+fn leave_wal_mode(header: &mut [u8]) {
+    // These bytes are 2 with a write-ahead log, and 1 with a rollback journal.
+    if let Some(versions @ [2, 2]) = header.get_mut(18..20) {
+        versions.fill(1);
+    }
+}
+
 /// Returns the file's size.
 async fn upload(client: &Client, db: &DatabaseName, file: &File, output: Output) -> Result<u64> {
     let unreadable = Error::io("cannot read the file");
@@ -147,6 +155,9 @@ async fn upload(client: &Client, db: &DatabaseName, file: &File, output: Output)
         let read = move |offset: u64| {
             let mut chunk = vec![0; CHUNK_BYTES.min((size_bytes - offset) as usize)];
             tokio::task::block_in_place(|| file.read_exact_at(&mut chunk, offset))?;
+            if offset == 0 {
+                leave_wal_mode(&mut chunk);
+            }
             sent.inc(chunk.len() as u64);
             if sent.position() == size_bytes {
                 sent.set_message("(the node is checking and storing it)");

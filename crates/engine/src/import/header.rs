@@ -21,6 +21,8 @@ const PAGE_COUNT_VALID_FOR: usize = 92;
 pub(crate) struct Header {
     pub page_bytes: u32,
     pub page_count: u32,
+    /// The file was in WAL mode, so it may lack commits that are in a `-wal` file.
+    pub had_log: bool,
 }
 
 impl Header {
@@ -70,6 +72,6 @@ impl Header {
         if page_count > present {
             return Err(format!("it has {present} of the {page_count} pages that it claims"));
         }
-        Ok(Self { page_bytes, page_count })
+        Ok(Self { page_bytes, page_count, had_log: bytes[VERSIONS + 1] == 2 })
     }
 }

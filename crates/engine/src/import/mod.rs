@@ -26,6 +26,12 @@ use crate::{Engine, ExecuteError, Limits, Offload, Spool};
 /// As SQLite counts it. With the rounding of each page's block, it costs the importer under 8 MiB.
 const CACHE_KIB: usize = 6 << 10;
 
+/// A commit in WAL mode leaves the main file as it was, so its bytes cannot show whether it is whole.
+/// A sender who has found no log beside the file says so by sending its header as that of an ordinary one.
+const IN_WAL_MODE: &str = "it is in WAL mode, so its latest commits may be in a -wal file that was \
+    not sent. Run PRAGMA journal_mode = DELETE on it, or send a copy made with VACUUM INTO, or use \
+    this release's `roost import`, which looks for that file";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ImportError {
     #[error("{0}")]
@@ -56,6 +62,9 @@ impl Engine {
         offload: &dyn Offload,
     ) -> Result<Imported<S>, ImportError> {
         let header = Header::settle(&mut file).await?;
+        if header.had_log {
+            return Err(ImportError::BadFile(IN_WAL_MODE.into()));
+        }
         let len_bytes = header.database_bytes();
         let work = move |engine: &Engine, usual: &Limits, [file, spare]: &mut [S; 2]| {
             let mut check = |by| examine(engine, (&mut *file, &mut *spare), &header, usual, by);

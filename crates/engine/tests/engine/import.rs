@@ -130,8 +130,8 @@ async fn ordinary_files_of_every_shape_keep_their_contents_and_rowids() {
                  PRAGMA auto_vacuum = {auto_vacuum}; {CONTENTS}"
             ));
             let expected = answers(&given);
-            // As a write-ahead log leaves it, and with room that was set aside for growth.
-            given[18..20].fill(2);
+            assert_refused([&given[..18], &[2, 2], &given[20..]].concat(), "WAL mode").await;
+            // With room that was set aside for growth.
             given.extend(vec![0; page_size]);
             let imported = import(given).await.unwrap();
             assert_eq!(imported[16..20], [16, 0, 1, 1]);

@@ -93,7 +93,7 @@ async fn an_import_replaces_a_database_once_and_survives_its_owner() {
     fleet.db(0, "a").run(&["CREATE TABLE before (body)"]).await;
     let (owner, other) = fleet.owner_and_other("a").await;
     let settings = "PRAGMA page_size = 1024; PRAGMA encoding = 'UTF-16le'; \
-        PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL";
+        PRAGMA auto_vacuum = FULL";
     let import = fleet.import(other, "a", file_of_notes(settings, 1500)).key("import");
     assert_eq!(import.executed().await.json(), json!({"name": "a"}));
     fleet.kill_and_wipe(owner).await;
@@ -115,7 +115,10 @@ async fn a_bad_file_or_a_bad_fork_changes_and_creates_nothing() {
     let before = fleet.get(0, "/db/a").await.json();
     let mut damaged = file_of_notes("", 20);
     damaged[4096..8192].fill(0xff);
-    for (file, name) in [(damaged, "a"), (b"hello".to_vec(), "new"), (Vec::new(), "new")] {
+    let in_wal_mode = file_of_notes("PRAGMA journal_mode = WAL", 1);
+    for (file, name) in
+        [(damaged, "a"), (in_wal_mode, "a"), (b"hello".to_vec(), "new"), (Vec::new(), "new")]
+    {
         assert_eq!(
             fleet.import(0, name, file).executed().await.refusal(),
             (400, "BAD_FILE".into())
