@@ -43,14 +43,9 @@ pub struct StreamId(pub i32);
 pub struct CursorId(pub i32);
 
 /// No pong has shown that a call's stream is to stay open, so a close may still be on its way.
+/// The statement fails as if the close had come, and ends its stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MissedPong {
-    /// The statement fails as if the close had come, and ends its stream.
-    Late,
-    /// The client may be one that ignores pings, and so the statement succeeds. If a close then follows
-    /// it, every later stream of the socket is refused, since any of them may be the misled task's.
-    NeverAnswered,
-}
+pub struct MissedPong;
 
 /// A body to post. Its stream waits until [`Session::handle_outcome`] is told how that ended.
 #[derive(Clone, Debug)]

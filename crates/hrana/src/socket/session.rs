@@ -36,8 +36,6 @@ pub struct Session {
     /// A stream was closed too late for the statement that left this state to be refused. The next
     /// stream that is opened is refused in its place.
     dropped: Option<StreamState>,
-    /// If so, all later streams are refused for `dropped`. See [`MissedPong::NeverAnswered`].
-    ignores_pings: bool,
 }
 
 /// A stream, and what its client has asked of it so far, which the stream may not have reached yet.
@@ -143,9 +141,13 @@ impl Session {
         self.note_dropped_state(stream);
     }
 
+    /// If not, a missed pong makes no difference to the stream's running call.
+    pub fn is_close_in_doubt(&self, stream: StreamId) -> bool {
+        self.streams.get(&stream).is_some_and(|entry| entry.stream.is_close_in_doubt())
+    }
+
     /// For the stream's running call, just before its outcome.
     pub fn handle_missed_pong(&mut self, stream: StreamId, missed: MissedPong) {
-        self.ignores_pings |= missed == MissedPong::NeverAnswered;
         self.change(stream, |stream, _| stream.handle_missed_pong(missed));
     }
 
@@ -207,8 +209,7 @@ impl Session {
         }
         if self.streams.len() < MAX_STREAMS {
             let entry = self.streams.entry(stream).or_default();
-            (entry.stream.lacks, entry.opening) = (self.dropped, Some(id));
-            self.dropped.take_if(|_| !self.ignores_pings);
+            (entry.stream.lacks, entry.opening) = (self.dropped.take(), Some(id));
             self.answers.plain(id, "open_stream");
         } else {
             let message = format!("a socket may have {MAX_STREAMS} streams; close some");

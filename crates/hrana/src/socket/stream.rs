@@ -101,7 +101,7 @@ struct Running {
 
 impl Running {
     fn is_close_suspected(&self) -> bool {
-        self.missed_pong == Some(MissedPong::Late)
+        self.missed_pong.is_some()
     }
 }
 
@@ -142,8 +142,15 @@ impl Stream {
         self.unused.take_if(|_| is_last)
     }
 
+    /// Whether a call is running, and nothing has come yet to show if a close follows it.
+    pub fn is_close_in_doubt(&self) -> bool {
+        self.running.is_some()
+            && !self.has_later_statements()
+            && !self.closes_before_any_statement()
+    }
+
     pub fn handle_missed_pong(&mut self, missed: MissedPong) {
-        let is_unclear = !self.has_later_statements() && !self.closes_before_any_statement();
+        let is_unclear = self.is_close_in_doubt();
         self.running
             .iter_mut()
             .for_each(|running| running.missed_pong = is_unclear.then_some(missed));
@@ -386,8 +393,7 @@ impl Stream {
             return Some(unkept);
         }
         let would_mislead = match unkept.state {
-            StreamState::Transaction => running.missed_pong.is_some(),
-            StreamState::Temp => false,
+            StreamState::Transaction | StreamState::Temp => false,
             // The JavaScript client closes a batch's stream only once it has the answer.
             StreamState::TempOverride | StreamState::Setting => self.jobs_with_statements == 1,
         };

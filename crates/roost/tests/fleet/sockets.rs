@@ -1,6 +1,6 @@
 //! Hrana over WebSocket.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
 use rustix::process::Signal;
@@ -45,27 +45,14 @@ async fn the_answer_to_a_lone_begin_waits_for_a_close_that_is_on_its_way() {
 }
 
 #[tokio::test]
-async fn a_slow_first_pong_fails_the_lone_begin_or_every_later_stream() {
+async fn a_lone_begin_fails_by_itself_however_slow_its_sockets_first_pong_is() {
     let fleet = with_notes(1).await;
-    let mut socket = Socket::open(fleet.address(0), "a").await;
-    let is_refused =
-        is_a_begin_with_a_slow_close_refused(&mut socket, Duration::from_secs(1)).await;
-    for stream in [2, 3] {
-        socket.ask(json!({"type": "open_stream", "stream_id": stream})).await.unwrap();
-        let next = socket.run(stream, "SELECT 1").await;
-        let next = next.inspect_err(|code| assert_eq!(*code, "STATEMENT_WITHOUT_EFFECT"));
-        assert_eq!(next.is_ok(), is_refused);
+    for delay in [Duration::ZERO, Duration::from_secs(1)] {
+        let mut socket = Socket::open(fleet.address(0), "a").await;
+        assert!(is_a_begin_with_a_slow_close_refused(&mut socket, delay).await);
+        socket.ask(json!({"type": "open_stream", "stream_id": 2})).await.unwrap();
+        socket.run(2, "SELECT 1").await.unwrap();
     }
-}
-
-#[tokio::test]
-async fn a_prompt_first_pong_fails_the_lone_begin_itself() {
-    let fleet = with_notes(1).await;
-    let mut socket = Socket::open(fleet.address(0), "a").await;
-    let began = Instant::now();
-    let is_refused = is_a_begin_with_a_slow_close_refused(&mut socket, Duration::ZERO).await;
-    // On a busy machine the node may stop waiting.
-    assert!(is_refused || began.elapsed() >= Duration::from_millis(500));
 }
 
 #[tokio::test]

@@ -8,12 +8,10 @@ use std::time::Duration;
 use roost_hrana::socket::{Frame, MissedPong};
 use tokio::sync::watch;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 /// A slower client has its statement refused. Meanwhile its transaction is like any other idle one.
 const PONG_WAIT: Duration = Duration::from_secs(10);
-/// For a client that has yet to answer a ping, and may ignore them all. Its statement succeeds after this,
-/// so the wait must end long before its transaction would be lost as idle.
-const FIRST_PONG_WAIT: Duration = Duration::from_millis(500);
 
 /// Pings are numbered from 1. Each count is the highest number that has reached that state.
 #[derive(Clone, Copy, Default)]
@@ -31,24 +29,19 @@ struct Pings {
 pub struct Echo(watch::Sender<Pings>);
 
 impl Echo {
-    /// A client that has never answered is waited for only once.
-    pub async fn round_trip(&self) -> Result<(), MissedPong> {
+    /// It gives up early once `is_needless` is cancelled.
+    pub async fn round_trip(&self, is_needless: CancellationToken) -> Result<(), MissedPong> {
         let mut number = 0;
         self.0.send_modify(|pings| {
             pings.wanted += 1;
             number = pings.wanted;
         });
-        let is_over =
-            |it: &Pings| it.answered >= number || it.is_deaf || it.answered == 0 && it.given_up > 0;
-        let wait = if self.0.borrow().answered == 0 { FIRST_PONG_WAIT } else { PONG_WAIT };
-        if timeout(wait, self.until(is_over)).await.is_err() {
+        let is_over = |it: &Pings| it.answered >= number || it.is_deaf;
+        let wait = is_needless.run_until_cancelled(self.until(is_over));
+        if !matches!(timeout(PONG_WAIT, wait).await, Ok(Some(()))) {
             self.0.send_modify(|pings| pings.given_up = number);
         }
-        match *self.0.borrow() {
-            Pings { answered, .. } if answered >= number => Ok(()),
-            Pings { answered: 0, is_deaf: false, .. } => Err(MissedPong::NeverAnswered),
-            _ => Err(MissedPong::Late),
-        }
+        if self.0.borrow().answered >= number { Ok(()) } else { Err(MissedPong) }
     }
 
     /// Whether a ping has been sent that is neither answered nor given up.

@@ -10,6 +10,7 @@ use roost_node::{Account, Caller, Failure, ReadMode, Request, baton_holds_connec
 use roost_protocol::scheduler::memory::Holder;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::echo::Echo;
 use crate::admit::socket_call;
@@ -30,6 +31,8 @@ pub struct Work<'a> {
     calls: JoinSet<Ended>,
     /// Only a baton's own caller can close its stream, and a hello may since have named another.
     holders: BTreeMap<StreamId, (Caller, Tenant)>,
+    /// Dropping one ends its stream's wait for a pong. A close or a further statement tells as much as that would.
+    doubts: BTreeMap<StreamId, DropGuard>,
 }
 
 struct Ended {
@@ -47,8 +50,19 @@ impl<'a> Work<'a> {
         read: Option<ReadMode>,
         connection: Arc<Connection>,
     ) -> Self {
-        let (session, echo, calls, holders) = Default::default();
-        Self { authorizer, name, read, connection, token: None, session, echo, calls, holders }
+        let (session, echo, calls, holders, doubts) = Default::default();
+        Self {
+            authorizer,
+            name,
+            read,
+            connection,
+            token: None,
+            session,
+            echo,
+            calls,
+            holders,
+            doubts,
+        }
     }
 
     pub fn memory_of(&self, tenant: Tenant) -> Holder {
@@ -91,6 +105,7 @@ impl<'a> Work<'a> {
     }
 
     pub fn begin_calls(&mut self) {
+        self.doubts.retain(|&stream, _| self.session.is_close_in_doubt(stream));
         while let Some(call) = self.session.poll_call() {
             let Call { stream, endpoint, body, is_release, may_precede_close } = call;
             let holder = is_release.then(|| self.holders.remove(&stream)).flatten();
@@ -112,12 +127,16 @@ impl<'a> Work<'a> {
                         read,
                     };
                     let echo = self.echo.clone();
+                    let doubt = may_precede_close.then(CancellationToken::new);
+                    self.doubts.extend(doubt.clone().map(|it| (stream, it.drop_guard())));
                     self.calls.spawn(async move {
                         let outcome = socket_call::run(&node, &memory, request, is_release).await;
-                        let is_at_risk =
-                            may_precede_close && outcome.as_deref().is_ok_and(has_unkept);
-                        let missed_pong =
-                            if is_at_risk { echo.round_trip().await.err() } else { None };
+                        let missed_pong = match doubt {
+                            Some(doubt) if outcome.as_deref().is_ok_and(has_unkept) => {
+                                echo.round_trip(doubt).await.err()
+                            }
+                            _ => None,
+                        };
                         Ended { stream, holder: (caller, tenant), outcome, missed_pong }
                     });
                 }
