@@ -61,6 +61,8 @@ const PATCHES: &[&str] = &[
     "patches/alter-column.patch",
     "patches/short-statements.patch",
     "patches/one-returned-row.patch",
+    "patches/mended-keys.patch",
+    "patches/fts3-large-levels.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -6,8 +6,8 @@
 
 **Cause.** The second fix of [long_list_erases_index](long_list_erases_index.md) moved such a level with one `UPDATE`. By reading, that opens a statement journal, which flushes the table again and frees the terms that the outer flush is reading.
 
-**Fix.** That patch is gone.
+**Fix.** That patch was taken out, and later came back with `UPDATE OR FAIL`, which opens no statement journal.
 
 **Test.** `tests/repro/moved_level_erases_index.py`, also with `plain` and `large`.
 
-**Cost.** A table whose next merge passes a limit refuses writes again.
+**Cost.** None.

@@ -29,6 +29,9 @@ pub const SQLITE_DROP_PARENT: c_int = 110;
 /// rows. Unless it answers `SQLITE_OK`, the statement is undone and fails with `SQLITE_AUTH`. It is
 /// asked too for a rename that rewrites the children's references only because foreign keys are on.
 pub const SQLITE_KEY_ACTION: c_int = 111;
+/// What the authorizer is told while a statement runs, whenever SQLite takes one off its count of
+/// deferred violations. The answer is ignored.
+pub const SQLITE_KEY_MENDED: c_int = 112;
 
 /// Where a guarded call was entered.
 #[repr(C)]

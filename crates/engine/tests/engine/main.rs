@@ -7,6 +7,7 @@ mod batons;
 mod copies;
 mod differential;
 mod differential_alter;
+mod differential_search;
 mod differential_streams;
 mod differential_top_k;
 mod export;

@@ -1089,8 +1089,11 @@ async fn a_list_that_is_too_long_to_store_takes_no_row_out_of_a_search_index() {
             let told = client.all(steps).await;
             let checks = ["SELECT count(*) FROM f WHERE f MATCH '0'", "PRAGMA integrity_check"];
             let case = format!("{module} {steps:?} {told:?}");
-            assert_eq!(db.client().all(&checks).await, ["16", "ok"], "{case}");
-            assert!(told.iter().any(|it| it == "SQLITE_TOOBIG"), "{case}");
+            // An insert moves the full level up, and does not merge it.
+            let inserts = steps.contains(&insert);
+            let rows = if inserts { "17" } else { "16" };
+            assert_eq!(db.client().all(&checks).await, [rows, "ok"], "{case}");
+            assert_eq!(told.iter().any(|it| it == "SQLITE_TOOBIG"), !inserts, "{case}");
         }
     }
 }
@@ -1106,39 +1109,48 @@ async fn with_a_merge_due(module: &str, words: usize, limits: Limits) -> Client 
     client
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a small row is refused for its merge")]
 async fn a_search_table_takes_a_small_row_however_large_its_index_is() {
-    let limits = Limits { value_bytes: 64 << 10, ..Limits::default() };
-    let outcome =
-        with_a_merge_due("fts4(x)", 5000, limits).await.sql("INSERT INTO f VALUES ('a')").await;
-    assert_ne!(outcome, "SQLITE_TOOBIG", "a small row is refused for its merge");
-    assert_eq!(outcome, "");
+    for (module, automerge) in
+        [("fts3(x)", 0), ("fts4(x)", 0), ("fts4(x, prefix=1, order=desc)", 0), ("fts4(x)", 16)]
+    {
+        let limits = Limits { value_bytes: 64 << 10, ..Limits::default() };
+        let mut client = with_a_merge_due(module, 5000, limits).await;
+        client.all_ok(&[&format!("INSERT INTO f(f) VALUES ('automerge={automerge}')")]).await;
+        client.all_ok(&["INSERT INTO f VALUES ('a')"]).await;
+        // Enough to fill two levels, whose order decides which of a row's versions counts.
+        for round in 0..300 {
+            let large =
+                format!("INSERT INTO f SELECT x FROM f WHERE rowid = 1 AND {round} % 10 = 0");
+            client
+                .all_ok(&[&format!("UPDATE f SET x = 'a{}' WHERE rowid = 17", round % 7), &large])
+                .await;
+            let found = ["0", &format!("a{}", round % 7), &format!("a{}", (round + 6) % 7)]
+                .map(|word| format!("SELECT count(*) FROM f WHERE f MATCH '{word}'"));
+            let rows = (17 + round / 10).to_string();
+            assert_eq!(client.all(&found.each_ref().map(String::as_str)).await, [&rows, "1", "0"]);
+        }
+        assert_eq!(client.sql("PRAGMA integrity_check").await, "ok", "{module}");
+    }
 }
 
 /// As docs/api.md says.
 #[tokio::test(start_paused = true)]
 async fn a_search_table_that_cannot_be_merged_can_be_moved_to_fts5() {
-    let cases = [
-        (5000, Limits { value_bytes: 64 << 10, ..Limits::default() }, "SQLITE_TOOBIG"),
-        (200_000, Limits { transaction_bytes: 3_000_000, ..Limits::default() }, "SQLITE_FULL"),
-    ];
-    for (words, limits, refusal) in cases {
-        for module in ["fts3(x)", "fts4(x)"] {
-            let mut client = with_a_merge_due(module, words, limits.clone()).await;
-            assert_eq!(client.db.client().sql("INSERT INTO f VALUES ('a')").await, refusal);
-            client.all_ok(&["CREATE VIRTUAL TABLE g USING fts5(x)"]).await;
-            let copy = "INSERT INTO g(rowid, x) SELECT rowid, x FROM f
+    let limits = Limits { transaction_bytes: 3_000_000, ..Limits::default() };
+    for module in ["fts3(x)", "fts4(x)"] {
+        let mut client = with_a_merge_due(module, 200_000, limits.clone()).await;
+        assert_eq!(client.db.client().sql("INSERT INTO f VALUES ('a')").await, "SQLITE_FULL");
+        client.all_ok(&["CREATE VIRTUAL TABLE g USING fts5(x)"]).await;
+        let copy = "INSERT INTO g(rowid, x) SELECT rowid, x FROM f
                 WHERE rowid > (SELECT coalesce(max(rowid), 0) FROM g) ORDER BY rowid LIMIT 1";
-            for _ in 0..16 {
-                client.all_ok(&[copy]).await;
-            }
-            client.all_ok(&["BEGIN", "DROP TABLE f", "ALTER TABLE g RENAME TO f", "COMMIT"]).await;
-            client.all_ok(&["INSERT INTO f VALUES ('0')"]).await;
-            let checks = ["SELECT count(*) FROM f WHERE f MATCH '0'", "PRAGMA integrity_check"];
-            assert_eq!(client.all(&checks).await, ["17", "ok"], "{module} {refusal}");
+        for _ in 0..16 {
+            client.all_ok(&[copy]).await;
         }
+        client.all_ok(&["BEGIN", "DROP TABLE f", "ALTER TABLE g RENAME TO f", "COMMIT"]).await;
+        client.all_ok(&["INSERT INTO f VALUES ('0')"]).await;
+        let checks = ["SELECT count(*) FROM f WHERE f MATCH '0'", "PRAGMA integrity_check"];
+        assert_eq!(client.all(&checks).await, ["17", "ok"], "{module}");
     }
 }
 
