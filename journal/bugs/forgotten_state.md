@@ -13,11 +13,24 @@ After a failed `commit()`, Python's client believed that its transaction was ope
 
 **Cost.** A script that left a transaction open as a dry run must end with `ROLLBACK`. A socket's lone `BEGIN` costs one more round trip to its client.
 
-**What is left.** These send the same bytes as a harmless habit, so the server cannot tell them apart.
+## The second fix
 
-- A program that catches `STATEMENT_WITHOUT_EFFECT` inside its transaction and goes on has its later writes commit by themselves.
-- A setting or a TEMP trigger from an earlier pipeline, as in an interactive transaction, is dropped silently with the `COMMIT`.
-  `a_setting_of_a_transaction_outlasts_its_commit_or_fails_it` is expected to fail. To fail that `COMMIT` would stop every program that keeps a setting inside one transaction, as the manual advises.
+Two forms were left. Both come from libSQL's Rust client, which Python's and npm's `libsql` wrap, and which names itself in its requests.
+
+**A program caught the error of a statement that was prepared before its `BEGIN`, and went on.** Its earlier writes were lost, and its later ones committed singly. By its source, the client drops its baton after any reply to
+a pipeline with a close, but keeps it if the request fails as a whole. So that request now gets a 400 before anything runs (`sql/unasked_close.rs`), and the transaction goes on.
+
+**A setting or a TEMP trigger from an earlier pipeline was dropped silently with the `COMMIT`.** The statement before that client's close now fails while either is in force, and nothing commits.
+`@libsql/client` gives a transaction a connection of its own from a pool, even on a local file, so a program cannot rely on its settings there. It is left alone, as are Roost's own clients, which send the same bytes:
+to fail their `COMMIT` would stop every program that keeps a setting inside one transaction. `a_setting_of_a_transaction_outlasts_its_commit_or_fails_it` has that form, and is expected to fail.
+
+**Tests.** Those that use `with_unasked_close` in `unkept.rs`, and npm's `libsql` in `tests/clients`.
+
+**Cost.** With those clients, a transaction must set its setting back, or drop its TEMP trigger, before it ends.
+
+## Limits
+
+A setting that a statement of its own script or batch has used is dropped with that request, as the manual says.
 
 A read in a `sequence` no longer counts as a use of its transaction, since nobody gets its rows. So the script `BEGIN; SELECT 1` fails (`a_read_uses_its_transaction_only_if_its_client_gets_the_rows`).
 

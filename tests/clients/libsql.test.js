@@ -94,9 +94,21 @@ testBoth("a table that is rebuilt keeps its children", async (scheme) => {
   await assert.rejects(db.execute("DELETE FROM notes"), { code: "PRAGMA_WITHOUT_EFFECT", message: /foreign_keys = ON/ });
   await db.migrate(rebuild);
   await db.executeMultiple(["PRAGMA foreign_keys = OFF", ...rebuild].join(";"));
+  await assert.rejects(db.execute("DELETE FROM notes"), { code: "PRAGMA_WITHOUT_EFFECT" });
+  await db.execute("PRAGMA foreign_keys = ON");
   assert.equal((await db.execute("SELECT * FROM tags")).rows.length, 1);
   await db.execute("DELETE FROM notes");
   assert.equal((await db.execute("SELECT * FROM tags")).rows.length, 0);
+});
+
+testBoth("a migration as Prisma writes and sends it keeps children, and stops no later cascade", async (scheme) => {
+  const [db] = await database(scheme);
+  await db.batch([insert("a"), "CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE)", "INSERT INTO tags VALUES (1)"]);
+  await db.executeMultiple(`PRAGMA defer_foreign_keys=ON; PRAGMA foreign_keys=OFF;
+    CREATE TABLE "new_notes" (id INTEGER PRIMARY KEY, body NOT NULL); INSERT INTO "new_notes" SELECT * FROM "notes";
+    DROP TABLE "notes"; ALTER TABLE "new_notes" RENAME TO "notes"; PRAGMA foreign_keys=ON; PRAGMA defer_foreign_keys=OFF;`);
+  const results = await db.batch(["SELECT * FROM tags", "DELETE FROM notes", "SELECT * FROM tags"]);
+  assert.deepEqual(results.map(({ rows }) => rows.length), [1, 0, 0]);
 });
 
 testBoth("a statement fails if the client's close drops its effect", async (scheme) => {
@@ -136,6 +148,11 @@ test("npm's libsql commits all of a transaction or none", async () => {
   db.exec("DELETE FROM notes");
   db.transaction(() => ["c", "d"].map((body) => db.prepare(sql).run(body)))();
   assert.deepEqual(await notes(other), ["c", "d"]);
+  // A program that catches the error is still in its transaction.
+  halves(() => assert.throws(() => early.run("lost"), /prepared before the BEGIN/))();
+  assert.deepEqual(await notes(other), ["c", "d", "e", "f"]);
+  assert.throws(halves(() => db.exec("PRAGMA recursive_triggers = ON")));
+  assert.deepEqual(await notes(other), ["c", "d", "e", "f"]);
 });
 
 test("npm's libsql loses no child once it has closed the stream that turned foreign keys off", async () => {

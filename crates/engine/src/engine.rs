@@ -136,6 +136,7 @@ impl Engine {
             Some(text) => self.0.baton_key.verify(name, caller, text)?,
             None => Baton::default(),
         };
+        crate::sql::unasked_close::check(&pipeline, baton.hold)?;
         // Whoever has the baton of a held stream is its client.
         let (seed, scope_mark) = match baton.hold {
             Hold::Connection { .. } => (0, 0),

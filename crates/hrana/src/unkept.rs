@@ -49,9 +49,9 @@ impl StreamState {
                 "create it, use it and DROP it in one script, batch or transaction",
             ),
             Self::Setting => (
-                "a PRAGMA's setting was dropped before it applied to any statement",
-                "send it in one script or batch with the statements that need it, and then set it \
-                 back",
+                "a PRAGMA's setting was dropped",
+                "send it in one script, batch or transaction with the statements that need it, and \
+                 set it back there",
             ),
         };
         let message = format!("{cause}, because the client closed its stream; {remedy}");

@@ -10,7 +10,9 @@ mod schema;
 mod settings;
 mod statement;
 mod transaction;
+pub mod unasked_close;
 mod usage;
+mod violations;
 
 pub use connect::{connect, is_shareable, reusable};
 pub use errors::{KEYS_ARE_ON, PARSE_ERROR, explain, is_constraint, out_of_memory, out_of_time};
@@ -29,6 +31,7 @@ pub use statement::{
 };
 pub use transaction::Transaction;
 pub use usage::{Ran, Usage};
+pub use violations::{Violations, check_violations};
 
 use roost_format::TxId;
 use roost_protocol::scheduler::memory::Charge;

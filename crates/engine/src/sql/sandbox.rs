@@ -163,6 +163,7 @@ pub struct Sandbox {
     pub(super) temp_names: TempNames,
     /// The open transaction has made or renamed a TEMP table or view.
     pub transaction_named_temp: bool,
+    pub violations: super::Violations,
     pub made_temp_search_table: bool,
     tainted: bool,
 }
@@ -226,8 +227,12 @@ impl Sandbox {
     }
 
     /// For a DROP TABLE that would first delete the table's rows, and so reach their children.
-    pub fn judge_parent_drop(&self) -> Verdict {
-        if self.key_actions == KeyActions::All { Verdict::Allow } else { Verdict::Ignore }
+    pub fn judge_parent_drop(&mut self) -> Verdict {
+        if self.key_actions == KeyActions::All {
+            return Verdict::Allow;
+        }
+        self.violations.handle_ignored_children();
+        Verdict::Ignore
     }
 
     /// For a foreign key's action that has just changed a row, or a rename that only reaches the

@@ -103,6 +103,10 @@ impl Flags {
         self.0 & (1 << index) != 0
     }
 
+    pub fn changed(self) -> impl Iterator<Item = Setting> {
+        (0..FLAGS.len()).filter(move |&index| self.is_changed(index)).map(Setting)
+    }
+
     /// SQLite itself turns this one off at the end of a transaction.
     fn defers_foreign_keys(self) -> bool {
         self.is_changed(0)
@@ -121,8 +125,8 @@ pub enum KeysPragma {
     Unsaid = 0,
     On = 1,
     Off = 2,
-    /// It made its caller [expect them off](crate::Request::expect_foreign_keys_off), and the stream
-    /// has committed no change since.
+    /// It made its caller [expect them off](crate::Request::expect_foreign_keys_off), and no later
+    /// request of the stream has committed a change.
     UnusedOff = 3,
 }
 

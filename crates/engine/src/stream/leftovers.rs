@@ -5,7 +5,8 @@
 //! remains at the close, its statement must fail: see [`Unkept`].
 //!
 //! Only the present pipeline counts. An earlier one's reply was true when it was sent, and a client
-//! that closes the stream afterwards has chosen to let go.
+//! that closes the stream afterwards has chosen to let go. The exception is a close that libSQL's Rust
+//! client [adds unasked](Leftovers::before_unasked_close).
 
 use roost_hrana::{Place, StreamState, Unkept};
 
@@ -28,6 +29,10 @@ enum Leftover {
     TempName,
     /// A setting that has applied to no statement. It counts unless it is at its default.
     Setting(Setting),
+    /// A setting from an earlier pipeline. It counts until it is set back.
+    InheritedSetting(Setting),
+    /// A TEMP trigger from an earlier pipeline. It counts until it is dropped.
+    InheritedTrigger,
 }
 
 /// The moment just before a statement ran.
@@ -59,11 +64,24 @@ pub struct Leftovers {
     latest_savepoint: Place,
     /// The client will go on with another stream as if it were this one, so its close is no rollback
     /// that anybody chose. Its next writes would commit without those of the open transaction.
-    pub is_close_unasked: bool,
+    is_close_unasked: bool,
+    /// State from earlier pipelines, for which the first statement of this one answers.
+    inherited: Vec<Leftover>,
 }
 
 impl Leftovers {
+    /// For a pipeline whose user knows nothing of its close, and so relies on the stream's settings and
+    /// TEMP triggers to last, however many statements have used them.
+    pub fn before_unasked_close(connection: &Connection) -> Self {
+        let context = connection.context();
+        let settings = context.flags.changed().filter(|it| it.changes_results());
+        let mut inherited = Vec::from_iter(settings.map(Leftover::InheritedSetting));
+        inherited.extend(context.sandbox.used_temp().then_some(Leftover::InheritedTrigger));
+        Self { is_close_unasked: true, inherited, ..Self::default() }
+    }
+
     pub fn handle_success(&mut self, connection: &Connection, origin: Origin, ran: Ran) {
+        std::mem::take(&mut self.inherited).into_iter().for_each(|left| self.add(left, origin));
         self.follow_transaction(connection, origin, ran);
         self.follow_temp_names(connection, origin, ran);
         self.follow_temp(origin, ran);
@@ -81,7 +99,9 @@ impl Leftovers {
         self.remove(|left, origin| match left {
             _ if origin.request == place.request => true,
             Leftover::Uncommitted => commits,
-            Leftover::TempName => false,
+            Leftover::TempName | Leftover::InheritedSetting(_) | Leftover::InheritedTrigger => {
+                false
+            }
             // The failure may be just what the state was for, as with `query_only`.
             Leftover::Setting(it) => it.applies_to(ran),
             Leftover::TempTrigger => ran.usage.has_new_trigger,
@@ -99,13 +119,15 @@ impl Leftovers {
                     (!connection.is_autocommit(), StreamState::Transaction)
                 }
                 Leftover::TempContent => (!sql::is_temp_empty(connection)?, StreamState::Temp),
-                Leftover::TempTrigger => {
+                Leftover::TempTrigger | Leftover::InheritedTrigger => {
                     (sql::has_temp_trigger(connection)?, StreamState::TempOverride)
                 }
                 Leftover::TempName => {
                     (sql::temp_hides_a_name(connection)?, StreamState::TempOverride)
                 }
-                Leftover::Setting(it) => (it.is_changed(connection)?, StreamState::Setting),
+                Leftover::Setting(it) | Leftover::InheritedSetting(it) => {
+                    (it.is_changed(connection)?, StreamState::Setting)
+                }
             };
             if exists {
                 let has_committed = origin.has_committed(connection);

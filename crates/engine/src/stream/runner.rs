@@ -155,8 +155,11 @@ impl<'a> Runner<'a> {
         let came_with_snapshot = self.connection.context().view.footprint().is_some();
         let close = requests.iter().position(|request| matches!(request, StreamRequest::Close));
         let last = close.and_then(|close| requests[..close].iter().rposition(has_statements));
-        self.leftovers.is_close_unasked = self.is_rust_client
-            && matches!(requests, [.., StreamRequest::GetAutocommit, StreamRequest::Close]);
+        if self.is_rust_client
+            && matches!(requests, [.., StreamRequest::GetAutocommit, StreamRequest::Close])
+        {
+            self.leftovers = Leftovers::before_unasked_close(self.connection);
+        }
         self.closes = close.is_some();
         if self.is_fresh && !self.closes {
             self.find_out_if_brief(requests, stored);
@@ -600,6 +603,7 @@ impl<'a> Runner<'a> {
         if connection.is_autocommit() {
             connection.context().view.read_only = kind == Kind::Begin { read_only: true };
             self.has_begun |= kind.begins_transaction();
+            connection.context().sandbox.violations = sql::Violations::before(kind);
         }
         let controls = kind.controls_transaction();
         connection.context().trail.handle_compiled(controls);
@@ -633,7 +637,8 @@ impl<'a> Runner<'a> {
             }
             self.watch_transaction();
             let changes_before = connection.change_counts().total;
-            let outcome = sql::run(connection, statement, out);
+            let outcome = (sql::check_violations(connection, kind).map_err(Failure::from))
+                .and_then(|()| sql::run(connection, statement, out));
             let wrote_as_a_read = is_readonly && connection.change_counts().total != changes_before;
             self.follow_transaction(kind, outcome, wrote_as_a_read)
         });

@@ -6,7 +6,8 @@ use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::{iter, ptr, slice};
 
 use roost_sqlite::{
-    SQLITE_DROP_PARENT, SQLITE_KEY_ACTION, SQLITE_NAMES_OPTIMIZER, SQLITE_PROGRESS_ABANDON,
+    SQLITE_DROP_PARENT, SQLITE_KEY_ACTION, SQLITE_KEY_MENDED, SQLITE_NAMES_OPTIMIZER,
+    SQLITE_PROGRESS_ABANDON,
 };
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
@@ -106,9 +107,13 @@ unsafe extern "C" fn authorize(
         unsafe { with_context(data, |context| context.sandbox.note_named_optimizer()) };
         return ffi::SQLITE_OK;
     }
-    if matches!(code, SQLITE_DROP_PARENT | SQLITE_KEY_ACTION) {
+    if matches!(code, SQLITE_DROP_PARENT | SQLITE_KEY_ACTION | SQLITE_KEY_MENDED) {
         let judge = |Context { sandbox, .. }: &mut Context| match code {
             SQLITE_DROP_PARENT => sandbox.judge_parent_drop(),
+            SQLITE_KEY_MENDED => {
+                sandbox.violations.handle_mended();
+                Verdict::Allow
+            }
             _ => sandbox.judge_key_action(),
         };
         // SAFETY: SQLite passes back the data that it was given.

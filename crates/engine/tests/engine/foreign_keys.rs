@@ -145,3 +145,31 @@ async fn the_pragmas_value_is_read_as_sqlite_reads_it() {
         assert_eq!(news.left_off, told[1] == "0", "{value}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_orphans_of_a_drop_cancel_no_other_violation() {
+    let blogs = "CREATE TABLE blogs(id INTEGER PRIMARY KEY)";
+    let posts = "CREATE TABLE posts(blog REFERENCES blogs DEFERRABLE INITIALLY DEFERRED)";
+    let rows = ["INSERT INTO blogs VALUES (1)", "INSERT INTO posts VALUES (1)"];
+    let ways = [
+        [blogs, "DELETE FROM posts"],
+        [blogs, "UPDATE posts SET blog = NULL"],
+        [blogs, rows[0]],
+        ["SELECT 1", "DROP TABLE posts"],
+    ];
+    for mend in ways {
+        for (begin, end) in [("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")] {
+            for (parent, told) in [(9, "SQLITE_CONSTRAINT"), (1, "")] {
+                let mut client = family("DEFERRABLE INITIALLY DEFERRED").await.client();
+                let child = format!("INSERT INTO child VALUES ({parent})");
+                client.all_ok(&[blogs, posts, rows[0], rows[1]]).await;
+                client.all_ok(&[begin, &child, "DROP TABLE blogs"]).await;
+                client.all_ok(&mend).await;
+                assert_eq!(client.sql(end).await, told, "{mend:?}, {end}");
+                if !told.is_empty() {
+                    client.all_ok(&["DELETE FROM child WHERE x = 9", end]).await;
+                }
+            }
+        }
+    }
+}

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use roost_engine::{
-    Caller, Database, Engine, Environment, ExecuteError, Executed, Limits, PageReader, PageSource,
-    Request, SourceError,
+    BadRequest, Caller, Database, Engine, Environment, ExecuteError, Executed, Limits, PageReader,
+    PageSource, Request, SourceError,
 };
 use roost_format::{Changes, DatabaseName, Epoch, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
@@ -318,9 +318,13 @@ pub fn describe(sql: &str) -> Value {
 
 impl Client {
     pub fn request(&self, requests: &[Value]) -> Request {
+        self.parse(&json!({"baton": self.baton, "requests": requests})).unwrap()
+    }
+
+    pub fn parse(&self, body: &Value) -> Result<Request, BadRequest> {
         let TestDatabase { engine, holder, .. } = &*self.db;
-        let body = json!({"baton": self.baton, "requests": requests}).to_string().into();
-        engine.parse(&holder.lock().unwrap(), self.caller, Endpoint::PipelineV3, &body).unwrap()
+        let body = body.to_string().into();
+        engine.parse(&holder.lock().unwrap(), self.caller, Endpoint::PipelineV3, &body)
     }
 
     /// Neither publishes nor takes the new baton.

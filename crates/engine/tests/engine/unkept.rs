@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roost_hrana::socket::MissedPong;
 use serde_json::{Value, json};
 
-use crate::harness::{TestDatabase, describe, execute, outcome};
+use crate::harness::{Client, TestDatabase, describe, execute, offload, outcome};
 use crate::socket::Socket;
 
 const DROPPED: &str = "STATEMENT_WITHOUT_EFFECT";
@@ -277,24 +277,11 @@ async fn a_slow_pong_fails_the_statement_itself_and_no_other_stream() {
         (SUM, ["1", "1"]),
     ] {
         let mut socket = Socket::new(&TestDatabase::with_table().await);
-        socket.missed_pong = Some(MissedPong::Late);
+        socket.missed_pong = Some(MissedPong);
         assert_eq!(socket.all(&[sql, SUM], 1).await, told, "{sql}");
         assert!(!socket.db.opened.has_open_transactions());
         socket.reopen().await;
         assert_eq!(socket.all(&[INSERT, SUM], 1).await, ["", "3"], "{sql}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_client_that_answers_no_ping_runs_nothing_more_once_it_has_been_misled() {
-    let mut socket = Socket::new(&TestDatabase::with_table().await);
-    socket.missed_pong = Some(MissedPong::NeverAnswered);
-    assert_eq!(socket.all(&["BEGIN", INSERT, "COMMIT"], 1).await, [""; 3]);
-    socket.reopen().await;
-    assert_eq!(socket.all(&["BEGIN"], 1).await, [""]);
-    for _task in 0..3 {
-        socket.reopen().await;
-        assert_eq!(socket.all(&["DELETE FROM t"], 1).await, [DROPPED]);
     }
 }
 
@@ -308,6 +295,60 @@ async fn a_read_uses_its_transaction_only_if_its_client_gets_the_rows() {
             "{answers}"
         );
         assert!(answers.contains(r#""is_autocommit":true"#), "{answers}");
+    }
+}
+
+/// The outcome of a statement that libSQL's Rust client sends with a close, or the code of the request's refusal.
+async fn with_unasked_close(client: &mut Client, sql: &str) -> String {
+    let run = json!({"type": "batch", "batch": batch(&[sql])});
+    let requests = [run, plain("get_autocommit"), plain("close")];
+    let body = json!({"baton": client.baton, "requests": requests, "finite_floats": true});
+    let request = match client.parse(&body) {
+        Ok(request) => request,
+        Err(refusal) => return refusal.code.to_owned(),
+    };
+    let executed = client.db.opened.execute(&request, client.db.new_key(), &offload).await;
+    let error = &client.accept(executed.unwrap())[0]["response"]["result"]["step_errors"][0];
+    error["code"].as_str().unwrap_or_default().to_owned()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_fails_if_its_unasked_close_would_drop_a_setting_or_a_trigger() {
+    let like = "DELETE FROM t WHERE 'a' LIKE 'A'";
+    for (earlier, told, sum) in [
+        (&[CASE, like][..], DROPPED, "1"),
+        (&[CASE, like, "PRAGMA case_sensitive_like = OFF"], "", "3"),
+        (&[TRIGGER, "INSERT INTO t VALUES (4)"], DROPPED, "1"),
+        (&[TRIGGER, "INSERT INTO t VALUES (4)", "DROP TRIGGER g"], "", "3"),
+        (&["PRAGMA defer_foreign_keys = ON", "PRAGMA automatic_index = OFF", SCRATCH], "", "3"),
+    ] {
+        let db = TestDatabase::with_table().await;
+        let mut client = db.client();
+        client.all_ok(&[&["BEGIN", INSERT], earlier].concat()).await;
+        let committed = with_unasked_close(&mut client, "COMMIT;").await;
+        assert_eq!([committed, db.client().sql(SUM).await], [told, sum], "{earlier:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_setting_from_an_earlier_pipeline_fails_the_statement_that_an_unasked_close_follows() {
+    let mut client = TestDatabase::with_table().await.client();
+    client.all_ok(&["PRAGMA recursive_triggers = ON"]).await;
+    assert_eq!(with_unasked_close(&mut client, INSERT).await, DROPPED);
+    assert_eq!(client.sql(SUM).await, "1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_goes_on_after_a_statement_that_would_have_closed_its_stream() {
+    for (end, sum) in [("COMMIT;", "7"), ("ROLLBACK;", "1")] {
+        let mut client = TestDatabase::with_table().await.client();
+        client.all_ok(&["BEGIN", INSERT, "SAVEPOINT s"]).await;
+        for early in ["DELETE FROM t;", "INSERT INTO t VALUES (1);", SUM, "ROLLBACK TO s;"] {
+            assert_eq!(with_unasked_close(&mut client, early).await, DROPPED, "{early}");
+        }
+        client.all_ok(&["INSERT INTO t VALUES (4)"]).await;
+        assert_eq!(with_unasked_close(&mut client, end).await, "");
+        assert_eq!(client.sql(SUM).await, sum);
     }
 }
 

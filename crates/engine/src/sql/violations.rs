@@ -1,0 +1,53 @@
+//! Checks a transaction's foreign keys itself, when SQLite's count of violations may be too low.
+//!
+//! SQLite keeps one count of deferred violations, and lets a transaction commit if that is zero. A
+//! `DROP TABLE` that [ignores the table's children](super::KeyActions) makes orphans that are not counted.
+//! When one of them is deleted, or gets a parent again, SQLite still takes one off the count. That can
+//! cancel a true violation of any other key.
+
+use super::{Kind, SavepointOp, run_own};
+use crate::vfs::{Connection, SqliteError, codes};
+
+/// The children of a table that is gone are let be, as they would be with foreign keys off.
+const FIND_VIOLATION: &str = "SELECT 1 FROM pragma_foreign_key_check \
+    WHERE parent COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema WHERE type = 'table')";
+
+/// What the open transaction has done to SQLite's count.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Violations {
+    /// A SAVEPOINT began it, so a RELEASE may commit it.
+    began_with_savepoint: bool,
+    has_uncounted_orphans: bool,
+    may_be_undercounted: bool,
+}
+
+impl Violations {
+    /// For a statement that starts in autocommit, and so may begin a transaction.
+    pub fn before(kind: Kind) -> Self {
+        Self { began_with_savepoint: kind == Kind::Savepoint(SavepointOp::Open), ..Self::default() }
+    }
+
+    pub fn handle_ignored_children(&mut self) {
+        self.has_uncounted_orphans = true;
+    }
+
+    /// SQLite has taken one off its count.
+    pub fn handle_mended(&mut self) {
+        self.may_be_undercounted |= self.has_uncounted_orphans;
+    }
+}
+
+/// Fails as SQLite's own check does, if a statement of this kind could commit a violation that was cancelled.
+pub fn check_violations(connection: &Connection, kind: Kind) -> Result<(), SqliteError> {
+    let violations = connection.context().sandbox.violations;
+    let may_commit = kind == Kind::Commit
+        || kind == Kind::Savepoint(SavepointOp::Release) && violations.began_with_savepoint;
+    if may_commit
+        && violations.may_be_undercounted
+        && run_own(connection, FIND_VIOLATION)?.is_some()
+    {
+        let message = "FOREIGN KEY constraint failed".to_owned();
+        return Err(SqliteError { extended_code: codes::SQLITE_CONSTRAINT_FOREIGNKEY, message });
+    }
+    Ok(())
+}
