@@ -151,7 +151,8 @@ test("npm's libsql commits all of a transaction or none", async () => {
   // A program that catches the error is still in its transaction.
   halves(() => assert.throws(() => early.run("lost"), /prepared before the BEGIN/))();
   assert.deepEqual(await notes(other), ["c", "d", "e", "f"]);
-  assert.throws(halves(() => db.exec("PRAGMA recursive_triggers = ON")));
+  const trigger = "CREATE TEMP TRIGGER g AFTER INSERT ON notes BEGIN SELECT 1; END";
+  assert.throws(halves(() => db.exec(trigger)), /the close of its stream has ended it/);
   assert.deepEqual(await notes(other), ["c", "d", "e", "f"]);
 });
 

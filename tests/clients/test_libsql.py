@@ -106,9 +106,9 @@ def test_foreign_keys_are_off_for_a_script_and_a_lone_off_loses_no_child(clients
 
 
 @pytest.mark.xfail(strict=True, raises=ValueError, reason="journal/bugs/stock_clients_are_refused.md")
-def test_a_lone_setting_outlasts_its_statement(clients):
-    clients[0].execute("PRAGMA recursive_triggers = ON")
-    assert clients[0].execute("PRAGMA recursive_triggers").fetchall() == [(1,)]
+def test_a_lone_savepoint_outlasts_its_statement(clients):
+    clients[0].execute("SAVEPOINT s")
+    clients[0].execute("RELEASE s")
 
 
 def test_a_rollback_works_after_a_failed_commit(clients):
