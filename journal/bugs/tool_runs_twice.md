@@ -12,4 +12,4 @@ A lease would make it rarer, for a worker that is slow and not paused. It would 
 
 **What holds.** Of workers that resume from the same state, only one starts a node. That is now so under `"async"` and `"exit"` too. Every run of one node has the same task id, which serves the tool as an idempotency key.
 
-**Test.** `test_a_worker_that_resumes_does_not_run_the_node_that_another_is_in` is expected to fail. `test_both_runs_of_such_a_node_have_one_task_id` passes.
+**Test.** `test_a_worker_that_resumes_does_not_run_the_node_that_another_is_in` is expected to fail. `test_both_runs_of_such_a_node_have_one_task_id` passes. `attempts.test.ts` has the same two.

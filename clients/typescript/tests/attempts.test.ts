@@ -1,7 +1,8 @@
 // Timeouts, retries and queues. `test_langgraph_attempts.py` tries the same in Python.
 
+import { AsyncResource } from "node:async_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
-import { NodeTimeoutError, START, StateGraph, task } from "@langchain/langgraph";
+import { getConfig, NodeTimeoutError, START, StateGraph, task } from "@langchain/langgraph";
 import { tool } from "langchain";
 import { beforeEach, expect, inject, test, vi } from "vitest";
 import { z } from "zod";
@@ -90,4 +91,25 @@ test.for([0, 1, 2, 3])("the turn after an aborted one is not refused: save %i", 
       .invoke({}, { ...thread, ...options });
   await expect(turn(slow, { signal: stop.signal })).rejects.toThrow(/abort/i);
   expect((await turn(next)).log).toContain("acted");
+});
+
+/** The ids of the tasks that pay, if a second worker resumes while the first is in its node. */
+async function paymentsInATakeover() {
+  const [tasks, thread, elsewhere] = [[] as unknown[], newThread(), new AsyncResource("elsewhere")];
+  const pay = async (): Promise<void> => {
+    if (tasks.push(getConfig().executionInfo?.taskId) > 1) return;
+    await elsewhere.runInAsyncScope(() => graph.invoke(null, thread)).catch(() => {});
+  };
+  const graph = planner(pay).compile({ checkpointer: new RoostSaver(client) });
+  await graph.invoke({}, thread).catch(() => {});
+  return tasks;
+}
+
+// See journal/bugs/tool_runs_twice.md.
+test.fails("a worker that resumes does not run the node that another is in", async () => {
+  expect(await paymentsInATakeover()).toHaveLength(1);
+});
+
+test("both runs of such a node have one task id", async () => {
+  expect([...new Set(await paymentsInATakeover())]).toEqual([expect.any(String)]);
 });
