@@ -42,7 +42,7 @@ A close may arrive after its statement has left for the owner. The owner therefo
 | Refuse the next stream instead | It may be another task's. That lost rows in 5 of 800 rebuilds when it was tried for the pragma. |
 | **Send a ping, and wait for the pong** | Chosen. Frames keep their order, so it costs one round trip and guesses no delay. |
 
-The next stream is still refused when the pong takes over 500 ms. On a socket that several tasks share, that refusal can go to a bystander.
+At first the next stream was refused when the pong took over 500 ms. That refusal could [go to a bystander](bugs/slow_pong_tells_another_task.md), so now the statement itself fails.
 
 It was also refused when a batch left a setting or a hiding TEMP object, since that close comes only after the answer. With four readers on the same socket, a reader took the refusal
 in 19 of 40 tries, and the `DELETE` that was meant for the TEMP table reached the permanent one. So the owner now knows a client's `batch()` by its conditional `ROLLBACK`, and fails it as if its close had come with it.
@@ -66,7 +66,7 @@ The audit met this in one run of three. A stream now remembers that statements w
 After an unused `OFF`, refusing at compile time would also stop the deletion of a parent with no children, and would miss cached statements. `key-actions.patch` asks the authorizer as the statement runs,
 once an action has changed a row.
 
-The caller's note is written at the `OFF`, and taken back when that stream commits a change. Writing it at the close would miss sockets, whose closes mostly never reach the owner.
+The caller's note is written at the `OFF`, and taken back when a [later request](bugs/foreign_keys_off.md#one-rule) of that stream commits a change. Writing it at the close would miss sockets, whose closes mostly never reach the owner.
 
 ### How long an unused `OFF` lasts
 

@@ -16,9 +16,10 @@ The simulator's `a_failed_write_does_not_take_the_number_that_the_ledger_is_bein
 
 **Limits.** Such requests still wait for the bucket. A refusal that stops a running request, as a 429 for its time or memory does, still takes its stream's connection, with its TEMP objects and any transaction. The next statement is told so.
 `a_request_that_is_refused_as_it_runs_leaves_its_streams_temp_objects`, in the engine's `memory.rs`, is expected to fail.
-No fix was tried. Closing the connection is how such a request is undone, and what it had committed to a TEMP table cannot be undone in any other way.
+Closing the connection is how such a request is undone, and what it had committed to a TEMP table cannot be undone in any other way.
 
-**What failed.** Nothing else was tried.
+**What failed.** A stream that holds a connection was let run to its end after the ledger had refused it memory, by leaving out the two checks in `runner.rs` and `finish.rs`. The expected failure then failed earlier, because its request was no longer refused.
+The other tests of `memory.rs` passed. But by reading, the statements before the one that ran short then stand, and its client gets an error for good in place of a 429 that it may repeat. That trades one broken promise for another, and was not kept.
 
 **Looked at again,** by reading only. A request is stopped in the middle of SQLite, by a failed allocation or a jump out of its loop. After the first, stock SQLite may roll the transaction back too. After the second, the connection may never be used again.
 To keep the stream would take a copy of its TEMP database and open transaction before every request, on a node that is short of memory. The loss is never silent, so that was not built.

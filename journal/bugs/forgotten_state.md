@@ -15,18 +15,18 @@ After a failed `commit()`, Python's client believed that its transaction was ope
 
 ## The second fix
 
-Two forms were left. Both come from libSQL's Rust client, which Python's and npm's `libsql` wrap, and which names itself in its requests.
+Two forms were left. The first comes from libSQL's Rust client, which Python's and npm's `libsql` wrap, and which names itself in its requests.
 
 **A program caught the error of a statement that was prepared before its `BEGIN`, and went on.** Its earlier writes were lost, and its later ones committed singly. By its source, the client drops its baton after any reply to
 a pipeline with a close, but keeps it if the request fails as a whole. So that request now gets a 400 before anything runs (`sql/unasked_close.rs`), and the transaction goes on.
 
 **A setting or a TEMP trigger from an earlier pipeline was dropped silently with the `COMMIT`.** The statement before that client's close now fails while either is in force, and nothing commits.
-`@libsql/client` gives a transaction a connection of its own from a pool, even on a local file, so a program cannot rely on its settings there. It is left alone, as are Roost's own clients, which send the same bytes:
-to fail their `COMMIT` would stop every program that keeps a setting inside one transaction. `a_setting_of_a_transaction_outlasts_its_commit_or_fails_it` has that form, and is expected to fail.
+So does the `COMMIT` of `@libsql/client`, if its transaction made that state. It is known by asking for no rows, and fails whether or not the close has come, which on a socket is a matter of timing.
+Roost's own clients ask for rows, and are left alone: no local file has taught their users that a setting lasts.
 
-**Tests.** Those that use `with_unasked_close` in `unkept.rs`, and npm's `libsql` in `tests/clients`.
+**Tests.** Those that use `with_unasked_close` in `unkept.rs`, `a_setting_of_a_transaction_fails_the_javascript_clients_commit`, and both of npm's clients in `tests/clients`.
 
-**Cost.** With those clients, a transaction must set its setting back, or drop its TEMP trigger, before it ends.
+**Cost.** With a stock client, a transaction must set its setting back, or drop its TEMP trigger, before it ends.
 
 ## Limits
 

@@ -124,6 +124,13 @@ testBoth("a statement fails if the client's close drops its effect", async (sche
     await assert.rejects(db.batch([insert("c"), sql]), dropped);
     assert.deepEqual(await notes(db), ["b"]);
   }
+  for (const send of ["execute", "executeMultiple"]) {
+    const withSetting = await db.transaction("write");
+    await withSetting[send]("PRAGMA recursive_triggers = ON");
+    await withSetting.execute(insert("d"));
+    await assert.rejects(withSetting.commit(), dropped);
+    assert.deepEqual(await notes(db), ["b"]);
+  }
   const transaction = await db.transaction("write");
   await transaction.executeMultiple("DELETE FROM notes");
   transaction.close();
@@ -151,8 +158,8 @@ test("npm's libsql commits all of a transaction or none", async () => {
   // A program that catches the error is still in its transaction.
   halves(() => assert.throws(() => early.run("lost"), /prepared before the BEGIN/))();
   assert.deepEqual(await notes(other), ["c", "d", "e", "f"]);
-  const trigger = "CREATE TEMP TRIGGER g AFTER INSERT ON notes BEGIN SELECT 1; END";
-  assert.throws(halves(() => db.exec(trigger)), /the close of its stream has ended it/);
+  const trigger = "CREATE TRIGGER temp.g AFTER INSERT ON notes BEGIN SELECT 1; END";
+  assert.throws(db.transaction(() => [db.exec(trigger), db.prepare(sql).run("g")]), /the close of its stream has ended it/);
   assert.deepEqual(await notes(other), ["c", "d", "e", "f"]);
 });
 

@@ -163,6 +163,8 @@ pub struct Sandbox {
     pub(super) temp_names: TempNames,
     /// The open transaction has made or renamed a TEMP table or view.
     pub transaction_named_temp: bool,
+    /// The stream had settings or TEMP objects before its open transaction began.
+    pub began_with_state: bool,
     pub violations: super::Violations,
     pub made_temp_search_table: bool,
     tainted: bool,
@@ -194,6 +196,14 @@ impl Sandbox {
         self.may_have_added_statistics |= !only_deletes;
         self.may_have_changed_statistics = true;
         self.taint();
+    }
+
+    /// For a statement that starts in autocommit, and so may begin a transaction. `flags` are the
+    /// stream's as its request began.
+    pub fn handle_autocommit(&mut self, kind: Kind, flags: super::Flags) {
+        self.violations = super::Violations::before(kind);
+        self.began_with_state =
+            self.used_temp || self.flags_touched || flags != super::Flags::default();
     }
 
     pub fn forget_asked(&mut self) {

@@ -103,8 +103,9 @@ impl Flags {
         self.0 & (1 << index) != 0
     }
 
-    pub fn changed(self) -> impl Iterator<Item = Setting> {
-        (0..FLAGS.len()).filter(move |&index| self.is_changed(index)).map(Setting)
+    /// Those that are not at their default, but for `defer_foreign_keys`, which ends with its transaction.
+    pub fn lasting(self) -> impl Iterator<Item = Setting> {
+        (1..FLAGS.len()).filter(move |&index| self.is_changed(index)).map(Setting)
     }
 
     /// SQLite itself turns this one off at the end of a transaction.

@@ -5,7 +5,7 @@
 //! remains at the close, its statement must fail: see [`Unkept`].
 //!
 //! Only the present pipeline counts. An earlier one's reply was true when it was sent, and a client
-//! that closes the stream afterwards has chosen to let go. The exception is a close that libSQL's Rust
+//! that closes the stream afterwards has chosen to let go. The exception is a close that a stock
 //! client [adds unasked](Leftovers::before_unasked_close).
 
 use roost_hrana::{Place, StreamState, Unkept};
@@ -74,14 +74,21 @@ impl Leftovers {
     /// TEMP triggers to last, however many statements have used them.
     pub fn before_unasked_close(connection: &Connection) -> Self {
         let context = connection.context();
-        let settings = context.flags.changed().filter(|it| it.changes_results());
+        let settings = context.flags.lasting().filter(|it| it.changes_results());
         let mut inherited = Vec::from_iter(settings.map(Leftover::InheritedSetting));
         inherited.extend(context.sandbox.used_temp().then_some(Leftover::InheritedTrigger));
         Self { is_close_unasked: true, inherited, ..Self::default() }
     }
 
+    /// The first setting or TEMP trigger that the stream came with, however many statements have used it.
+    pub fn first_inherited(connection: &Connection) -> Result<Option<Unkept>, SqliteError> {
+        let mut leftovers = Self::before_unasked_close(connection);
+        leftovers.inherit(Origin::now(connection, Place::default()));
+        leftovers.first(connection)
+    }
+
     pub fn handle_success(&mut self, connection: &Connection, origin: Origin, ran: Ran) {
-        std::mem::take(&mut self.inherited).into_iter().for_each(|left| self.add(left, origin));
+        self.inherit(origin);
         self.follow_transaction(connection, origin, ran);
         self.follow_temp_names(connection, origin, ran);
         self.follow_temp(origin, ran);
@@ -191,6 +198,10 @@ impl Leftovers {
         } else if usage.may_read_temp {
             self.remove(|left, _| left == Leftover::TempContent);
         }
+    }
+
+    fn inherit(&mut self, origin: Origin) {
+        std::mem::take(&mut self.inherited).into_iter().for_each(|left| self.add(left, origin));
     }
 
     fn add(&mut self, left: Leftover, origin: Origin) {

@@ -160,6 +160,9 @@ impl<'a> Runner<'a> {
         {
             self.leftovers = Leftovers::before_unasked_close(self.connection);
         }
+        if is_javascript_commit(requests) {
+            self.refuse_if_transaction_leaves_state();
+        }
         self.closes = close.is_some();
         if self.is_fresh && !self.closes {
             self.find_out_if_brief(requests, stored);
@@ -240,6 +243,19 @@ impl<'a> Runner<'a> {
         self.trace.reads_afresh = (self.trace.touched_data || view.footprint().is_some())
             && (view.snapshots_taken > 0 || !came_with_snapshot || self.read_outside_snapshot);
         self.trace
+    }
+
+    /// For a COMMIT whose client is about to close the stream. On a socket that close may come only once
+    /// the transaction has committed, so the refusal does not wait for it.
+    fn refuse_if_transaction_leaves_state(&mut self) {
+        if self.connection.is_autocommit() || self.connection.context().sandbox.began_with_state {
+            return;
+        }
+        self.connection.context().begin_statement();
+        match Leftovers::first_inherited(self.connection) {
+            Ok(unkept) => self.refused = unkept,
+            Err(_) => self.fail(ExecuteError::Busy),
+        }
     }
 
     /// It ticks, since a pipeline can be long and slow without beginning a statement. Nobody will read
@@ -603,7 +619,8 @@ impl<'a> Runner<'a> {
         if connection.is_autocommit() {
             connection.context().view.read_only = kind == Kind::Begin { read_only: true };
             self.has_begun |= kind.begins_transaction();
-            connection.context().sandbox.violations = sql::Violations::before(kind);
+            let flags = connection.context().flags;
+            connection.context().sandbox.handle_autocommit(kind, flags);
         }
         let controls = kind.controls_transaction();
         connection.context().trail.handle_compiled(controls);
@@ -951,6 +968,14 @@ fn is_whole_transaction(requests: &[StreamRequest]) -> bool {
     batch.steps.iter().any(|step| {
         matches!(&step.condition, Some(Condition::Not(it)) if matches!(**it, Condition::Ok(_)))
     })
+}
+
+/// Whether they are what `@libsql/client` sends to commit an interactive transaction. Unlike Roost's own
+/// clients, it asks for no rows.
+fn is_javascript_commit(requests: &[StreamRequest]) -> bool {
+    use StreamRequest::{Close, Execute};
+    matches!(requests, [Execute(commit)] | [Execute(commit), Close]
+        if !commit.want_rows && matches!(&commit.sql, Sql::Text(sql) if sql == "COMMIT"))
 }
 
 fn has_statements(request: &StreamRequest) -> bool {

@@ -352,14 +352,24 @@ async fn a_transaction_goes_on_after_a_statement_that_would_have_closed_its_stre
     }
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the setting was dropped silently")]
-async fn a_setting_of_a_transaction_outlasts_its_commit_or_fails_it() {
-    let db = TestDatabase::with_table().await;
-    let mut client = db.client();
-    client.all_ok(&["BEGIN", CASE, "DELETE FROM t WHERE 'a' LIKE 'A'"]).await;
-    let committed = outcome(&client.send(&[execute("COMMIT"), plain("close")]).await[0]);
-    let later = db.client().sql("SELECT 'a' LIKE 'A'").await;
-    assert!(committed == DROPPED || later == "0", "the setting was dropped silently");
+async fn a_setting_of_a_transaction_fails_the_javascript_clients_commit() {
+    let commit = json!({"type": "execute", "stmt": {"sql": "COMMIT", "want_rows": false}});
+    let like = "DELETE FROM t WHERE 'a' LIKE 'A'";
+    for (earlier, told, sum) in [
+        (&["BEGIN", CASE, like, INSERT][..], DROPPED, "1"),
+        (&["BEGIN", INSERT, TRIGGER], DROPPED, "1"),
+        (&["BEGIN", CASE, like, INSERT, "PRAGMA case_sensitive_like = OFF"], "", "3"),
+        (&["BEGIN", "PRAGMA defer_foreign_keys = ON", SCRATCH, INSERT], "", "3"),
+        // This client keeps its streams.
+        (&[CASE, "BEGIN", like, INSERT], "", "3"),
+    ] {
+        for requests in [vec![commit.clone()], vec![commit.clone(), plain("close")]] {
+            let db = TestDatabase::with_table().await;
+            let mut client = db.client();
+            client.all_ok(earlier).await;
+            let committed = outcome(&client.send(&requests).await[0]);
+            assert_eq!([committed, db.client().sql(SUM).await], [told, sum], "{earlier:?}");
+        }
+    }
 }
