@@ -2,42 +2,61 @@
 
 /** Always a `SqlError`, a `NotExecuted` or an `OutcomeUnknown`. */
 export class RoostError extends Error {
+  // Each class spells its name out, since a minifier renames classes.
+  override name = "RoostError";
   /** The cause, such as `SQLITE_CONSTRAINT` or `TOKEN_EXPIRED`. */
   readonly code: string;
 
   constructor(code: string, message: string, options?: ErrorOptions) {
     super(`${code}: ${message}`, options);
-    this.name = new.target.name;
     this.code = code;
   }
 }
 
 /** Answered: a statement failed. In a batch, all the others were rolled back with it. */
-export class SqlError extends RoostError {}
+export class SqlError extends RoostError {
+  override name = "SqlError";
+}
 
 /** Nothing was applied, and nothing will be. It is safe to do it again. */
-export class NotExecuted extends RoostError {}
+export class NotExecuted extends RoostError {
+  override name = "NotExecuted";
+}
 
 /** The request itself is at fault, as with a bad file, so a repeat will not help. */
-export class Rejected extends NotExecuted {}
+export class Rejected extends NotExecuted {
+  override name = "Rejected";
+}
 
 /** The tenant has all the databases or bytes that it may. Reads and deletions still work. */
-export class QuotaExceeded extends Rejected {}
+export class QuotaExceeded extends Rejected {
+  override name = "QuotaExceeded";
+}
 
 /** An operator has revoked the token, or suspended its tenant. */
-export class Blocked extends Rejected {}
+export class Blocked extends Rejected {
+  override name = "Blocked";
+}
 
 /** The tenant was over its rate of requests until the deadline passed. */
-export class RateLimited extends NotExecuted {}
+export class RateLimited extends NotExecuted {
+  override name = "RateLimited";
+}
 
 /** The transaction did not commit and never will. Start it again from its first statement. */
-export class TransactionLost extends NotExecuted {}
+export class TransactionLost extends NotExecuted {
+  override name = "TransactionLost";
+}
 
 /** A thread has changed since it was read. Read it again, and then try again. */
-export class Conflict extends NotExecuted {}
+export class Conflict extends NotExecuted {
+  override name = "Conflict";
+}
 
 /** It may have been applied, or may yet be. Doing it again could apply it twice. */
-export class OutcomeUnknown extends RoostError {}
+export class OutcomeUnknown extends RoostError {
+  override name = "OutcomeUnknown";
+}
 
 /** The codes that have a class of their own, once it is known that no copy has applied. */
 export const REFUSALS: ReadonlyMap<string, typeof NotExecuted> = new Map([
