@@ -5,6 +5,7 @@ from typing import Any
 import pytest
 from conversation import thread
 from langgraph.func import entrypoint, task
+from langgraph.graph import START
 from langgraph.types import Command, interrupt
 from shapes import build, state_of, take
 from test_langgraph_durability import chain, run
@@ -84,3 +85,18 @@ async def test_a_plain_answer_reaches_its_question_after_an_edit(
     state = state if edited == "the root" else state.tasks[0].state
     graph.update_state(state.config, {"log": ["edit"]})
     assert {"edit", "yes"} <= {*await take(graph, {"answer": "yes"}, thread(name))}
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke"])
+async def test_an_answer_that_langgraph_refuses_is_not_kept(
+    client: roost.Client, name: str, call: str
+) -> None:
+    heard: list[str] = []
+    builder = chain(lambda _: heard.append(interrupt("pay 5?")))
+    builder.add_node("other", lambda _: heard.append(interrupt("pay 9000?")))
+    graph = builder.add_edge(START, "other").compile(RoostSaver(client))
+    first, _ = graph.invoke({"log": []}, thread(name))["__interrupt__"]
+    with pytest.raises(RuntimeError, match="interrupt id"):
+        await run(graph, call, Command(resume="refused"), thread(name))
+    await run(graph, call, Command(resume={first.id: "yes"}), thread(name))
+    assert heard == ["yes"]

@@ -1,6 +1,6 @@
 // Several `Command`s to one step.
 
-import { Command, interrupt, START, StateGraph } from "@langchain/langgraph";
+import { Annotation, Command, interrupt, Overwrite, START, StateGraph } from "@langchain/langgraph";
 import { expect, inject, test, vi } from "vitest";
 import { Client } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
@@ -29,3 +29,38 @@ test.for(Object.entries({ State, Delta }))(
     expect((await graph.getState(thread)).values).toEqual({ log });
   },
 );
+
+test.for(Object.entries({ State, Delta }))(
+  "of two answers that set a whole value, the later counts: %s",
+  async ([, state]) => {
+    const log = state.spec.log as typeof State.spec.log;
+    const graph = new StateGraph(Annotation.Root({ log, amount: Annotation<number> }))
+      .addNode("pay", () => interrupt("payee?") && interrupt("amount?") && interrupt("sure?") && {})
+      .addEdge(START, "pay")
+      .compile({ checkpointer });
+    const [thread, later] = [newThread(), { amount: 5, log: ["5"] }];
+    await graph.invoke({ amount: 9000 }, thread);
+    for (const amount of [70, 5]) {
+      const update = { amount, log: new Overwrite([String(amount)]) };
+      await graph.invoke(new Command({ resume: "yes", update }), thread);
+    }
+    expect((await graph.getState(thread)).values).toEqual(later);
+    expect(await graph.invoke(new Command({ resume: "yes" }), thread)).toEqual(later);
+    expect((await graph.getState(thread)).values).toEqual(later);
+  },
+);
+
+test("an answer that LangGraph refuses is not kept", async () => {
+  const pay = vi.fn((_: string) => ({}));
+  const graph = new StateGraph(State)
+    .addNode("small", () => pay(interrupt("pay 5?")))
+    .addNode("large", () => pay(interrupt("pay 9000?")))
+    .addEdge(START, "small")
+    .addEdge(START, "large")
+    .compile({ checkpointer });
+  const thread = { configurable: { ...newThread().configurable, __pregel_strict_resume: true } };
+  await graph.invoke({}, thread);
+  await expect(graph.invoke(new Command({ resume: "yes" }), thread)).rejects.toThrow(/multiple/);
+  await graph.invoke(null, thread);
+  expect(pay).not.toHaveBeenCalled();
+});

@@ -5,7 +5,8 @@
  * while a saver keeps a task's first writes and ignores the rest. Here both have all of them.
  *
  * A `Command` that is sent again, after an error or a crash, must not count twice. So a channel's
- * new update replaces one that came while the thread showed the same questions.
+ * new update replaces one that came while the thread showed the same questions. An update that
+ * sets a whole value replaces all that came before, since a step takes only one of those.
  */
 
 import { isCommand } from "@langchain/langgraph";
@@ -16,6 +17,8 @@ import type { Caller } from "./runs.js";
 
 // The id of the write that has some questions' ids, and the number of updates that preceded them.
 const EARLIER_UPDATES = "earlier-updates";
+const ADDING_CHANNELS = ["BinaryOperatorAggregate", "DeltaChannel", "Topic"];
+const OVERWRITE = "__overwrite__";
 
 /** Call it before the loop takes its input. If it returns true, wait for the save that it began. */
 export function keepUpdates(loop: Loop, graph: Caller, save: Save): boolean {
@@ -37,7 +40,8 @@ export function keepUpdates(loop: Loop, graph: Caller, save: Save): boolean {
       return put(taskId, writes, isCached);
     }
     const replaced = new Set(writes.map(([channel]) => channel));
-    const kept = updates().filter(([channel], at) => at < earlier || !replaced.has(channel));
+    const overwritten = new Set(writes.filter((it) => !addsUp(loop, it)).map(([it]) => it));
+    const kept = updates().filter(([it], at) => !(at < earlier ? overwritten : replaced).has(it));
     put(taskId, [...kept, ...writes]);
   };
 
@@ -46,4 +50,9 @@ export function keepUpdates(loop: Loop, graph: Caller, save: Save): boolean {
   if (!hasUpdates || notedFor === shown) return false;
   save(EARLIER_UPDATES, [[RESUME, [shown, earlier]]]);
   return true;
+}
+
+function addsUp(loop: Loop, [channel, value]: PendingWrite): boolean {
+  const isOverwrite = OVERWRITE in Object(value) || Object(value).type === OVERWRITE;
+  return !isOverwrite && ADDING_CHANNELS.includes(loop.channels[channel]?.lc_graph_name ?? "");
 }

@@ -35,6 +35,7 @@ export interface Loop {
   checkpointMetadata: CheckpointMetadata;
   checkpointConfig: RunnableConfig;
   checkpointPendingWrites: CheckpointPendingWrite[];
+  channels: Record<string, { lc_graph_name: string }>;
   deltaChannels: Record<string, unknown>;
   tasks: Record<string, Task>;
   stream: { modes: Set<string>; push(chunk: unknown): void };
@@ -56,6 +57,7 @@ export interface Loop {
 
 export const LOOP_FIELDS: readonly (keyof Loop)[] = [
   "addressedCheckpointSuperseded",
+  "channels",
   "checkpoint",
   "checkpointConfig",
   "checkpointMetadata",

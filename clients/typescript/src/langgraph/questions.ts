@@ -50,7 +50,8 @@ export class Questions {
     this.#shown = loop._pendingInterruptIds();
     this.#answered = this.#shown;
     if (answer != null && !isById(answer)) {
-      if (loop._hasPersistedParent) save(PLAIN_ANSWER, [[RESUME, [[...this.#shown], answer]]]);
+      if (!loop._hasPersistedParent) return;
+      onceAccepted(loop, () => save(PLAIN_ANSWER, [[RESUME, [[...this.#shown], answer]]]));
     } else if (kept) {
       this.#answered = new Set(kept[0]);
       // LangGraph's copy of the answer is a separate save, and may be older. So ours replaces it.
@@ -78,6 +79,17 @@ export class Questions {
     };
     Object.defineProperty(scratchpad, "nullResume", { get });
   }
+}
+
+/** LangGraph may refuse an answer, which a later run must then not find. It saves one that it takes. */
+function onceAccepted(loop: Loop, save: () => void): void {
+  const put = loop.putWrites.bind(loop);
+  let isSaved = false;
+  loop.putWrites = (...args) => {
+    if (!isSaved) save();
+    isSaved = true;
+    put(...args);
+  };
 }
 
 function answerOf({ input }: Loop): unknown {

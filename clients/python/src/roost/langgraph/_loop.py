@@ -211,8 +211,13 @@ class _Loop(PregelLoop):
             ]
             manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
         resume_only_this_call(self, self._run)
-        self._holds_plain_answer = bind_questions(self, self._is_root, self._save_writes)
-        return super()._first(**options)
+        # LangGraph may yet refuse the answer, which a later run must then not find.
+        saves: list[tuple[str, Sequence[tuple[str, Any]]]] = []
+        self._holds_plain_answer = bind_questions(self, self._is_root, lambda *it: saves.append(it))
+        updated_channels = super()._first(**options)
+        for save in saves:
+            self._save_writes(*save)
+        return updated_channels
 
     def _save_writes(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:
         if self.checkpointer_put_writes is None:
