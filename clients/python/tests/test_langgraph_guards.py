@@ -18,7 +18,7 @@ from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.runtime import get_runtime
 from langgraph.types import Command, Send, interrupt
 from proxy import FORBIDDEN, Proxy
-from shapes import build
+from shapes import build, take
 from test_langgraph_durability import chain
 
 import roost
@@ -227,3 +227,15 @@ def test_a_worker_that_resumes_does_not_run_the_node_that_another_is_in(
 
 def test_both_runs_of_such_a_node_have_one_task_id(client: roost.Client, name: str) -> None:
     assert len({*tasks_that_pay_in_a_takeover(client, name)}) == 1
+
+
+async def test_a_subgraph_that_was_replayed_does_not_begin_again(
+    client: roost.Client, name: str
+) -> None:
+    acts = list[str]()
+    graph = build("subgraph", RoostSaver(client), lambda act, _: acts.append(act))
+    await take(graph, {"input": "one"}, thread(name))
+    graph.invoke(None, graph.get_state(thread(name), subgraphs=True).tasks[0].state.config)
+    acts.clear()
+    graph.invoke(None, thread(name))
+    assert acts == []

@@ -246,3 +246,14 @@ test("one value may have 50 MB", async () => {
   expect(data.equals((await graph.getState(thread)).values.data)).toBe(true);
   await checkpointer.deleteThread(thread.configurable.thread_id);
 });
+
+test("a subgraph that was replayed does not begin again", async () => {
+  const [act, thread] = [vi.fn(), newThread()];
+  const graph = build("subgraph", checkpointer, act);
+  await take(graph, { input: "one" }, thread);
+  const { tasks } = await graph.getState(thread, { subgraphs: true });
+  await graph.invoke(null, Object(tasks[0]?.state).config);
+  act.mockClear();
+  await graph.invoke(null, thread);
+  expect(act).not.toHaveBeenCalled();
+});

@@ -95,7 +95,7 @@ class Guard {
 
   async beforeInput(graph: Caller): Promise<void> {
     const save = this.#saveWrites.bind(this);
-    resumeOnlyThisCall(this.#loop, this.#run);
+    resumeOnlyThisCall(this.#loop);
     if (keepUpdates(this.#loop, graph, save)) await this.#settled;
     Questions.bind(this.#loop, save);
   }

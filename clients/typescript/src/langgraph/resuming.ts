@@ -8,17 +8,21 @@
  */
 
 import type { Loop } from "./private-types.js";
-import type { Run } from "./runs.js";
+
+// In a config: the loop of the graph that it was made for.
+const LOOP = Symbol("roost.loop");
 
 /** Call it before the loop takes its input. */
-export function resumeOnlyThisCall(loop: Loop, run: Run): void {
-  if (wasEdited(loop)) run.edits.add(loop.checkpoint.id);
-  const { configurable = {} } = loop.config;
-  const parents = Object.values<string>(configurable.checkpoint_map ?? {});
+export function resumeOnlyThisCall(loop: Loop): void {
+  const configurable = Object(loop.config.configurable);
+  const parent: Loop | undefined = configurable[LOOP];
+  configurable[LOOP] = loop;
+  // An edit gives the parent a new checkpoint in the middle of a call.
+  if (!parent || wasEdited(parent) || !loop._loadedLatest) return;
   const savedUnder = Object.values(loop.checkpointMetadata.parents ?? {});
-  // An edit gives a parent a new checkpoint in the middle of a call.
-  if (!loop._loadedLatest || parents.some((id) => run.edits.has(id))) return;
-  if (savedUnder.some((id) => !parents.includes(id))) delete configurable.__pregel_resuming;
+  if (savedUnder.length > 0 && !savedUnder.includes(parent.checkpoint.id)) {
+    delete configurable.__pregel_resuming;
+  }
 }
 
 export function wasEdited({ checkpointMetadata: { source } }: Loop): boolean {

@@ -26,8 +26,6 @@ export class Run {
   isOver = false;
   /** Whether its input answers an interrupt. */
   hasAnswer = false;
-  /** The ids of the checkpoints that its graphs began from, if an update or a fork made them. */
-  readonly edits = new Set<string>();
   /** The saves under way, each with its namespace. None of these promises rejects. */
   readonly saves = new Map<Promise<void>, string>();
   readonly #writers = new Map<object, Map<string, Writer>>();

@@ -210,7 +210,7 @@ class _Loop(PregelLoop):
                 it for it in manager.inheritable_handlers if getattr(it, "parent_ns", ()) is None
             ]
             manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
-        resume_only_this_call(self, self._run)
+        resume_only_this_call(self)
         # LangGraph may yet refuse the answer, which a later run must then not find.
         saves: list[tuple[str, Sequence[tuple[str, Any]]]] = []
         self._holds_plain_answer = bind_questions(self, self._is_root, lambda *it: saves.append(it))

@@ -9,18 +9,20 @@ tells the two calls apart.
 from langgraph._internal._constants import CONFIG_KEY_RESUMING
 from langgraph.pregel._loop import PregelLoop
 
-from ._run import Run
+# In a config: the loop of the graph that it was made for.
+_LOOP_KEY = "__pregel_roost_loop"
 
 
-def resume_only_this_call(loop: PregelLoop, run: Run) -> None:
+def resume_only_this_call(loop: PregelLoop) -> None:
     """Call it before the loop takes its input."""
-    if was_edited(loop):
-        run.edits.add(loop.checkpoint["id"])
     configurable = loop.config["configurable"]
-    parents = {*configurable.get("checkpoint_map", {}).values()}
-    saved_under = {*(loop.checkpoint_metadata.get("parents") or {}).values()}
-    # An edit gives a parent a new checkpoint in the middle of a call.
-    if loop._loaded_latest and saved_under - parents and not parents & run.edits:
+    parent: PregelLoop | None = configurable.get(_LOOP_KEY)
+    configurable[_LOOP_KEY] = loop
+    # A parent that is edited, or never saved, has a new checkpoint in the middle of a call.
+    if parent is None or not parent.checkpointer or was_edited(parent) or not loop._loaded_latest:
+        return
+    saved_under = (loop.checkpoint_metadata.get("parents") or {}).values()
+    if saved_under and parent.checkpoint["id"] not in saved_under:
         configurable.pop(CONFIG_KEY_RESUMING, None)
 
 

@@ -36,8 +36,6 @@ class Run:
         """Set by the run's first read, so it is also true of a saver that wraps a RoostSaver."""
         self.has_answer = False
         """Whether its input answers an interrupt."""
-        self.edits: set[str] = set()
-        """The ids of the checkpoints that its graphs began from, if an update or fork made them."""
         self.saves: dict[Future[None], tuple[str, ...]] = {}
         """Those under way, in any of its graphs, each with its namespace."""
 
