@@ -53,6 +53,8 @@ async fn dropped_state_is_refused(db: &Connection) -> Result<()> {
     for outcome in [savepoint, insert.run(["dropped"]).await] {
         assert!(outcome.is_err_and(|error| error.to_string().contains("STATEMENT_WITHOUT_EFFECT")));
     }
+    assert!(!db.is_autocommit(), "the transaction goes on without that statement");
+    db.execute("COMMIT", ()).await?;
     assert!(db.is_autocommit());
     Ok(())
 }
