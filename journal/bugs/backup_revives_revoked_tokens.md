@@ -10,4 +10,4 @@
 
 **Test.** `a_restored_fleet_refuses_the_tokens_that_may_have_been_revoked_since_its_backup`.
 
-**Cost.** After a restore, clients need new tokens or that command. Later suspensions and quotas are still lost, as later commits are, so a suspended tenant gets in if it is issued a new token. A copy by another tool, or a backup that only an earlier build has written, is not known for a backup.
+**Cost.** After a restore, clients need new tokens or that command. Later suspensions and quotas are still lost, as later commits are, so a suspended tenant gets in if it is issued a new token. A copy by another tool is not known for a backup.

@@ -6,10 +6,10 @@
 
 **Cause.** The command began from settings that demand nothing, and stored them as a new edition, which running nodes prefer to their own.
 
-**Fix.** If the object is missing and a node of this release has run, the command first waits 10 s for a node to write it again. Settings that begin from nothing stay in the first edition, so a node that is later than that keeps its stricter ones.
+**Fix.** If the object is missing and a node of this release has run, the command first waits 10 s for a node to write it again. Settings that begin from nothing stay in the first edition, so a node that is later than that keeps its stricter ones. After the wait the command goes on only if it names all three settings.
 
 **Test.** `tests/repro/fleet_set_over_lost_settings.py`.
 
 **Cost.** That wait, only while the object is missing.
 
-**What is left.** A node that is cut off for all of the wait may later undo the command, with the settings that it knew. On a fleet that only earlier releases have run, the command prints `retain 0s` for a retention that no node has stated yet.
+**What is left.** A node that is cut off for all of the wait may later undo the command, with the settings that it knew.

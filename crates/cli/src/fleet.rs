@@ -73,6 +73,10 @@ fn limit(text: &str) -> std::result::Result<Limit, humantime::DurationError> {
 }
 
 impl Changes {
+    fn is_whole(&self) -> bool {
+        self.retain.is_some() && self.tokens.is_some() && self.max_token_life.is_some()
+    }
+
     fn apply(&self, settings: &mut SettingsRecord) {
         if let Some(retain) = self.retain {
             (settings.retain, settings.is_retain_chosen) = (retain, true);
@@ -112,14 +116,19 @@ async fn show(place: Place, output: Output) -> Result<()> {
         }
         let none = "this fleet has no settings stored: a node of this build stores them as it starts, \
                     and so does `roost fleet set`";
-        operator.settings().await?.ok_or_else(|| Error::failed(none))
+        let settings = operator.settings().await?.ok_or_else(|| Error::failed(none))?;
+        Ok((settings, operator.is_retention_known(&settings).await))
     };
     print(operate(&place, read).await?, output)
 }
 
 async fn set(Set { place, changes }: Set, output: Output) -> Result<()> {
-    let change = async |it: Operator| Ok(it.change_settings(|it| changes.apply(it)).await?);
-    print(operate(&place, change).await?.ok_or_else(|| place.no_fleet())?, output)
+    let change = async |operator: Operator| {
+        let changed = operator.change_settings(changes.is_whole(), |it| changes.apply(it)).await?;
+        let settings = changed.ok_or_else(|| place.no_fleet())?;
+        Ok((settings, operator.is_retention_known(&settings).await))
+    };
+    print(operate(&place, change).await?, output)
 }
 
 async fn replace_secret(place: Place, output: Output) -> Result<()> {
@@ -135,7 +144,8 @@ async fn replace_secret(place: Place, output: Output) -> Result<()> {
     }
 }
 
-fn print(settings: SettingsRecord, output: Output) -> Result<()> {
+fn print((settings, is_retention_known): (SettingsRecord, bool), output: Output) -> Result<()> {
+    let retain = is_retention_known.then_some(settings.retain);
     let tokens = if settings.requires_tokens { "required" } else { "optional" };
     let refused_before = match settings.tokens_from_s {
         0 => None,
@@ -143,7 +153,7 @@ fn print(settings: SettingsRecord, output: Output) -> Result<()> {
         seconds => Some(Timestamp::from(Duration::from_secs(seconds)).to_string()),
     };
     let json = json!({
-        "retain_s": settings.retain.as_secs(),
+        "retain_s": retain.map(|it| it.as_secs()),
         "tokens": tokens,
         "max_token_life_s": settings.max_token_life.map(|life| life.as_secs()),
         "refuses_tokens_before": refused_before,
@@ -154,7 +164,9 @@ fn print(settings: SettingsRecord, output: Output) -> Result<()> {
             refused_before.map(|time| format!("\nTokens made before {time} are refused."));
         format!(
             "retain          {}\ntokens          {tokens}\nmax token life  {}{}",
-            format_duration(settings.retain),
+            retain.map_or("not known until a node of this build starts".into(), |it| {
+                format_duration(it).to_string()
+            }),
             life.as_deref().unwrap_or("none"),
             earlier.unwrap_or_default(),
         )

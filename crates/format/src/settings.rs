@@ -25,7 +25,7 @@ pub struct SettingsRecord {
     pub tokens_from_s: u64,
     /// Seeds the hashes by which quarantine knows SQL and files.
     pub fingerprint_seed: u64,
-    /// What this fleet's backups know it by.
+    /// What this fleet's backups know it by. A restore draws a new one.
     pub lineage: [u8; 32],
     /// In a backup on which no node has started: the original's `lineage`.
     pub backup_of: Option<[u8; 32]>,

@@ -131,7 +131,8 @@ impl Fleet {
         let main = async move {
             if let Some(retain) = retain {
                 let operator = Operator::new(world.host.clone(), world.bucket.clone());
-                let changed = operator.change_settings(|settings| settings.retain = retain).await;
+                let changed =
+                    operator.change_settings(false, |settings| settings.retain = retain).await;
                 changed.expect("the fleet's settings are intact");
             }
             let node = Node::start(config, world).await.expect("the fleet's record is intact");

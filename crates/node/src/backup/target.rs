@@ -49,13 +49,26 @@ impl<'a> Target<'a> {
     async fn read_original(&self) -> Result<(FleetRecord, SettingsRecord), Stopped> {
         let store = &self.original.store;
         let fleet = store.read_fleet().await?.ok_or(Stopped::NoFleet)?.record;
-        let stored = settings::read(store).await?;
-        let settings = stored.map_or_else(|| secret::first_settings(&fleet.secret), |it| it.0);
+        let stored = settings::read_unless_lost(store, &self.original.tasks).await?;
+        let settings = match stored {
+            Some((stored, _)) => stored,
+            None => self.stand_in(secret::first_settings(&fleet.secret)).await,
+        };
         Ok((FleetRecord { secret: secret::of_backup(&fleet.secret), ..fleet }, settings))
     }
 
+    /// For an original that shows no sign of ever having had settings. If an earlier run found some,
+    /// their demands stay.
+    async fn stand_in(&self, first: SettingsRecord) -> SettingsRecord {
+        match settings::read(&self.inspector.store).await {
+            Ok(Some((copied, _))) => SettingsRecord { lineage: first.lineage, ..copied },
+            _ => first,
+        }
+    }
+
     /// A run knows the target for its own by the original's lineage, which outlasts the original's secret.
-    /// The target's `settings` name that. If they are lost, or an earlier build made it, its `fleet` tells.
+    /// The target's `settings` name that. Only if they are lost, or an earlier build made it, does its `fleet`
+    /// tell, since two fleets may have one secret.
     async fn write_fleet(&self, is_finished: bool) -> Result<(), Stopped> {
         let (fleet, SettingsRecord { lineage, .. }) = self.read_original().await?;
         let unfinished = Unfinished { original: lineage }.encode();
@@ -68,9 +81,13 @@ impl<'a> Target<'a> {
             let found = self.read(keys::FLEET).await;
             let own = found.as_ref().map(|found| FleetRecord::decode(&found.bytes));
             let its_settings = settings::read(store).await.ok().flatten();
-            let is_ours = its_settings.is_some_and(|(it, _)| it.backup_of == Some(lineage))
-                || found.as_ref().is_some_and(|found| found.bytes == unfinished)
-                || matches!(&own, Some(Ok(own)) if own.secret == fleet.secret || secret::lineage(&own.secret) == lineage);
+            let is_ours = match its_settings.and_then(|(it, _)| it.backup_of) {
+                Some(backup_of) => backup_of == lineage,
+                None => {
+                    found.as_ref().is_some_and(|found| found.bytes == unfinished)
+                        || matches!(&own, Some(Ok(own)) if own.secret == fleet.secret || secret::lineage(&own.secret) == lineage)
+                }
+            };
             let bytes = match (own, listed) {
                 (None, None) if is_finished => return Err(Stopped::TargetGarbles(missing_fleet())),
                 (None, None) => unfinished.clone(),

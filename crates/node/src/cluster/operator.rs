@@ -31,15 +31,25 @@ impl Operator {
 
     /// `None` if none are stored, as in a fleet that only earlier builds have run.
     pub async fn settings(&self) -> Result<Option<SettingsRecord>, Damaged> {
-        Ok(settings::read(&self.store).await?.map(|(settings, _)| settings))
+        Ok(settings::read_unless_lost(&self.store, &self.tasks)
+            .await?
+            .map(|(settings, _)| settings))
     }
 
-    /// Returns the new settings, or `None` if there is no fleet.
+    /// False until a node or an operator has stated a retention.
+    pub async fn is_retention_known(&self, settings: &SettingsRecord) -> bool {
+        settings.is_retain_chosen
+            || !settings.retain.is_zero()
+            || settings::has_a_node_stored_them(&self.store).await
+    }
+
+    /// Returns the new settings, or `None` if there is no fleet. `is_whole` if the edit sets all three.
     pub async fn change_settings(
         &self,
+        is_whole: bool,
         edit: impl Fn(&mut SettingsRecord),
     ) -> Result<Option<SettingsRecord>, Damaged> {
-        settings::change(&self.store, &self.tasks, edit).await
+        settings::change(&self.store, &self.tasks, is_whole, edit).await
     }
 
     pub async fn replace_secret(&self) -> Result<NewSecret, Damaged> {

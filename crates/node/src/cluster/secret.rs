@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roost_format::{FleetRecord, SettingsRecord, Stored, TermId, TermRecord, TermState, keys};
 
+use super::settings;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
@@ -62,8 +63,10 @@ pub(crate) async fn replace(store: &Store, tasks: &Tasks) -> Result<NewSecret, D
             return Ok(NewSecret::HeldUpBy(running));
         }
         // First, since what must outlast the old secret cannot be derived afterwards.
-        let settings = first_settings(&found.record.secret).encode();
-        store.write(WHY, keys::SETTINGS, settings, Condition::Absent).await;
+        if settings::read_unless_lost(store, tasks).await?.is_none() {
+            let first = settings::first(store, &found.record.secret).await.encode();
+            store.write(WHY, keys::SETTINGS, first, Condition::Absent).await;
+        }
         let fleet = FleetRecord { secret: tasks.secret().0, ..found.record }.encode();
         let when = Condition::Matches(found.version);
         if let Written::Won(_) = store.write(WHY, keys::FLEET, fleet, when).await {

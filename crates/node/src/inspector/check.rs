@@ -41,7 +41,7 @@ impl Inspector {
         if !self.check_fleet_record().await? {
             return Ok(false);
         }
-        crate::cluster::settings::read(&self.store).await?;
+        crate::cluster::settings::read_unless_lost(&self.store, &self.tasks).await?;
         FirstRead::attempt(&self.store, &self.tasks).await.map(|_| true)
     }
 

@@ -36,3 +36,20 @@ async fn a_backup_in_another_store_is_served_beside_the_fleet_with_its_keys() {
     back_up(&live, &vault, &own).await.fails(1, "is no backup of");
     back_up(&live, &live, &format!("{own}/inside")).await.fails(2, "overlap");
 }
+
+#[tokio::test]
+async fn fleets_that_are_restored_from_one_original_cannot_write_each_others_backups() {
+    let (first, vault) = (Fleet::start(1).await, Fleet::start(0).await);
+    first.db(0, "a").create_notes().await;
+    let restore = async |note: &str| {
+        let mut fleet = Fleet::start(0).await;
+        first.back_up_into(&fleet).await.ok();
+        fleet.add_nodes(1).await;
+        fleet.db(0, "a").run(&[&format!("INSERT INTO notes VALUES ('{note}')")]).await;
+        fleet
+    };
+    let (production, staging) = tokio::join!(restore("paid"), restore("test"));
+    production.back_up_into(&vault).await.ok();
+    staging.back_up_into(&vault).await.fails(1, "is no backup of");
+    assert!(production.back_up_into(&vault).await.ok().contains("1 database"));
+}

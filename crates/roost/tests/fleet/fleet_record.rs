@@ -88,6 +88,9 @@ async fn the_manuals_way_to_replace_the_secret_keeps_data_quarantine_and_backups
         live.drain(0).await;
         if layout == Layout::KindFirst {
             // As an earlier build leaves a fleet and its backup.
+            for key in live.objects().keys(keys::PEERS).await {
+                live.objects().set(&key, None).await;
+            }
             live.objects().set(keys::SETTINGS, None).await;
             vault.objects().set(keys::SETTINGS, None).await;
         }

@@ -131,3 +131,54 @@ async fn a_restored_fleet_refuses_the_tokens_that_may_have_been_revoked_since_it
     until("earlier tokens to work", async || vault.get(0, "/fleet").await.status == 200).await;
     assert_eq!(status_with(&vault, 0, &stolen).await, 401);
 }
+
+#[tokio::test]
+async fn lost_settings_never_pass_for_ones_that_demand_nothing() {
+    let issuer = Issuer::new().await;
+    let mut live = Fleet::start_with_keys_and_flags(1, &issuer, &["--retain=30d"]).await;
+    let vault = Fleet::start(0).await;
+    live.back_up_into(&vault).await.ok();
+    let copied = vault.objects().get(keys::SETTINGS).await;
+    live.drain(0).await;
+    live.objects().set(keys::SETTINGS, None).await;
+
+    let commands = ["verify", "fleet show", "fleet replace-secret", "fleet set --retain 30d"];
+    let (backup, keyless, commands) = tokio::join!(
+        live.back_up_into(&vault),
+        live.refused_start(&[]),
+        futures::future::join_all(commands.map(|words| live.operate(words))),
+    );
+    backup.fails(7, "settings");
+    keyless.fails(1, "all three settings");
+    for ran in commands {
+        assert!(ran.exit == 7 && format!("{ran:?}").contains("settings"), "{ran:?}");
+    }
+    assert_eq!(vault.objects().get(keys::SETTINGS).await, copied);
+    live.operate("fleet set --retain 30d --tokens required --max-token-life none").await.ok();
+    live.start_node(0).await;
+    live.back_up_into(&vault).await.ok();
+}
+
+#[tokio::test]
+async fn a_backup_that_loses_its_settings_before_or_after_its_restore_refuses_earlier_tokens() {
+    let issuer = Issuer::new().await;
+    let live = Fleet::start_with_keys(1, &issuer).await;
+    let mut vault = Fleet::start_with_keys(0, &issuer).await;
+    live.back_up_into(&vault).await.ok();
+    let stolen = issuer.token("--admin").await;
+    let set = "fleet set --retain 1d --tokens required --max-token-life none";
+
+    vault.objects().set(keys::SETTINGS, None).await;
+    vault.refused_start(&[]).await.fails(1, "all three settings");
+    vault.operate(set).await.ok();
+    vault.start_another().await;
+    let fresh = issuer.token("--admin").await;
+    assert_eq!(status_with(&vault, 0, &stolen).await, 401);
+
+    vault.drain(0).await;
+    vault.objects().set(keys::SETTINGS, None).await;
+    vault.operate(set).await.ok();
+    vault.start_node(0).await;
+    assert_eq!(status_with(&vault, 0, &stolen).await, 401);
+    assert_eq!(status_with(&vault, 0, &fresh).await, 200);
+}

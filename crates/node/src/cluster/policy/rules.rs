@@ -44,6 +44,13 @@ impl Policy {
         tenant: Option<&Tenant>,
     ) -> Result<(), Failure> {
         let Some(admitted) = caller.admitted else { return Ok(()) };
+        // The node that let it in has not heard yet, and may be cut off from the bucket. Or else tokens
+        // have just become optional, and it is this node that has not heard, so the request is tried again.
+        if admitted.signer.is_none() && self.cluster.settings.borrow().requires_tokens {
+            return Err(Failure::retry(
+                "The fleet requires tokens, and this came by a node with no keys",
+            ));
+        }
         let stopped = |code, what: &str| Err(Failure::stopped_by_operator(code, what));
         if admitted.signer.zip(self.was_removed.get()).is_some_and(|(key, removed)| removed(key)) {
             return stopped(Failure::TOKEN_INVALID, "removed the key that signed this token");

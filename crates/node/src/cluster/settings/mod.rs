@@ -9,6 +9,9 @@
 //! every few seconds, take in what is stricter or of a later edition, and write it again if it has been lost,
 //! damaged or replaced by an older copy.
 
+mod absence;
+mod restore;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,10 +19,10 @@ use bytes::Bytes;
 use humantime::format_duration;
 use roost_format::{Damage, SettingsRecord, Stored, keys};
 
+pub(crate) use self::absence::{first, has_a_node_stored_them, unless_lost};
 use super::Cluster;
-use super::secret::first_settings;
 use crate::config::Config;
-use crate::request::Damaged;
+use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::{Store, Written};
@@ -33,7 +36,7 @@ type Found = Result<Option<(SettingsRecord, Version)>, Damaged>;
 /// Why a node stays out of its fleet.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StaysOut {
-    #[error(transparent)]
+    #[error("{}", advise(.0))]
     Damaged(#[from] Damaged),
     #[error(
         "this fleet requires tokens, and a node without --keys would make whoever reaches it an admin; \
@@ -54,16 +57,32 @@ pub enum StaysOut {
     LongerTokenLife(Duration),
 }
 
+fn advise(damaged: &Damaged) -> String {
+    match Failure::from(damaged.clone()) {
+        Failure::Damaged(with_advice) if damaged.key == keys::SETTINGS => with_advice,
+        _ => damaged.to_string(),
+    }
+}
+
 pub(crate) async fn read(store: &Store) -> Found {
     store.read(WHY, keys::SETTINGS).await
 }
 
+/// `None` only if there never were any settings: see [`unless_lost`].
+pub(crate) async fn read_unless_lost(store: &Store, tasks: &Tasks) -> Found {
+    unless_lost(store, tasks, read(store).await).await
+}
+
 /// The stored settings or else the first ones, and the condition for replacing them.
-fn or_first(found: Found, secret: &[u8; 32]) -> Result<(SettingsRecord, Condition), Damaged> {
-    Ok(match found? {
+async fn or_first(
+    store: &Store,
+    found: Option<(SettingsRecord, Version)>,
+    secret: &[u8; 32],
+) -> (SettingsRecord, Condition) {
+    match found {
         Some((stored, version)) => (stored, Condition::Matches(version)),
-        None => (first_settings(secret), Condition::Absent),
-    })
+        None => (first(store, secret).await, Condition::Absent),
+    }
 }
 
 /// Squares a starting node's flags with the settings, of which `found` is a recent [`read`].
@@ -73,24 +92,20 @@ pub(crate) async fn join(
     mut found: Found,
 ) -> Result<SettingsRecord, StaysOut> {
     let Cluster { store, tasks, config, .. } = cluster;
-    let settings = loop {
-        let (stored, when) = or_first(found, secret)?;
-        let next = restored(with_flags(stored, config)?, tasks.wall_clock());
-        if next == stored && matches!(when, Condition::Matches(_)) {
-            break next;
-        }
-        if let Written::Won(_) = store.write(WHY, keys::SETTINGS, next.encode(), when).await {
-            break next;
+    loop {
+        let (stored, when) = or_first(store, unless_lost(store, tasks, found).await?, secret).await;
+        let next = restore::advance(cluster, with_flags(stored, config)?).await;
+        let is_stored = next == stored && matches!(when, Condition::Matches(_))
+            || matches!(
+                store.write(WHY, keys::SETTINGS, next.encode(), when).await,
+                Written::Won(_)
+            );
+        if is_stored && !restore::is_under_way(&next) {
+            adopt(cluster, next);
+            return Ok(next);
         }
         found = read(store).await;
-    };
-    adopt(cluster, settings);
-    // A token's time is in whole seconds. One that is made once this node serves must not count as earlier.
-    let until_next = Duration::from_secs(settings.tokens_from_s).saturating_sub(tasks.wall_clock());
-    if config.has_keys && !until_next.is_zero() {
-        tasks.sleep(until_next.min(Duration::from_secs(1))).await;
     }
-    Ok(settings)
 }
 
 fn with_flags(stored: SettingsRecord, config: &Config) -> Result<SettingsRecord, StaysOut> {
@@ -113,16 +128,6 @@ fn with_flags(stored: SettingsRecord, config: &Config) -> Result<SettingsRecord,
         ..stored
     };
     Ok(merged(flags, stored))
-}
-
-/// Makes a backup's settings those of a fleet. A backup cannot know which tokens have been revoked since it
-/// was made, so the fleet refuses all that were made up to `now`.
-fn restored(mut settings: SettingsRecord, now: Duration) -> SettingsRecord {
-    if settings.backup_of.take().is_some() {
-        settings.edition = settings.edition.saturating_add(1);
-        settings.tokens_from_s = settings.tokens_from_s.min(now.as_secs() + 1);
-    }
-    settings
 }
 
 /// The later edition, or within one edition the stricter of each setting.
@@ -168,27 +173,21 @@ pub(crate) async fn follow(cluster: Arc<Cluster>) {
     }
 }
 
-/// Reads the settings. If they have been lost, running nodes are first given time to write them again.
-async fn read_once_mended(store: &Store, tasks: &Tasks) -> Found {
-    let found = read(store).await?;
-    // A node stores the settings before it registers, so with no registration there never were any.
-    if found.is_some() || store.list_page(WHY, keys::PEERS, None).await.is_empty() {
-        return Ok(found);
-    }
-    tasks.sleep(2 * READ_EVERY).await;
-    read(store).await
-}
-
 /// An operator's change, which alone may loosen a setting. `None` if there is no fleet.
+/// Lost settings are replaced only by an edit that `is_whole`, and so leaves none to be guessed.
 pub(crate) async fn change(
     store: &Store,
     tasks: &Tasks,
+    is_whole: bool,
     edit: impl Fn(&mut SettingsRecord),
 ) -> Result<Option<SettingsRecord>, Damaged> {
     loop {
         let Some(fleet) = store.read_fleet().await? else { return Ok(None) };
-        let (mut next, when) =
-            or_first(read_once_mended(store, tasks).await, &fleet.record.secret)?;
+        let found = match read_unless_lost(store, tasks).await {
+            Err(Damaged { damage: Damage::Missing, .. }) if is_whole => None,
+            found => found?,
+        };
+        let (mut next, when) = or_first(store, found, &fleet.record.secret).await;
         edit(&mut next);
         // Settings that begin from nothing stay in the first edition, so they loosen none that a node knows.
         if matches!(when, Condition::Matches(_)) {
