@@ -45,7 +45,11 @@ pub(crate) async fn fleet_record(
         if must_exist {
             continue;
         }
-        let layout = stored?.unwrap_or(Layout::of_a_new_fleet(format));
+        let stored = stored?;
+        if stored.is_none() {
+            store.note_unused();
+        }
+        let layout = stored.unwrap_or(Layout::of_a_new_fleet(format));
         if layout == Layout::HashFirst && format < Format::V4 {
             return Err(too_new(Format::V4));
         }

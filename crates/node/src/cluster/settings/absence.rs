@@ -27,7 +27,7 @@ pub(super) async fn have_only_earlier_builds_run(store: &Store) -> bool {
 /// Takes a recent [`read`], and gives `None` only if there never were any settings. If they have been
 /// lost, running nodes are given time to write them again, and after that it fails with [`Damage::Missing`].
 pub(crate) async fn unless_lost(store: &Store, tasks: &Tasks, found: Found) -> Found {
-    if !matches!(found, Ok(None)) {
+    if !matches!(found, Ok(None)) || store.was_unused() {
         return found;
     }
     // A backup is given its settings before its jump in epochs.
@@ -50,7 +50,10 @@ pub(crate) async fn unless_lost(store: &Store, tasks: &Tasks, found: Found) -> F
 /// began as a backup, they refuse the tokens from before its restore.
 pub(crate) async fn first(store: &Store, secret: &[u8; 32]) -> SettingsRecord {
     let mut settings = first_settings(secret);
-    if has_any(store, keys::BACKUP).await && !have_only_earlier_builds_run(store).await {
+    if !store.was_unused()
+        && has_any(store, keys::BACKUP).await
+        && !have_only_earlier_builds_run(store).await
+    {
         let registrations = store.list_objects(WHY, keys::PEERS, None, usize::MAX).await;
         let restored_at = registrations.iter().filter_map(|it| it.date).min();
         settings.backup_of = restored_at.is_none().then(|| lineage(secret));

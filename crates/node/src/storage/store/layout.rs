@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::future::{Either, join, select};
@@ -37,6 +37,7 @@ pub(super) struct LaidOut {
     unused_epoch: OnceCell<Epoch>,
     /// See [`Store::settle_every_doubtful_key`].
     pub settles_every_key: AtomicBool,
+    was_unused: AtomicBool,
     /// A node is told its layout before it writes anything.
     told: SetOnce<Layout>,
     found: OnceCell<Layout>,
@@ -48,6 +49,7 @@ impl LaidOut {
             raw,
             settles_every_key: AtomicBool::new(false),
             unused_epoch: OnceCell::new(),
+            was_unused: AtomicBool::new(false),
             told: SetOnce::new(),
             found: OnceCell::new(),
         }
@@ -103,6 +105,15 @@ impl Store {
     /// For one who has read `fleet`, or will write it. Otherwise the first request that needs to know finds out.
     pub fn set_layout(&self, layout: Layout) {
         _ = self.bucket.told.set(layout);
+    }
+
+    /// For a node that is about to create a fleet in a prefix with no databases and no terms.
+    pub fn note_unused(&self) {
+        self.bucket.was_unused.store(true, Ordering::Relaxed);
+    }
+
+    pub fn was_unused(&self) -> bool {
+        self.bucket.was_unused.load(Ordering::Relaxed)
     }
 
     pub async fn layout(&self) -> Layout {
