@@ -10,7 +10,9 @@
 database. If the record is listed the request is tried again, and ends with 503. A store that also hides the key from listings leaves no evidence that
 a read can find.
 
-**Test.** `a_database_that_the_bucket_denies_but_lists_is_not_called_missing`. `a_database_that_the_bucket_neither_gives_nor_lists_is_not_called_missing` shows what is left, and is expected to fail.
+A node that [remembers writing the record](older_record_is_served.md) answers 503 whatever the listing says.
+
+**Test.** `a_database_that_the_bucket_denies_but_lists_is_not_called_missing` and `a_node_does_not_call_a_database_unused_that_it_has_put_to_sleep`. `a_database_that_the_bucket_neither_gives_nor_lists_is_not_called_missing` shows what is left, and is expected to fail.
 
 **Cost.** One listing, and its round trip, for each 404 on a name that was never used.
 

@@ -14,7 +14,10 @@ Nor does a node that starts make a new `fleet` while any term's record is left.
 **Test.** `no_name_is_unused_while_the_fleets_record_has_expired`. `a_node_does_not_start_without_its_fleets_secret` now creates its database before
 it removes `fleet`, and still writes to it afterwards.
 
-Nor does a node notice that one record was removed with its marker. `a_record_that_is_removed_with_its_creation_marker_is_missed` is expected to fail.
+Running nodes now [look for expiry rules](expired_seal_lets_owner_back.md) every minute, and exit if the store shows one. And a node that [remembers writing the record](older_record_is_served.md) answers 503 in place of 404
+(`a_node_does_not_call_a_database_unused_that_it_has_put_to_sleep`). A request that may create the database still starts the name again, for the reason below.
+
+No other node notices that one record was removed with its marker. `a_record_that_is_removed_with_its_creation_marker_is_missed` is expected to fail.
 
 **Why no fix is possible,** while a name can be given up by hand. Removing the record and the marker is how an operator has been told to give a database up, and the name must then start again, as `a_name_that_was_given_up_never_gets_its_old_commits_back` requires.
 The accident makes the same two requests to the bucket. A node that answers `DAMAGED` after one does so after the other.

@@ -16,3 +16,7 @@ Running nodes also ask for the bucket's lifecycle rules, after 15 s and in the e
 
 **What is left.** An owner whose clock stood still for the whole pause, in its log's first round, knows of no silence. It acknowledges until its next renewal is refused, which takes up to 4 s. So does one whose seals are removed by hand within a lease.
 `nor_if_its_clock_has_not_counted_the_pause` is expected to fail.
+
+**What failed.** Without a clock, a holder can tell a removed seal from an unused cell only by reading its term's record after every write to an empty cell. That was built, and run in the simulator with round trips of 100 ms.
+Every commit and default read of a node's first 512 segments took a round trip more: commits 221 ms, and a wake with its first commit 400 in place of 300. Five of the 29 scenarios of cost and failover failed, so it was taken out.
+Every deploy would double the fleet's latency, against a fault that needs a stopped clock and a foreign deletion together.

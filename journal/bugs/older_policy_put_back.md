@@ -19,6 +19,7 @@ while a slot was unreadable and so unsealed, though the scenario itself has that
 The test was wrong, since nobody can claim meanwhile. But a deletion needs no claim: see [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md).
 
 **What is left.** If `rules/` is rolled back too, the bucket is byte for byte as it once rightly was. Nodes share nothing else, so a new one cannot tell, and no fix is possible.
+`an_older_policy_undoes_no_edit_though_the_copies_of_the_rules_are_removed` is expected to fail.
 
 **Attacked.** A node that had missed an edit's message stayed ignorant if `policy` was put back and all who knew died before it read. It now also looks when a term ends, which costs each node a listing
 (`a_node_that_missed_an_edit_finds_it_though_its_editor_dies_and_an_older_policy_is_put_back`, which failed before). Nine edits that raced through three nodes, while writes landed late,

@@ -152,7 +152,12 @@ export class Database {
   async exportFile({ asOf }: { asOf?: Point } = {}): Promise<Blob> {
     const [query = ""] = Object.entries(fields(asOf)).map(([name, value]) => `?${name}=${value}`);
     // An older node refuses this, where it would ignore the query and give the latest state.
-    if (query) await this.history();
+    try {
+      if (query) await this.history();
+    } catch (error) {
+      // The state that is wanted may not need what is damaged.
+      if (!hasCode(error, "DAMAGED")) throw error;
+    }
     return this.#fleet.call(bulk("GET", `${this.#path}/file${query}`), ({ headers, body }) => {
       const file = new Blob(body, { type: "application/vnd.sqlite3" });
       // Through a proxy that states no length, a file that breaks off seems to have ended.

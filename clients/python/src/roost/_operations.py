@@ -12,7 +12,7 @@ from typing import BinaryIO
 from urllib.parse import urlencode
 
 from . import _hrana as hrana
-from ._errors import NotExecuted, OutcomeUnknown, Rejected
+from ._errors import Error, NotExecuted, OutcomeUnknown, Rejected
 from ._fleet import FIRST_PATIENCE_S, FIRST_PAUSE_S, MAX_DEADLINE_S, Call, Deadline, Fleet
 from ._history import History, Point, fields
 from ._hrana import Json, Result, Statement
@@ -151,7 +151,12 @@ class Operations:
         if as_of is not None:
             source += f"?{urlencode(fields(as_of))}"
             # An older node refuses this, where it would ignore the query and give the latest state.
-            yield from self.history()
+            try:
+                yield from self.history()
+            except Error as error:
+                # The state that is wanted may not need what is damaged.
+                if error.code != "DAMAGED":
+                    raise
         try:
             with partial.open("x+b") as sink:
                 response = yield from self._fleet.call(

@@ -53,7 +53,7 @@ pub(crate) struct Term {
     pub admission: Admission,
     pub(super) databases: Table,
     pub(super) glanced: Glanced,
-    pub(super) writer: Arc<Writer>,
+    pub writer: Arc<Writer>,
     pub(super) balancer: Mutex<Balancer>,
     /// Its successors are reading its databases' records, so it should leave those as they are.
     pub(super) is_leaving: AtomicBool,

@@ -328,6 +328,11 @@ pub(super) async fn confirm_unused(service: &Service, account: &Account) -> Resu
     if Box::pin(service.store.is_listed(Purpose::Client(account), &key)).await {
         return Err(Failure::retry(format_args!("The bucket lists {key}, but did not give it")));
     }
+    if service.backend.written.txid(&account.database).is_some() {
+        return Err(Failure::retry(format_args!(
+            "This node has written {key}, but the bucket did not give it"
+        )));
+    }
     Ok(())
 }
 

@@ -14,7 +14,7 @@ pub(crate) mod lost_keys;
 mod lost_owner;
 mod remains;
 mod salvage;
-mod sound_commits;
+pub(crate) mod sound_commits;
 mod write_off;
 
 pub(crate) use self::salvage::{Salvager, Wreck};

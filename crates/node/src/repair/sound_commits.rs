@@ -21,7 +21,7 @@ use crate::wal::recovery::{Reading, is_dropped, read_term};
 use crate::wal::replay_memory::{COPIES_IN_A_REPLAY, ReplayMemory, bytes_to_replay};
 
 /// Replays into `record` the commits that follow it, up to the first that cannot be read.
-pub(super) async fn inherit(
+pub(crate) async fn inherit(
     writer: &Writer,
     account: &Account,
     record: &mut DatabaseRecord,

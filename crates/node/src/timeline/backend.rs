@@ -9,6 +9,7 @@ use roost_protocol::scheduler::memory::Ledger;
 use tokio::sync::Mutex;
 
 use super::clock::StoreClock;
+use super::written::WrittenRecords;
 use crate::cluster::Cluster;
 use crate::config::Config;
 use crate::runtime::purpose::Purpose;
@@ -34,6 +35,7 @@ pub(crate) struct Backend {
     pub recovery_logs: RecoveryLogs,
     pub clock: StoreClock,
     pub pieces: Pieces,
+    pub written: WrittenRecords,
     /// The latest look for `fleet`: when it ended, and whether it found it.
     fleet_sighting: Mutex<Option<(Instant, bool)>>,
 }
@@ -46,6 +48,7 @@ impl Backend {
             store: storage.store.clone(),
             clock: StoreClock::new(storage.tasks.clone()),
             pieces: Pieces::new(storage.clone(), memory.clone(), &cluster.config),
+            written: WrittenRecords::new(&cluster.config),
             storage,
             cluster,
             memory,

@@ -194,6 +194,9 @@ impl<'a> Claim<'a> {
         let Self { writer, account, when, mut record, mut borrower, spill, .. } = self;
         let (is_new, commits) = (when == Condition::Absent, self.replayed.commits);
         let version = take(writer, borrower.as_mut().unwrap_or(&mut record), when).await?;
+        if is_new {
+            writer.backend.written.forget(&record.name);
+        }
         if let Some(DatabaseRecord { epoch, owner, revision, serial, wakes, .. }) = borrower {
             (record.epoch, record.owner, record.revision) = (epoch, owner, revision);
             (record.serial, record.wakes) = (serial, wakes);

@@ -35,6 +35,7 @@ pub(crate) async fn find_record(
     looks_new: bool,
 ) -> Result<(DatabaseRecord, Condition), Damaged> {
     let Writer { backend, .. } = writer;
+    let written = backend.written.txid(&account.database);
     let is_marked = backend.store.race(account, 0, |store, account| async move {
         is_marked(&store, Purpose::Client(&account), &account.database).await
     });
@@ -64,6 +65,8 @@ pub(crate) async fn find_record(
     if when == Condition::Absent {
         backend.store.check_new_name(&record.name)?;
         record.epoch = backend.store.unused_epoch().await;
+    } else if Some(record.txid) < written {
+        return Err(Damaged::at(&keys::database(&record.name))(Damage::Older));
     }
     Ok((record, when))
 }

@@ -50,6 +50,7 @@ mod spill;
 mod state;
 mod wanted_pins;
 mod writer;
+mod written;
 
 pub(crate) use self::backend::Backend;
 pub(crate) use self::checkpoint::{Checkpointed, Then};

@@ -62,7 +62,10 @@ impl Writer {
         from: Version,
     ) -> Result<Option<Version>, Contradicted> {
         let found = match self.swap_over_damage(why, record, from).await {
-            Written::Won(version) => return Ok(Some(version)),
+            Written::Won(version) => {
+                self.backend.written.note(record);
+                return Ok(Some(version));
+            }
             Written::Lost(found) => found.and_then(|it| DatabaseRecord::decode(&it.bytes).ok()),
         };
         if LostSwap::of(record, found.as_ref()) == LostSwap::Overtaken {

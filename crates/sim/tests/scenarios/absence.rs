@@ -225,18 +225,45 @@ fn a_name_that_was_given_up_never_gets_its_old_commits_back() {
     }
 }
 
-/// A known issue: a node has no third witness that the name was used.
+/// Asks about a sleeper that `hide` has taken out of the bucket's sight.
+fn describe_a_hidden_sleeper(is_node_new: bool, hide: fn(&Stage) -> Vec<InForce>) {
+    play(1, sleepy(), move |stage| async move {
+        stage.write(0, ROW).await;
+        stage.until_asleep(0).await;
+        if is_node_new {
+            stage.crash(Machine(0));
+            stage.grow(1).await;
+        }
+        let _hidden = hide(&stage);
+        // Not every short listing leaves the record out.
+        for _ in 0..10 {
+            let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+            let described = stage.call(stage.running()[0], describe).await;
+            assert!(!matches!(described, Ok(None)), "the database is called unused");
+        }
+    });
+}
+
+fn remove_record_and_marker(stage: &Stage) -> Vec<InForce> {
+    remove_all(stage, &[&keys::database(&name(0)), &keys::creation_marker(&name(0))]);
+    Vec::new()
+}
+
+fn deny_and_leave_out(stage: &Stage) -> Vec<InForce> {
+    tell(stage, &[LIES[0], &[ShortListings]].concat())
+}
+
+#[test]
+fn a_node_does_not_call_a_database_unused_that_it_has_put_to_sleep() {
+    describe_a_hidden_sleeper(false, remove_record_and_marker);
+    describe_a_hidden_sleeper(false, deny_and_leave_out);
+}
+
+/// A known issue: a new node has no third witness that the name was used.
 #[test]
 #[should_panic(expected = "the database is called unused")]
 fn a_record_that_is_removed_with_its_creation_marker_is_missed() {
-    play(1, sleepy(), async |stage| {
-        stage.write(0, ROW).await;
-        stage.until_asleep(0).await;
-        remove_all(&stage, &[&keys::database(&name(0)), &keys::creation_marker(&name(0))]);
-        let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
-        let described = stage.call(Machine(0), describe).await;
-        assert!(!matches!(described, Ok(None)), "the database is called unused");
-    });
+    describe_a_hidden_sleeper(true, remove_record_and_marker);
 }
 
 #[test]
@@ -288,15 +315,5 @@ fn a_database_that_the_bucket_denies_but_lists_is_not_called_missing() {
 #[test]
 #[should_panic(expected = "the database is called unused")]
 fn a_database_that_the_bucket_neither_gives_nor_lists_is_not_called_missing() {
-    play(1, sleepy(), async |stage| {
-        stage.write(0, ROW).await;
-        stage.until_asleep(0).await;
-        let _lying = (tell(&stage, LIES[0]), tell(&stage, &[ShortListings]));
-        // Not every listing leaves the record out.
-        for _ in 0..10 {
-            let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
-            let described = stage.call(Machine(0), describe).await;
-            assert!(!matches!(described, Ok(None)), "the database is called unused");
-        }
-    });
+    describe_a_hidden_sleeper(true, deny_and_leave_out);
 }

@@ -141,6 +141,10 @@ fn an_older_record_whose_layer_has_been_merged_away_stops_only_its_database() {
             stage.until(|| !stage.bucket.keys(layout::LAYERS).contains(&layer)).await;
             stage.until_asleep(0).await;
             stage.bucket.tamper(&record, |_| Some(older));
+            // Only the node that wrote the later record knows which object is at fault.
+            expect_only_the_first_to_stop(&stage, &record).await;
+            stage.crash(Machine(0));
+            stage.grow(1).await;
             expect_only_the_first_to_stop(&stage, &layer).await;
         });
     }

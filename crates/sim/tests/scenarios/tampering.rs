@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use roost_format::{Format, Point, Stored, TermRecord, TermState, keys};
 use roost_layout as layout;
-use roost_node::{Account, Caller, Config, Failure, Inspector, Node};
+use roost_node::{Account, Caller, Config, Edit, Failure, Inspector, Node};
 use roost_sim::Unanswered;
 use roost_sim::world::{BucketFault, Cut, Machine};
 
@@ -28,7 +28,7 @@ impl Stage {
         Some(count.as_str().map_or(0, |it| it.parse().unwrap()))
     }
 
-    /// Adds a row, and then puts back the record of the sleep before. Returns an export that has the row.
+    /// Adds two rows, and then puts back the record of the sleep before. Returns an export that has one.
     async fn set_the_record_back(&self) -> bytes::Bytes {
         let record = keys::database(&name(0));
         self.run(0, &[CREATE]).await;
@@ -36,11 +36,17 @@ impl Stage {
         let older = self.bucket.bytes(&record);
         self.run(0, &[INSERT]).await;
         let file = self.export(0).await.unwrap();
+        self.run(0, &[INSERT]).await;
         self.until_asleep(0).await;
         self.sim.sleep(seconds(1)).await;
         self.bucket.tamper(&record, |_| Some(older));
         file
     }
+}
+
+fn remove_all_but(stage: &Stage, prefix: &str, spared: &[String]) {
+    let keys = stage.bucket.keys(prefix).into_iter().filter(|key| !spared.contains(key));
+    keys.for_each(|key| stage.bucket.tamper(&key, REMOVE));
 }
 
 /// Its log is in its first round, so it expects its next cells to be empty.
@@ -56,7 +62,7 @@ fn thaw_an_owner_whose_seals_have_expired(is_pause_hidden: bool) {
         stage.sim.sleep(seconds(100)).await;
         let record = TermRecord::decode(&stage.bucket.bytes(&keys::term(term))).unwrap();
         assert_eq!(record.state, TermState::Sealed);
-        stage.bucket.keys(&keys::log(term)).iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
+        remove_all_but(&stage, &keys::log(term), &[]);
 
         let _slow_to_learn =
             stage.bucket.inject(Some(owner), BucketFault::StallUnder(layout::TERMS));
@@ -105,6 +111,26 @@ fn an_older_copy_of_a_dead_terms_record_loses_no_commit_unnoticed() {
     }
 }
 
+#[test]
+fn a_record_that_is_set_back_is_refused_until_its_database_is_replaced() {
+    for (nodes, is_deleted) in [(1, false), (3, false), (3, true)] {
+        play(nodes, sleepy(), move |stage| async move {
+            let file = stage.set_the_record_back().await;
+            for _ in 0..2 {
+                expect_damage(&stage, &keys::database(&name(0))).await;
+                stage.sim.sleep(seconds(100)).await;
+            }
+            if is_deleted {
+                stage.delete(0).await.unwrap();
+                stage.run(0, &[CREATE, INSERT]).await;
+            } else {
+                stage.import(Account::own(&name(0)), "repair", &file).await.unwrap();
+            }
+            assert_eq!(stage.rows_unless_damaged().await, Some(1));
+        });
+    }
+}
+
 /// A known issue: the bucket has no other object that names the record's version.
 #[test]
 #[should_panic(expected = "an acknowledged row is gone")]
@@ -146,11 +172,7 @@ fn sound_earlier_states_are_exported_and_forked_while_the_latest_is_damaged() {
                 stage.export(0).await.unwrap();
             }
             stage.sim.sleep(seconds(10)).await;
-            let harm = || {
-                let keys = stage.bucket.keys(kind).into_iter().filter(|key| !spared.contains(key));
-                keys.for_each(|key| stage.bucket.tamper(&key, REMOVE));
-            };
-            replace_the_node(&stage, harm).await;
+            replace_the_node(&stage, || remove_all_but(&stage, kind, &spared)).await;
             expect_damage(&stage, kind).await;
 
             let export_at = |point| {
@@ -172,4 +194,41 @@ fn sound_earlier_states_are_exported_and_forked_while_the_latest_is_damaged() {
             assert!(stage.export(1).await.unwrap() == sound);
         });
     }
+}
+
+#[test]
+fn so_is_a_state_that_is_only_in_the_log_before_the_damage() {
+    play(1, Config { format: Format::V4, ..config() }, async |stage| {
+        let account = || Account::own(&name(0));
+        stage.run(0, &[CREATE, INSERT]).await;
+        let history = async move |node: Node| node.history(&account()).await;
+        let sound = stage.call(Machine(0), history).await.unwrap().newest.txid;
+        stage.sim.sleep(seconds(10)).await;
+        let spared = stage.bucket.keys(layout::PACKS);
+        stage.run(0, &[INSERT]).await;
+        stage.sim.sleep(seconds(10)).await;
+        replace_the_node(&stage, || remove_all_but(&stage, layout::PACKS, &spared)).await;
+        expect_damage(&stage, layout::PACKS).await;
+        let export = async move |node: Node| {
+            Ok(node.export_at(&account(), Some(Point::TxId(sound))).await?.txid)
+        };
+        assert_eq!(stage.call(stage.running()[0], export).await.unwrap(), sound);
+    });
+}
+
+/// A known issue: the bucket is just as it rightly was before the edit.
+#[test]
+#[should_panic(expected = "the suspension is undone")]
+fn an_older_policy_undoes_no_edit_though_the_copies_of_the_rules_are_removed() {
+    play(1, config(), async |stage| {
+        let older = stage.bucket.bytes(keys::POLICY);
+        stage.edit(Machine(0), Edit::Suspend(name(0).into())).await;
+        stage.crash(Machine(0));
+        stage.sim.sleep(seconds(5)).await;
+        remove_all_but(&stage, layout::RULES, &[]);
+        stage.bucket.restore(keys::POLICY, older);
+        stage.grow(1).await;
+        let in_force = stage.node(stage.running()[0]).unwrap().in_force();
+        assert!(!in_force.rules.suspended.is_empty(), "the suspension is undone");
+    });
 }

@@ -8,6 +8,7 @@ use roost_protocol::scheduler::memory::{Holder, Use};
 
 use crate::cluster::upgrade::has_reached;
 use crate::frontend::Frontend;
+use crate::repair::sound_commits;
 use crate::request::{Extent, Failure, ReadMode};
 use crate::runtime::purpose::Purpose;
 use crate::storage::history::HistoryReader;
@@ -49,7 +50,8 @@ impl Frontend {
     }
 }
 
-/// For a database that is too damaged to wake: its stored record, if that alone decides the state at `point`.
+/// For a database that is too damaged to wake: its stored record, with the commits of its logs up to the
+/// first that is lost, if those decide the state at `point`.
 ///
 /// Commits after the record's last may have been acknowledged and lost. So a time is covered only if the
 /// record has a commit that was made after it.
@@ -60,17 +62,21 @@ pub(super) async fn record_that_covers(
     arrived: Instant,
 ) -> Result<Option<DatabaseRecord>, Failure> {
     let Some(point) = point else { return Ok(None) };
-    let read = read_record(&frontend.store, Purpose::Client(account), &account.database);
+    let covers = |record: &DatabaseRecord| match point {
+        Point::TxId(txid) => txid <= record.txid,
+        Point::At(at) => at < record.history().written_at_or(at),
+    };
+    let read = async {
+        let (why, name) = (Purpose::Client(account), &account.database);
+        let (mut record, _) = read_record(&frontend.store, why, name).await?;
+        if let Some(term) = frontend.service.term().filter(|_| !covers(&record)) {
+            sound_commits::inherit(&term.writer, account, &mut record).await?;
+        }
+        Ok((covers(&record) && record.page_count > 0).then_some(record))
+    };
     let left = frontend.first_answer_due(arrived) - frontend.tasks.now();
     let read = frontend.tasks.within(left, read).await;
-    let (record, _) =
-        read.ok_or_else(|| Failure::retry("The history could not be read in time"))??;
-    let history = record.history();
-    let is_covered = match point {
-        Point::TxId(txid) => txid <= record.txid,
-        Point::At(at) => at < history.written_at_or(at),
-    };
-    Ok((is_covered && record.page_count > 0).then_some(record))
+    read.ok_or_else(|| Failure::retry("The history could not be read in time"))?
 }
 
 /// The state at `point`, given a record with all that was committed. It keeps that record's version.
