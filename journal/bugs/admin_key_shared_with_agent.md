@@ -6,13 +6,14 @@
 
 **Cause.** Such tokens are told apart by the tenant that pays, which for both is the database.
 
-**Fix.** The owner adds a mark to the hash of such an admin's keyed requests (`Caller::scope_mark`), if they are SQL. The second request gets `IDEMPOTENCY_KEY_REUSED`.
+**Fix.** A record says which of the two kinds of token left it (`KeyScope`), for SQL and for replacements alike. The other kind gets `IDEMPOTENCY_KEY_REUSED`.
+Such a request takes no step of a transaction, so the scope is stored as a step of stream zero. Every release carries that along and ignores it, so no layout changes.
 
-**Test.** `tests/repro/admin_key_shared_with_agent.py`.
+**What failed.** The first fix put a mark in an admin's hash. Earlier releases then [refused its repeats](admin_repeat_refused_in_deploy.md). And an unmarked record might be an agent's or an earlier release's, so after a move the admin still got the agent's reply.
+Marked records are still recognised.
 
-**Cost.** After a rollback to an earlier release, such an admin's repeat gets `IDEMPOTENCY_KEY_REUSED`. During a deploy [nothing is marked](admin_repeat_refused_in_deploy.md).
+**Test.** `an_admin_and_a_databases_token_never_share_a_reply`, and the script of this name.
 
-**Limits.** An earlier release marks nothing, and an admin's repeat must survive a deploy. So an unmarked record from before the database's wake still counts as the admin's own: the agent goes first, the database moves, and the admin is given the agent's reply.
-Marking every scope would close that, but would refuse agents' repeats on older owners too. A field for the scope in the record needs a new format.
-Deletions, imports, forks and restores are not marked yet.
-A token for a database and one whose prefix is that whole name have one tenant, and count as one scope.
+**Cost.** Two bytes in such a record.
+
+**Limits.** An owner of an earlier release neither stores nor checks a scope. A token for a database and one whose prefix is that whole name have one tenant, and count as one scope.

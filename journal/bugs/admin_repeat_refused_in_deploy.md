@@ -6,10 +6,8 @@
 
 **Cause.** The fix of [admin_key_shared_with_agent](admin_key_shared_with_agent.md) put a mark in the stored hash, which the earlier release does not know.
 
-**Fix.** An owner stores no mark while it knows of a node of an earlier build. It still looks for both hashes.
+**Fix.** No stored hash is marked any more. The record keeps the scope where earlier releases ignore it. A first fix left the mark out only while the owner knew of an earlier node, which did not survive a rollback.
 
 **Test.** `tests/repro/admin_repeat_refused_in_deploy.py`.
 
-**Cost.** Until the deploy has ended and the database has next moved or slept, such an admin and a database's token can share a reply, as in the earlier release.
-
-**Limits.** A write made while the owner knew of no earlier node is marked. If the fleet is then rolled back, its repeat is refused. A token with a subject has neither problem.
+**Cost.** None.

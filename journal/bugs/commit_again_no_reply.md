@@ -12,5 +12,9 @@
 
 **Cost.** Such a `COMMIT` takes a txid, and waits for the bucket.
 
-**Limits.** A transaction that only read leaves no record, or every reader would be a writer. After a failover its `COMMIT` is told `TRANSACTION_LOST`, and it is true that nothing was committed.
-A copy under a new key that comes after its stream has committed again gets `BATON_REUSED`. Its client has had the first reply, since it has used the next baton.
+**A stream that has committed again.** The index knows only a stream's latest record, so a copy of an earlier `COMMIT` under a new key got `BATON_REUSED`. The owner now bisects the blocks that have records of that stream.
+Indexing each step would have cost memory for every commit, and missed the records of earlier releases. See `each_commit_of_a_long_stream_gets_its_reply_under_any_key`.
+
+**Why a transaction that only read is left.** It leaves no record, so after a failover its repeated `COMMIT` is told `TRANSACTION_LOST`. That is true: nothing was committed.
+The successor finds the same bucket whether the first `COMMIT` succeeded or came after the transaction had timed out, so no answer is the first reply in both cases. A flag in the baton would only swap the case that is wrong.
+Recording such a `COMMIT` would make every reader a writer, and give a read-only token a way to change the `txid`. `the_commit_of_a_reader_gets_its_reply_after_a_failover` is expected to fail.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use roost_format::{Activity, Evidence, Sender, Tenant};
+use roost_format::{Activity, Evidence, KeyScope, Sender, Tenant};
 use roost_protocol::scheduler::Account;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -97,14 +97,17 @@ impl Caller {
         if self.subject == Subject::NOBODY { xxh3_64(payer.as_str().as_bytes()) } else { 0 }
     }
 
-    /// What is XORed into that hash, for a key of the client's own. It is zero for all but one kind of token.
-    ///
     /// An admin token that names no tenant has the database pay, just as a token for that one database
-    /// does. So the [seed](Self::seed) cannot tell those two scopes apart.
-    pub fn scope_mark(self) -> u64 {
+    /// does. So the [seed](Self::seed) cannot tell those two apart, and this does.
+    pub fn key_scope(self) -> Option<KeyScope> {
         let has_token = self.admitted.is_some_and(|admitted| admitted.signer.is_some());
-        let is_plain_admin = has_token && self.subject == Subject::NOBODY && !self.has_tenant;
-        if is_plain_admin { xxh3_64(b"admin") } else { 0 }
+        let scope = if self.has_tenant { KeyScope::Named } else { KeyScope::Admin };
+        (has_token && self.subject == Subject::NOBODY).then_some(scope)
+    }
+
+    /// The [mark](KeyScope::mark) of that scope, or zero.
+    pub fn scope_mark(self) -> u64 {
+        self.key_scope().map_or(0, KeyScope::mark)
     }
 
     /// Of one length, so that it can be hashed with other things unambiguously.

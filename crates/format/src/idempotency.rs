@@ -47,6 +47,11 @@ impl RequestKey {
         Self::of_client(xxhash_rust::xxh3::xxh3_128_with_seed(&self.0, request).to_le_bytes())
     }
 
+    /// Of the record that says which transaction `reply` shows, if that is older than its own commit.
+    pub fn of_older_rows(self, reply: &[u8]) -> Self {
+        self.of_reuse(xxhash_rust::xxh3::xxh3_64(reply))
+    }
+
     /// The same key, for a client that has shown it to be newer than `stamp`.
     #[must_use]
     pub fn stamped(mut self, stamp: u32) -> Self {
@@ -93,6 +98,28 @@ impl Step {
     }
 }
 
+/// The kind of token that sent a request, if it named neither a subject nor a tenant. Both kinds can
+/// have the database pay, so the hashes of their requests can be the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyScope {
+    Admin = 0,
+    /// For one database, or for a prefix.
+    Named = 1,
+}
+
+impl KeyScope {
+    /// A request that has a scope takes no step, so its record holds the scope as a step of stream zero.
+    /// Streams are numbered at random, so every release carries such a step along, and none looks for it.
+    fn as_step(self) -> Step {
+        Step { stream: 0, sequence: self as u64 }
+    }
+
+    /// What is XORed into a request's hash wherever no record's scope can tell the two kinds apart.
+    pub fn mark(self) -> u64 {
+        if self == Self::Admin { xxhash_rust::xxh3::xxh3_64(b"admin") } else { 0 }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdempotencyRecord {
     pub key: RequestKey,
@@ -127,9 +154,25 @@ impl IdempotencyRecord {
         str::from_utf8(self.reply.strip_prefix(REFUSAL_MARK.as_bytes())?).ok()?.split_once(' ')
     }
 
-    /// All that it is found by.
+    #[must_use]
+    pub fn of_scope(self, scope: Option<KeyScope>) -> Self {
+        Self { step: self.step.or(scope.map(KeyScope::as_step)), ..self }
+    }
+
+    /// `None` if its request had none, or if an earlier release wrote it.
+    pub fn scope(&self) -> Option<KeyScope> {
+        [KeyScope::Admin, KeyScope::Named].into_iter().find(|it| self.step == Some(it.as_step()))
+    }
+
+    /// Its step's key finds it too, but only in a block that has been found by another of its keys.
+    pub fn is_found_by(&self, key: RequestKey) -> bool {
+        self.keys().chain(self.step.map(Step::key)).any(|it| it == key)
+    }
+
+    /// All that an index finds it by.
     pub fn keys(&self) -> impl Iterator<Item = RequestKey> {
-        [self.key].into_iter().chain(self.step.map(Step::stream_key))
+        let step = self.step.filter(|_| self.scope().is_none());
+        [self.key].into_iter().chain(step.map(Step::stream_key))
     }
 }
 
@@ -180,7 +223,7 @@ impl IdempotencyBlock {
 
     /// The latest record that `key` finds.
     pub fn find(&self, key: RequestKey) -> Result<Option<IdempotencyRecord>, Damage> {
-        Ok(self.unpack()?.into_iter().rfind(|record| record.keys().any(|it| it == key)))
+        Ok(self.unpack()?.into_iter().rfind(|record| record.is_found_by(key)))
     }
 
     /// How large it is unpacked, if it is intact.

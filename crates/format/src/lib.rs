@@ -54,7 +54,7 @@ pub use envelope::{Damage, Format, Stored, appended, is_intact};
 pub use forks::{ForkId, Forks, PinUse};
 pub use history::{Closed, History, Manifest, Run, RunRef, Span, StoredRun};
 pub use idempotency::{
-    Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey, Step,
+    Age, IdempotencyBlock, IdempotencyRecord, KeyScope, MAX_REPLY_BYTES, RequestKey, Step,
 };
 pub use ids::{Epoch, Slot, TermId, TxId};
 pub use key_table::ReplyPlace;

@@ -35,7 +35,7 @@ pub struct IdempotencyIndex {
 }
 
 /// Where the latest record that a key finds is kept.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Kept {
     Open(IdempotencyRecord),
     Packed(IdempotencyBlock),
@@ -94,6 +94,14 @@ impl IdempotencyIndex {
         }
         let number = self.block_of.get(&key.fingerprint())?;
         Some(Kept::Packed(self.blocks[(number - self.first_block) as usize].clone()))
+    }
+
+    /// Every place that has a record which `key` finds, oldest first. It goes through all the keys.
+    pub fn look_up_all(&self, key: RequestKey) -> impl Iterator<Item = Kept> {
+        let blocks =
+            self.blocks.iter().filter(move |it| it.fingerprints.contains(&key.fingerprint()));
+        let open = self.open.iter().filter(move |record| record.is_found_by(key));
+        blocks.cloned().map(Kept::Packed).chain(open.cloned().map(Kept::Open))
     }
 
     /// Puts every idempotency record so far into a block, and returns the number that the next block will have.

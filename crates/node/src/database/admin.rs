@@ -15,7 +15,7 @@ use super::{Service, Term, forks, repeats};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::messages::Call;
 use crate::repair::{Salvager, lost_keys};
-use crate::replies::{HeldKey, KeyUse, replacements};
+use crate::replies::{HeldKey, Identity, KeyUse, replacements};
 use crate::request::Failure;
 use crate::tenants::uploads;
 use crate::timeline::{PinChange, marker};
@@ -121,15 +121,12 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
     let key = Arc::new(database.keys.hold(&term.tasks, replacement.key).await?);
     let (finder, timeline) = (repeats::finder(term, &holder), &database.timeline);
     let look_up = |key| timeline.look_up(key);
-    match finder
-        .key_use(look_up, replacement.key, replacement.request, call.former_key.as_deref())
-        .await?
-    {
+    let identity = Identity::of(replacement);
+    match finder.key_use(look_up, identity, call.former_key.as_deref()).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return Ok(replacements::recall(&record)),
         KeyUse::AnotherRequest => {
-            let reuse = (replacement.key, replacement.request);
-            repeats::bind_reused_key(term, database, by, reuse, call.deadline).await?;
+            repeats::bind_reused_key(term, database, by, identity, call.deadline).await?;
             return Ok(Answer::Refused(Failure::key_reused()));
         }
     }
@@ -146,7 +143,7 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
                 Err(failure) => failure,
             },
         };
-    let Some(record) = failure.record(replacement.key, replacement.request) else {
+    let Some(record) = identity.record_of_refusal(&failure) else {
         return Err(failure);
     };
     if !broken!(ARefusalBindsNoKey) {

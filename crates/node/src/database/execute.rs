@@ -55,6 +55,8 @@ impl OpenDatabase {
         let began = term.tasks.now();
         // As long as it would wait for CPU, which leaves it time to run.
         let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
+        // A request that reads no page says only when its connection last did, which may be long ago.
+        let oldest_shown = Some(self.timeline.gate.durable()).filter(|_| !request.in_transaction());
         let executed = self.engine.execute_in(running, patience, request, key, offload).await?;
         let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
         let Some(mut write) = executed.write else {
@@ -79,7 +81,7 @@ impl OpenDatabase {
             return Ok(Ungated { tried_to_write: true, ..read });
         }
         let (offs, companions) = planned.unzip();
-        let companions = companions.unwrap_or_default();
+        let mut companions = companions.unwrap_or_default();
         if let Some(refusal) = &first.refusal {
             return Err(refusal.clone());
         }
@@ -97,6 +99,13 @@ impl OpenDatabase {
             let txid = companions.own_txid(self.engine.txid());
             Box::pin(self.quota.raise(change, txid, &account.tenant, deadline)).await?;
         }
+        // With no turn, others may have committed since it read. Its own txid would then name their rows too.
+        let is_overtaken = |shown: &_| write.page_bytes() == 0 && *shown < self.engine.txid();
+        let older = executed.shown.and(executed.shown.max(oldest_shown)).filter(is_overtaken);
+        if let Some(shown) = older {
+            companions.go_first |= companions.records.is_empty();
+            companions.records.push(first.record_of_older_rows(&executed.reply, shown));
+        }
         let records = (first.record(executed.reply.clone()), companions);
         let room =
             Room { caller: request.caller(), page_bytes: write.page_bytes(), memory, deadline };
@@ -113,7 +122,7 @@ impl OpenDatabase {
         Ok(Ungated {
             reply: executed.reply,
             needs: Some(last),
-            txid: Some(txid),
+            txid: older.or(Some(txid)),
             committed: true,
             reads_afresh: true,
             tried_to_write: true,

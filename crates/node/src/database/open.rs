@@ -37,8 +37,6 @@ pub(super) struct OpenDatabase {
     pub timeline: Timeline,
     pub quota: DatabaseQuota,
     pub keys: Arc<KeyLocks>,
-    /// A record of this epoch may lack its [mark](roost_engine::Caller::scope_mark), for an earlier build's sake.
-    pub has_left_out_a_mark: AtomicBool,
     /// `None` until its idempotency record has been looked for.
     pub unused_offs: Mutex<Option<UnusedOffs>>,
     should_end: AtomicBool,
@@ -126,7 +124,6 @@ impl OpenDatabase {
             timeline,
             quota,
             keys: Arc::default(),
-            has_left_out_a_mark: AtomicBool::new(false),
             unused_offs: Mutex::default(),
             is_outdated: AtomicBool::new(false),
             should_end: AtomicBool::new(false),

@@ -5,7 +5,6 @@
 //! committed as an idempotency record before it is sent, and a later copy is told the same.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use roost_breaks::broken;
@@ -19,7 +18,7 @@ use super::open::{MaintenanceLock, OpenDatabase};
 use super::{Service, Term};
 use crate::cluster::messages::{Call, Sql};
 use crate::repair::lost_keys;
-use crate::replies::{Finder, HeldKey, KeyUse};
+use crate::replies::{Finder, HeldKey, Identity, KeyUse};
 use crate::request::Failure;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::timeline::Then;
@@ -62,8 +61,7 @@ pub(super) enum Recalled {
 
 /// A request that has left no reply yet. Other copies of it wait until this is dropped.
 pub(super) struct FirstCopy {
-    key: RequestKey,
-    hash: u64,
+    identity: Identity,
     step: Option<Step>,
     /// Otherwise it looked like a read, and its key was not looked for in the layers that are unread.
     pub may_commit: bool,
@@ -74,7 +72,7 @@ pub(super) struct FirstCopy {
 
 impl FirstCopy {
     pub fn key(&self) -> RequestKey {
-        self.key
+        self.identity.key
     }
 
     /// Whether a repeat is waiting for this copy to end.
@@ -83,7 +81,13 @@ impl FirstCopy {
     }
 
     pub fn record(&self, reply: Bytes) -> IdempotencyRecord {
-        IdempotencyRecord { key: self.key, request: self.hash, reply, step: self.step, txid: None }
+        let record = self.identity.record(reply);
+        IdempotencyRecord { step: self.step.or(record.step), ..record }
+    }
+
+    /// Tells repeats that `reply` shows the transaction `shown`, and not the one that its record is in.
+    pub fn record_of_older_rows(&self, reply: &[u8], shown: TxId) -> IdempotencyRecord {
+        IdempotencyRecord::new(self.key().of_older_rows(reply), shown.0, Bytes::from("{}"))
     }
 
     /// Binds the key if `failure` is final. Returns what the client is to be told.
@@ -97,7 +101,7 @@ impl FirstCopy {
     ) -> Failure {
         let binds = refusal_binds_key(sql);
         // It takes no step: the transaction is lost, and its client still has to roll it back.
-        match failure.record(self.key, self.hash).filter(|_| binds) {
+        match self.identity.record_of_refusal(&failure).filter(|_| binds) {
             Some(_) if !self.may_commit => read_for_next_copy(term, database, holder).await,
             Some(record) => {
                 let bound = database.bind_key(term, record, (sql.caller, holder), deadline).await;
@@ -173,10 +177,10 @@ pub(super) async fn bind_reused_key(
     term: &Term,
     database: &OpenDatabase,
     by: (Caller, &Holder),
-    (key, request): (RequestKey, u64),
+    request: Identity,
     deadline: Instant,
 ) -> Result<(), Failure> {
-    let record = Failure::key_reused().record(key.of_reuse(request), request);
+    let record = request.as_reuse().record_of_refusal(&Failure::key_reused());
     database.bind_key(term, record.expect("it is final"), by, deadline).await.map(drop)
 }
 
@@ -185,6 +189,14 @@ pub(super) async fn bind_reused_key(
 pub(super) fn key_of(sql: &Sql, request: &Request) -> RequestKey {
     let stand_in = request.transaction_step().filter(|_| !sql.key_is_clients);
     stand_in.map_or(sql.key, |(step, _)| Step::key(step))
+}
+
+fn identity_of(sql: &Sql, request: &Request) -> Identity {
+    // No other scope can share a key that was made up. And whoever has the baton of a held stream is
+    // its client, so the engine leaves the mark out of such a request.
+    let is_held = request.in_transaction() || request.scope_mark() != sql.caller.scope_mark();
+    let scope = sql.caller.key_scope().filter(|_| sql.key_is_clients && !is_held);
+    Identity { key: key_of(sql, request), hash: request.body_hash() ^ request.scope_mark(), scope }
 }
 
 /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
@@ -215,23 +227,17 @@ pub(super) async fn recall(
         },
     );
     database.note_request(term.tasks.now());
-    // No other scope can share a key that was made up, so its record stays as every release writes it.
-    let mark = if sql.key_is_clients { request.scope_mark() } else { 0 };
-    let hash = request.body_hash() ^ request.scope_mark() ^ mark;
+    let identity = identity_of(sql, request);
     let look_up = |key| database.timeline.look_up(key);
     let finder = Finder { held_bytes, ..finder(term, request.holder()) };
-    let marking = match mark != 0 && database.has_left_out_a_mark.load(Ordering::SeqCst) {
-        true => (mark, database.engine.txid()),
-        false => (mark, database.timeline.gate.inherited),
-    };
-    match finder.marked_key_use(look_up, (key, hash), call.former_key.as_deref(), marking).await? {
+    match finder.key_use(look_up, identity, call.former_key.as_deref()).await? {
         KeyUse::Nothing => {}
-        KeyUse::ThisRequest(record) => return repeat(database, record),
+        KeyUse::ThisRequest(record) => return Box::pin(repeat(finder, database, record)).await,
         KeyUse::AnotherRequest if key != sql.key => return Err(baton_reused()),
         KeyUse::AnotherRequest => {
             if refusal_binds_key(sql) {
                 let by = (sql.caller, request.holder());
-                Box::pin(bind_reused_key(term, database, by, (key, hash), call.deadline)).await?;
+                Box::pin(bind_reused_key(term, database, by, identity, call.deadline)).await?;
             }
             return Err(Failure::key_reused());
         }
@@ -239,10 +245,20 @@ pub(super) async fn recall(
     // The engine calls a transaction lost if it does not have it. That is true only if no request
     // has committed it, under whatever key, and if the record of one that had would still be here.
     if let Some((step, issued)) = step.zip(issued) {
-        let latest = finder.read_for(hash, look_up(step.stream_key()), step.stream_key()).await?;
+        let latest =
+            finder.read_for(identity, look_up(step.stream_key()), step.stream_key()).await?;
         match latest.filter(|it| it.step.is_some_and(|taken| taken.sequence >= step.sequence)) {
-            Some(record) if record.request == hash => return repeat(database, record),
-            Some(_) => return Err(baton_reused()),
+            Some(latest) => {
+                let record = match latest.step == Some(step) {
+                    true => Some(latest),
+                    false => {
+                        let places = database.timeline.look_up_all(step.stream_key());
+                        Box::pin(finder.read_step(identity, places, step)).await?
+                    }
+                };
+                let record = record.filter(|it| identity.has_left(it)).ok_or_else(baton_reused)?;
+                return Box::pin(repeat(finder, database, record)).await;
+            }
             None if sql.caller.read_only => {}
             None if has_expired(issued, database.age(term.tasks.now())) => {
                 return Err(baton_expired());
@@ -272,16 +288,14 @@ pub(super) async fn recall(
             .await?
         }
     };
-    // An owner of an earlier build would take a marked record for another request's, and refuse the repeat.
-    let leaves_out_mark = mark != 0 && term.service.cluster.peer_keys.has_earlier_builds();
-    if leaves_out_mark {
-        database.has_left_out_a_mark.store(true, Ordering::SeqCst);
-    }
-    let hash = if leaves_out_mark { hash ^ mark } else { hash };
-    Ok(Recalled::First(Arc::new(FirstCopy { key, hash, step, may_commit, refusal, held })))
+    Ok(Recalled::First(Arc::new(FirstCopy { identity, step, may_commit, refusal, held })))
 }
 
-fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled, Failure> {
+async fn repeat(
+    finder: Finder<'_>,
+    database: &OpenDatabase,
+    record: IdempotencyRecord,
+) -> Result<Recalled, Failure> {
     if let Some(refusal) = Failure::recorded_in(&record) {
         return Err(refusal);
     }
@@ -289,7 +303,10 @@ fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled
         return Err(Failure::reply_deleted());
     }
     let needs = Some(database.engine.txid());
-    Ok(Recalled::Repeat(Ungated::of_read(record.reply, needs, record.txid)))
+    let key = record.key.of_older_rows(&record.reply);
+    let older = finder.read(database.timeline.look_up(key).map(|found| found.kept), key).await?;
+    let txid = older.map(|shown| TxId(shown.request)).or(record.txid);
+    Ok(Recalled::Repeat(Ungated::of_read(record.reply, needs, txid)))
 }
 
 /// The latest record that `key` finds, with only such a reply as a key table keeps.

@@ -12,7 +12,7 @@ use super::write_off::{changing, is_sealed, read_marker, write_off};
 use super::{lost_keys, lost_owner, sound_commits};
 use crate::cluster::admin::{Answer, Contents, Replacement};
 use crate::cluster::policy::Policy;
-use crate::replies::{Finder, Found, KeyUse, replacements};
+use crate::replies::{Finder, Found, Identity, KeyUse, replacements};
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::scheduler::Scheduler;
@@ -126,7 +126,7 @@ impl Remains {
         record.idempotency_records.drain(..).for_each(|block| index.push_block(block));
         index.expire(record.age);
         record.idempotency_records = index.blocks_from(0).map(|(_, it)| it.clone()).collect();
-        let (holder, key) = (backend.memory.holder(account), replacement.key);
+        let holder = backend.memory.holder(account);
         let look_up = |key| Some(Found { kept: index.look_up(key)?, layer: None });
         let finder = Finder {
             tasks: &writer.tasks,
@@ -135,7 +135,7 @@ impl Remains {
             holder: &holder,
             held_bytes: 0,
         };
-        match finder.key_use(look_up, key, replacement.request, former_key).await? {
+        match finder.key_use(look_up, Identity::of(replacement), former_key).await? {
             KeyUse::Nothing => Ok(None),
             KeyUse::ThisRequest(record) => Ok(Some(replacements::recall(&record))),
             KeyUse::AnotherRequest => Err(unbound(Failure::key_reused())),

@@ -4,10 +4,11 @@ use futures::channel::oneshot;
 use futures::future::{Either, ready};
 use roost_engine::Offload;
 use roost_format::v1::FormerKey;
-use roost_format::{Damage, IdempotencyBlock, IdempotencyRecord, ReplyPlace, RequestKey, TxId};
+use roost_format::{Damage, IdempotencyBlock, IdempotencyRecord, ReplyPlace, RequestKey, Step};
 use roost_protocol::idempotency::Kept;
 use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 
+use super::identity::Identity;
 use super::kept::Found;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
@@ -26,12 +27,6 @@ pub(crate) enum KeyUse {
     AnotherRequest,
 }
 
-impl KeyUse {
-    fn of(record: IdempotencyRecord, request: u64) -> Self {
-        if record.request == request { Self::ThisRequest(record) } else { Self::AnotherRequest }
-    }
-}
-
 /// Reads idempotency records for one request.
 #[derive(Clone, Copy)]
 pub(crate) struct Finder<'a> {
@@ -45,48 +40,50 @@ pub(crate) struct Finder<'a> {
 }
 
 impl Finder<'_> {
-    /// What `key` has been used for, as the request whose hash is `request` sees it.
+    /// What the key of `request` has been used for.
     pub async fn key_use(
         self,
         look_up: impl Fn(RequestKey) -> Option<Found>,
-        key: RequestKey,
-        request: u64,
+        request: Identity,
         former: Option<&FormerKey>,
     ) -> Result<KeyUse, Failure> {
-        for key in [key.of_reuse(request), key] {
-            if let Some(record) = self.read_for(request, look_up(key), key).await? {
-                return Ok(KeyUse::of(record, request));
+        let former = former.map(|it| Identity { key: it.key, hash: it.request, scope: None });
+        for request in [request.as_reuse(), request].into_iter().chain(former) {
+            match self.read_for(request, look_up(request.key), request.key).await? {
+                Some(record) if request.has_left(&record) => {
+                    return Ok(KeyUse::ThisRequest(record));
+                }
+                Some(_) => return Ok(KeyUse::AnotherRequest),
+                None => {}
             }
         }
-        let Some(former) = former else { return Ok(KeyUse::Nothing) };
-        let converted = self.read_for(former.request, look_up(former.key), former.key).await?;
-        Ok(converted.map_or(KeyUse::Nothing, |record| KeyUse::of(record, former.request)))
+        Ok(KeyUse::Nothing)
     }
 
-    /// The same for a `request` that has a [mark](roost_engine::Caller::scope_mark) in it.
-    ///
-    /// An earlier release marks no hash, nor does this one while it shares a fleet with that. So up
-    /// to the transaction `unmarked_to`, an unmarked record may be this very request's.
-    pub async fn marked_key_use(
+    /// The record of `step`, given all the `places` that have records of its stream, oldest first.
+    /// A stream's steps only rise, so few of those places are unpacked.
+    pub async fn read_step(
         self,
-        look_up: impl Fn(RequestKey) -> Option<Found>,
-        (key, request): (RequestKey, u64),
-        former: Option<&FormerKey>,
-        (mark, unmarked_to): (u64, TxId),
-    ) -> Result<KeyUse, Failure> {
-        match self.key_use(&look_up, key, request, former).await? {
-            KeyUse::AnotherRequest if mark != 0 => {}
-            used => return Ok(used),
+        request: Identity,
+        mut places: Vec<Found>,
+        step: Step,
+    ) -> Result<Option<IdempotencyRecord>, Failure> {
+        while places.len() > 1 {
+            let later = places.split_off(places.len() / 2);
+            let last =
+                self.read(places.last().map(|it| it.kept.clone()), step.stream_key()).await?;
+            if last.and_then(|it| it.step).is_none_or(|last| last.sequence < step.sequence) {
+                places = later;
+            }
         }
-        let record = self.read_for(request ^ mark, look_up(key), key).await?;
-        let record = record.filter(|record| record.txid <= Some(unmarked_to));
-        Ok(record.map_or(KeyUse::AnotherRequest, |record| KeyUse::of(record, request ^ mark)))
+        let record = self.read_for(request, places.pop(), step.key()).await?;
+        Ok(record.filter(|record| record.step == Some(step)))
     }
 
-    /// The record for `key`. It has its reply if it is of the request whose hash is `request`.
+    /// The record for `key`. It has its reply if `request` has left it.
     pub fn read_for(
         self,
-        request: u64,
+        request: Identity,
         found: Option<Found>,
         key: RequestKey,
     ) -> impl Future<Output = Result<Option<IdempotencyRecord>, Failure>> {
@@ -100,7 +97,7 @@ impl Finder<'_> {
     /// Once the key is known to have been used, no failure lets the request run again.
     async fn read_found(
         self,
-        request: u64,
+        request: Identity,
         Found { kept, layer }: Found,
         key: RequestKey,
     ) -> Result<Option<IdempotencyRecord>, Failure> {
@@ -109,7 +106,7 @@ impl Finder<'_> {
         };
         let mut blocks = [block.clone()];
         match self.read(Some(kept), key).await? {
-            Some(record) if record.request == request && record.reply.is_empty() => {}
+            Some(record) if request.has_left(&record) && record.reply.is_empty() => {}
             record => return Ok(record),
         }
         let _memory = self.memory(blocks[0].replies_at.map_or(0, ReplyPlace::bytes)).await?;

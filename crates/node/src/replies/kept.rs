@@ -28,6 +28,14 @@ pub(crate) struct Found {
     pub layer: Option<Arc<Layer>>,
 }
 
+impl Found {
+    fn among(layers: &[Arc<Layer>], kept: Kept) -> Self {
+        let place = if let Kept::Packed(block) = &kept { block.replies_at } else { None };
+        let layer = place.and_then(|at| layers.iter().find(|it| it.reference.id == at.layer));
+        Self { kept, layer: layer.cloned() }
+    }
+}
+
 pub(crate) struct KeptReplies {
     index: IdempotencyIndex,
     /// The layers whose idempotency records the wake had no memory for. They are the oldest.
@@ -67,10 +75,12 @@ impl KeptReplies {
 
     /// `layers` are those that the database has now.
     pub fn look_up(&self, key: RequestKey, layers: &[Arc<Layer>]) -> Option<Found> {
-        let kept = self.index.look_up(key)?;
-        let place = if let Kept::Packed(block) = &kept { block.replies_at } else { None };
-        let layer = place.and_then(|at| layers.iter().find(|it| it.reference.id == at.layer));
-        Some(Found { kept, layer: layer.cloned() })
+        self.index.look_up(key).map(|kept| Found::among(layers, kept))
+    }
+
+    /// See [`IdempotencyIndex::look_up_all`].
+    pub fn look_up_all(&self, key: RequestKey, layers: &[Arc<Layer>]) -> Vec<Found> {
+        self.index.look_up_all(key).map(|kept| Found::among(layers, kept)).collect()
     }
 
     /// See [`IdempotencyIndex::handle_written`].

@@ -12,12 +12,14 @@
 //! - The lack of a record proves that a key is unused only when no layer is left unread.
 
 mod finder;
+mod identity;
 mod kept;
 mod key_locks;
 pub(crate) mod replacements;
 mod unused_offs;
 
 pub(crate) use self::finder::{Finder, KeyUse};
+pub(crate) use self::identity::Identity;
 pub(crate) use self::kept::{Found, KeptReplies, stays_with_its_key};
 pub(crate) use self::key_locks::{HeldKey, KeyLocks, key_is_busy};
 pub(crate) use self::unused_offs::UnusedOffs;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use roost_format::IdempotencyRecord;
 
+use super::identity::Identity;
 use crate::cluster::admin::{Answer, Replacement};
 use crate::request::Failure;
 
@@ -14,7 +15,7 @@ const WAS_MISSING: &[u8] = b"-";
 pub(crate) fn own_record(replacement: &Replacement, existed: bool) -> IdempotencyRecord {
     // Deleting nothing binds its key too, or a late copy could delete what is made afterwards.
     let reply = if existed || !replacement.kind.is_deletion() { DONE } else { WAS_MISSING };
-    IdempotencyRecord::new(replacement.key, replacement.request, Bytes::from(reply))
+    Identity::of(replacement).record(Bytes::from(reply))
 }
 
 /// What a request is told that finds the idempotency record of an earlier copy.

@@ -414,6 +414,12 @@ impl Timeline {
         replies.look_up(key, &base.image.layers)
     }
 
+    /// The same for all the records that `key` finds, oldest first.
+    pub fn look_up_all(&self, key: RequestKey) -> Vec<Found> {
+        let State { replies, base, .. } = &*self.state.lock();
+        replies.look_up_all(key, &base.image.layers)
+    }
+
     pub(super) fn idempotency_blocks(&self, numbers: Range<u32>) -> Vec<IdempotencyBlock> {
         self.state.lock().replies.blocks(numbers)
     }

@@ -7,7 +7,9 @@ use futures::future::{join, join_all};
 use futures::stream;
 use roost_format::{DatabaseName, Point, Quota, TxId, keys};
 use roost_layout as layout;
-use roost_node::{Account, Caller, Config, Edit, Failure, KeyStamp, Node, Request, Retention};
+use roost_node::{
+    Account, Admitted, Caller, Config, Edit, Failure, KeyStamp, Node, Request, Retention, Signer,
+};
 use roost_protocol::scheduler::memory::Use;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use roost_sim::Unanswered;
@@ -1038,5 +1040,97 @@ fn a_keyed_begin_whose_client_has_gone_holds_up_no_writer() {
     play(1, config(), async |stage| {
         abandon_behind_a_writer(&stage, "BEGIN IMMEDIATE").await;
         assert!(stage.timed(stage.must(&[INSERT])).await.1 < seconds(1));
+    });
+}
+
+#[test]
+fn an_admin_and_a_databases_token_never_share_a_reply() {
+    let admitted = Admitted { signer: Some(Signer([1; 4])), is_suspendable: false, pauses: 0 };
+    for admin_is_first in [false, true] {
+        let [first, second] = [!admin_is_first, admin_is_first].map(|has_tenant| Caller {
+            has_tenant,
+            admitted: Some(admitted),
+            ..Caller::ANY_WRITER
+        });
+        play(3, sleepy(), move |stage| async move {
+            stage.must(&[CREATE]).await;
+            let insert = async |caller| {
+                stage.send(&Request { caller, ..batch(Some("k"), NEW, &[INSERT]) }).await
+            };
+            let reply = insert(first).await;
+            stage.replace_the_owner(0).await;
+            stage.until_asleep(0).await;
+            assert_eq!(told(&insert(second).await), KEY_REUSED);
+            assert_eq!(insert(first).await, reply);
+
+            let delete = async |caller| {
+                stage.ask(async move |node| node.delete(&account(0), caller, Some("d")).await).await
+            };
+            assert_eq!(delete(first).await, Ok(()));
+            stage.must(&[CREATE, INSERT]).await;
+            assert_eq!(told(&delete(second).await.map(|()| Value::Null)), KEY_REUSED);
+            assert_eq!(delete(first).await, Ok(()));
+            assert_eq!(stage.rows().await, "1");
+        });
+    }
+}
+
+#[test]
+fn each_commit_of_a_long_stream_gets_its_reply_under_any_key() {
+    play(2, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let (mut baton, mut answered) = (stage.begin_insert().await, Vec::new());
+        // The replies fill several blocks.
+        let statements = ["SAVEPOINT s", "COMMIT", "BEGIN", INSERT, "SELECT randomblob(1500)"];
+        for count in 0..22 {
+            let request = batch(Some(&format!("k{count}")), &baton, &statements);
+            let answer = stage.send(&request).await;
+            assert_eq!(told(&answer), "ok");
+            let used = std::mem::replace(&mut baton, answer.clone().unwrap()["baton"].take());
+            answered.push((used, answer));
+        }
+        for _ in 0..2 {
+            for (baton, answer) in &answered {
+                for key in [None, Some("new")] {
+                    assert_eq!(&stage.send(&batch(key, baton, &statements)).await, answer);
+                }
+                let other = stage.send(&batch(None, baton, &["COMMIT"])).await;
+                assert_eq!(told(&other), "BATON_REUSED");
+            }
+            stage.grow(1).await;
+            stage.rows().await;
+            stage.replace_the_owner(0).await;
+        }
+    });
+}
+
+/// An open bug: see journal/bugs/commit_again_no_reply.md.
+#[test]
+#[should_panic(expected = "TRANSACTION_LOST")]
+fn the_commit_of_a_reader_gets_its_reply_after_a_failover() {
+    play_seeds(1, 2, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let baton = stage.must(&["BEGIN", "SELECT * FROM t"]).await["baton"].take();
+        let commit = batch(Some("k"), &baton, &["COMMIT"]);
+        let first = stage.send(&commit).await;
+        stage.replace_the_owner(0).await;
+        assert_eq!(told(&stage.send(&commit).await), told(&first));
+    });
+}
+
+#[test]
+fn a_commit_that_changes_no_page_and_its_repeats_name_the_txid_of_their_rows() {
+    play(2, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let baton = stage.must(&["BEGIN", "SELECT * FROM t"]).await["baton"].take();
+        stage.must(&[INSERT]).await;
+        let request = batch(Some("k"), &baton, &[CREATE, "SELECT * FROM t", "COMMIT"]);
+        let txid = async || {
+            let request = request.clone();
+            stage.ask(async move |node| node.respond(request).await).await.unwrap().txid
+        };
+        assert_eq!([txid().await, txid().await], [Some(TxId(1)); 2]);
+        stage.replace_the_owner(0).await;
+        assert_eq!(txid().await, Some(TxId(1)));
     });
 }
