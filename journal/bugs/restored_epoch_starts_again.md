@@ -6,10 +6,10 @@
 
 **Cause.** A backup raised the epochs only of the records that it copied.
 
-**Fix.** It also writes an empty `jumps/new/<epoch>`, 16 million above the original's own. Each node lists those once, and begins new names above the highest. A number in a key cannot be garbled.
+**Fix.** It also writes an empty `jumps/new/<epoch>`, far above the original's own. Each node lists those once, and begins new names above the highest. A number in a key cannot be garbled.
 
 **Test.** `a_name_that_the_backup_lacks_begins_above_its_epochs_in_each_earlier_fleet`, `a_fleet_is_restored_after_a_drill`, and the script of this name.
 
 **Cost.** One listing as a node starts.
 
-**Limits.** It takes a backup and nodes of this release. A database that lost commits and was replaced after the last backup has jumped by far more than 16 million.
+**Limits.** It takes a backup and nodes of this release. The lead was at first 16 million, which [a repair could pass](restored_epoch_is_lower.md).

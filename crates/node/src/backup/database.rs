@@ -30,7 +30,8 @@ use crate::world::Condition;
 
 /// A backup's epochs are this far ahead of the original's. So `roost_epoch()` still fences after a
 /// restore, whatever the original went on to do, and no node in the target takes a key of the original's.
-pub(super) const EPOCH_LEAD: u64 = 1 << 24;
+/// The repair of a database can add the milliseconds since 1970 to its epoch, and this is far more.
+pub(super) const EPOCH_LEAD: u64 = 1 << 43;
 /// A try is lost if a merge drops a layer before it has been copied. The layers that were copied stay.
 const TRIES: usize = 20;
 

@@ -52,6 +52,9 @@ enum Lost {
 /// can have had. Each jump is kept for the next, both in the creation marker and in the name of an
 /// empty object, which no damage to bytes can reach. Should both be lost, the wall clock is left: no
 /// database has had a claim in each millisecond, or a commit in each microsecond.
+///
+/// A restored fleet counts from its first epoch. That is left out of the `txid`, which must stay below
+/// 2^53 for clients in JavaScript, however often a fleet is restored.
 pub(super) struct Jump {
     pub marker: CreationMarker,
     when: Condition,
@@ -172,8 +175,11 @@ impl Remains {
         let listed = backend.store.list(why, &keys::jumps(&self.record.name), None).await;
         let listed = listed.iter().filter_map(|key| keys::number_of(key)).map(Epoch);
         let earlier = listed.fold(marker.jumped_to, Epoch::max);
-        let by_the_clock = backend.tasks.wall_clock().as_millis() as u64;
-        let past_the_known = earlier.max(self.record.epoch).0.saturating_add(LEAST_JUMP);
+        let Epoch(first) = backend.store.unused_epoch().await;
+        let by_the_clock = first.saturating_add(backend.tasks.wall_clock().as_millis() as u64);
+        let by_the_txid = Epoch(first.saturating_add(self.record.txid.0 / 1000));
+        let past_the_known =
+            earlier.max(self.record.epoch).max(by_the_txid).0.saturating_add(LEAST_JUMP);
         let jumped_to = Epoch(by_the_clock.max(past_the_known));
         Ok(Some(Jump { marker: CreationMarker { jumped_to, ..marker }, when }))
     }
@@ -202,7 +208,8 @@ impl Remains {
         if let Some(Jump { marker, when }) = jump {
             epoch = marker.jumped_to;
             has_lost_pins = lost == Lost::Record && marker.verdicts.has_lent;
-            txid = txid.max(TxId(epoch.0.saturating_mul(1000)));
+            let own_epochs = epoch.0 - backend.store.unused_epoch().await.0;
+            txid = txid.max(TxId(own_epochs.saturating_mul(1000)));
             if !marker::write(backend, account, &marker, when).await {
                 return None;
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::{join, join_all, join3};
-use roost_format::{Format, Point, TxId};
+use roost_format::{Format, Point, TxId, keys};
 use roost_layout as layout;
 use roost_node::backup::{Stopped, Totals};
 use roost_node::{Account, Caller, Config, Inspector, Node, Retention};
@@ -12,6 +12,8 @@ use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Machine};
 use serde_json::{Value, json};
 
+use crate::damage::FLIP_FIRST;
+use crate::repeats::{NEW, batch};
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const OPERATOR: Machine = Machine(9);
@@ -420,5 +422,45 @@ fn a_name_that_the_backup_lacks_begins_above_its_epochs_in_each_earlier_fleet() 
             epochs.push(fleet.audit.record(&name(1)).unwrap().epoch.0);
         }
         assert!(epochs.is_sorted_by(|earlier, later| earlier + 1_000_000 < *later), "{epochs:?}");
+    });
+}
+
+#[test]
+fn epochs_rise_through_repairs_on_both_sides_of_a_restore() {
+    play(1, sleepy(), async |stage| {
+        let backup = fill(&stage, 1).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        serve(&stage, &backup).await;
+        let mut epochs = Vec::new();
+        for fleet in [&*stage, &backup] {
+            let (machine, record) = (fleet.running()[0], || fleet.audit.record(&name(0)).unwrap());
+            fleet.request(machine, batch(None, NEW, &["SELECT roost_epoch()"])).await.unwrap();
+            epochs.push(record().epoch);
+            stage.until(|| record().owner.is_none()).await;
+            fleet.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+            let delete = async |node: Node| {
+                node.delete(&Account::own(&name(0)), Caller::ANY_WRITER, None).await
+            };
+            fleet.call(machine, delete).await.unwrap();
+            epochs.push(record().epoch);
+            assert!(record().txid < TxId(1 << 52));
+        }
+        assert!(epochs.is_sorted_by(|earlier, later| earlier < later), "{epochs:?}");
+    });
+}
+
+/// An open bug: see journal/bugs/txid_wrong_in_a_deploy.md.
+#[test]
+#[should_panic(expected = "a txid has come again")]
+fn a_restored_fleet_gives_no_txid_that_the_original_gave() {
+    play(1, sleepy(), async |stage| {
+        let backup = fill(&stage, 1).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        stage.write(0, ROW).await;
+        start_and_run(&stage, &backup, Machine(20), "CREATE TABLE t (x)").await;
+        assert!(
+            sound_txid(&backup, 0).await > sound_txid(&stage, 0).await,
+            "a txid has come again"
+        );
     });
 }

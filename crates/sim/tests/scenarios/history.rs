@@ -641,24 +641,38 @@ fn a_commit_just_after_a_pause_that_both_clocks_missed_has_the_right_time() {
     });
 }
 
+/// Version 1 is stamped ten minutes ahead. Returns its transaction, and a time at which it was the latest.
+async fn write_after_a_fast_clock(stage: &Stage) -> (TxId, Point) {
+    stage.write_versions(1, 100, 0).await;
+    let began = stage.written_at().await;
+    stage.bucket.tamper(&keys::database(&name(0)), |bytes| {
+        let mut record = roost_format::DatabaseRecord::decode(&bytes).unwrap();
+        record.history_mut().unwrap().written_at = began + seconds(600);
+        Some(record.encode().into())
+    });
+    let wanted = stage.write_version(1, 100).await;
+    stage.sim.sleep(seconds(60)).await;
+    stage.write_version(2, 100).await;
+    (wanted, Point::At(began + seconds(50)))
+}
+
 #[test]
 fn no_time_names_a_state_while_the_stamps_are_ahead() {
     play(1, keeping(DAY_S), async |stage| {
-        stage.write_versions(1, 100, 0).await;
-        let began = stage.written_at().await;
-        stage.bucket.tamper(&keys::database(&name(0)), |bytes| {
-            let mut record = roost_format::DatabaseRecord::decode(&bytes).unwrap();
-            record.history_mut().unwrap().written_at = began + seconds(600);
-            Some(record.encode().into())
-        });
-        let wanted = stage.write_version(1, 100).await;
-        stage.sim.sleep(seconds(60)).await;
-        stage.write_version(2, 100).await;
-        assert_eq!(
-            stage.version_as_of(Point::At(began + seconds(50))).await,
-            Err("BAD_REQUEST".into())
-        );
+        let (wanted, time) = write_after_a_fast_clock(&stage).await;
+        assert_eq!(stage.version_as_of(time).await, Err("BAD_REQUEST".into()));
         assert_eq!(stage.version_at(wanted).await, Ok(1));
+    });
+}
+
+/// An open bug: see journal/bugs/store_clock_sticks_in_stamps.md.
+#[test]
+#[should_panic(expected = "the state is too early")]
+fn no_time_names_a_wrong_state_once_the_clock_has_caught_up_with_the_stamps() {
+    play_seeds(1, 1, keeping(DAY_S), async |stage| {
+        let (_, time) = write_after_a_fast_clock(&stage).await;
+        stage.sim.sleep(seconds(600)).await;
+        assert!(stage.version_as_of(time).await != Ok(0), "the state is too early");
     });
 }
 
