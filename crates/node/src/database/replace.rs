@@ -36,7 +36,7 @@ fn memory_to_carry_replies(
     replacement: &Replacement,
 ) -> Result<Option<Charge>, Failure> {
     match database.timeline.footprint().stored_reply_bytes {
-        bytes if bytes == 0 || replacement.kind.is_deletion() => Ok(None),
+        bytes if bytes == 0 || replacement.kind.is_deletion() && database.exists() => Ok(None),
         bytes if bytes > MAX_RECOVERY_BYTES as u64 => {
             Err(Failure::overloaded("This database has too many recent commits to be replaced"))
         }

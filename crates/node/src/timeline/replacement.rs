@@ -27,6 +27,7 @@ pub(crate) struct NewContents<'a> {
     contents: &'a Contents,
     /// The replacement's own.
     pub idempotency_record: IdempotencyRecord,
+    /// Not of a name that stands for no database. That is refused, and so must erase nothing.
     is_deletion: bool,
     is_fork: bool,
     /// Whether the name stood for a database until now.
@@ -112,14 +113,14 @@ impl<'a> NewContents<'a> {
     pub fn new(replacement: &Replacement, contents: &'a Contents, existed: bool) -> Self {
         let idempotency_record = replacements::own_record(replacement, existed);
         let (is_deletion, is_fork) =
-            (replacement.kind.is_deletion(), replacement.kind == AdminKind::Fork);
+            (replacement.kind.is_deletion() && existed, replacement.kind == AdminKind::Fork);
         Self { contents, idempotency_record, is_deletion, is_fork, existed }
     }
 
     /// The release that puts these contents in the place of a database's `last` state.
     pub async fn record_after(&self, writer: &Writer, mut last: DatabaseRecord) -> DatabaseRecord {
         let Self { contents, idempotency_record: own, .. } = self;
-        if !last.layers.is_empty() || self.is_deletion && self.existed {
+        if !last.layers.is_empty() || self.is_deletion {
             writer.gc.note_replacement(&last.name);
         }
         if self.is_deletion {
