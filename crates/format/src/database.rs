@@ -165,7 +165,7 @@ impl DatabaseRecord {
     }
 
     /// Of a record of format 4.
-    fn head(&self) -> RecordHead {
+    pub fn head(&self) -> RecordHead {
         let Self {
             epoch,
             owner,

@@ -3,6 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use prometheus::TEXT_FORMAT;
+use roost_format::DatabaseName;
+use roost_node::{Account, Failure, Outline, ReadMode};
 use serde_json::json;
 
 use super::listing;
@@ -30,14 +32,31 @@ impl Routes {
             FleetRoute::List => {
                 Ok(json_reply(&self.node.list(&listing::query(query)?, by, tenant).await?))
             }
-            FleetRoute::Record(name) => {
-                Ok(json_reply(&self.node.outline(&name, by, tenant).await?))
-            }
+            FleetRoute::Record(name) => Ok(json_reply(&self.settled_outline(&name, access).await?)),
             FleetRoute::Nodes => self.nodes(query).await,
             FleetRoute::Metrics => Ok(self.metrics()),
             FleetRoute::Quarantine => Ok(self.quarantine()),
             FleetRoute::Lift(which) => self.lift(&which, access, key.as_deref()).await,
             FleetRoute::Rules(route) => self.rules(route, access, head, body, connection).await,
+        }
+    }
+
+    /// A deletion can land after its 504. So if one has been announced, the owner is asked, as for a
+    /// listing. It answers only when the deletion has landed, or never can.
+    async fn settled_outline(
+        &self,
+        name: &DatabaseName,
+        access: &Access,
+    ) -> Result<Outline, Failure> {
+        let read = || self.node.outline(name, access.caller(), access.tenant());
+        let outline = read().await?;
+        if !outline.is_being_deleted {
+            return Ok(outline);
+        }
+        match self.node.describe_by(&Account::own(name), Some(ReadMode::Strict)).await {
+            // Whoever repairs it needs its record.
+            Ok(_) | Err(Failure::Damaged(_)) => read().await,
+            Err(failure) => Err(failure),
         }
     }
 

@@ -19,6 +19,9 @@ pub struct Outline {
     pub name: DatabaseName,
     pub key: String,
     pub deleted: bool,
+    /// Its owner has announced a deletion, whose last write may be on its way to the bucket.
+    #[serde(skip)]
+    pub is_being_deleted: bool,
     pub owner: Option<Holder>,
     pub epoch: Epoch,
     pub revision: u64,
@@ -88,6 +91,7 @@ pub(crate) async fn outline(store: &Store, name: &DatabaseName) -> Result<Outlin
         name: name.clone(),
         key: store.respell(&keys::database(name)),
         deleted: !record.exists_with(record.page_count),
+        is_being_deleted: record.owner.is_some() && record.head().announces_deletion(),
         owner,
         epoch: record.epoch,
         revision: record.revision,
