@@ -3,7 +3,7 @@ Its Roost-Txid is that transaction's, and so names a later state than its rows. 
 
 Breaks the changelog's "Roost-Txid is never newer than the rows of its reply" (D115). One node, no fault. The control sends the read alone.
 """
-import http.client, json, sqlite3, sys, threading, time
+import http.client, json, sqlite3, sys, threading
 from fleet import Fleet, verdict
 
 fleet, wrong = Fleet(nodes=1), []
