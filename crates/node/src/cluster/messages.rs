@@ -108,6 +108,8 @@ pub(crate) enum Message {
     Bulletin(Vec<Bytes>),
     /// This fork to a database of yours has not come about. End its epoch, so that it never can.
     Abandoned(roost_format::ForkId),
+    /// An overload has left the requests and accounts with these hashes unanswered here. Their retries may come to you.
+    Unanswered(Vec<u64>),
 }
 
 /// What a term's record held when it was first written, and whether it has been sealed since.

@@ -56,5 +56,5 @@ pub(crate) mod visits;
 mod wake;
 
 pub(crate) use self::abandoned::settle;
-pub(crate) use self::serve::Origin;
+pub(crate) use self::serve::{Origin, owner_is_stalled};
 pub(crate) use self::term::{Service, Term};

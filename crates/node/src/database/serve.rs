@@ -30,8 +30,8 @@ use crate::runtime::tasks::unless;
 use crate::world::HangUp;
 
 /// How long a call waits for a read lease before it goes back to its router, which sends it again if its
-/// client is still there. In a stall of the bucket, every waiting request costs a call this often.
-const READ_LEASE_WAIT: Duration = Duration::from_secs(3);
+/// client is still there. It must be back before that client gives up, or the router would not learn of a stall.
+const READ_LEASE_WAIT: Duration = LONGEST_WAIT;
 
 /// Where a call comes from, and how to tell that nobody waits for its answer any more.
 pub(crate) enum Origin {
@@ -175,6 +175,10 @@ pub(super) async fn run(
     Ok(outcome)
 }
 
+pub(crate) fn owner_is_stalled() -> Failure {
+    Failure::retry("The database's owner cannot reach the bucket")
+}
+
 fn hung_up() -> Failure {
     Failure::unknown("Its caller hung up")
 }
@@ -249,7 +253,7 @@ pub(super) async fn admit(term: &Term, call: &Call, in_transaction: bool) -> Res
         .tasks
         .within(wait, term.wal.log.until_leased(term.wal.log.need_read_lease(false)))
         .await;
-    proven.ok_or_else(|| Failure::retry("The database's owner cannot reach the bucket"))?;
+    proven.ok_or_else(owner_is_stalled)?;
     // The wake that comes next may create the database.
     call.work.caller().map_or(Ok(()), |it| term.service.policy.authorize(it, Some(&call.tenant)))
 }

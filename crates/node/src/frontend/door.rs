@@ -14,6 +14,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_engine::continues_a_stream;
 use roost_protocol::scheduler::Account;
@@ -21,12 +22,17 @@ use roost_protocol::scheduler::cpu::Lane;
 use roost_protocol::scheduler::memory::{Charge, Ledger, Use};
 use roost_protocol::scheduler::shedding::{Unanswered, Waste};
 use roost_protocol::scheduler::tuning::cpu::{
-    HELD_PER_THREAD, OVERLOAD_MEMORY, RETRIES_HELD_PER_THREAD, TARGET_WAIT,
+    HELD_PER_THREAD, LONGEST_WAIT, OVERLOAD_MEMORY, RETRIES_HELD_PER_THREAD,
+    SHARE_UNANSWERED_EVERY, SHARED_AT_ONCE, SHARING_PAUSE_PER_PEER, TARGET_WAIT,
 };
 use rustc_hash::FxBuildHasher;
+use tokio::sync::Notify;
 
 use crate::cluster::Cluster;
+use crate::cluster::envelope::ask;
+use crate::cluster::messages::Message;
 use crate::runtime::scheduler::{Place, Queued, Throttle};
+use crate::runtime::tasks::until;
 use crate::world::Instant;
 
 pub(crate) struct Door {
@@ -34,6 +40,9 @@ pub(crate) struct Door {
     memory: Arc<Ledger>,
     waste: Mutex<Waste>,
     unanswered: Mutex<Unanswered>,
+    /// What this node has added to that, and has yet to tell its peers.
+    unshared: Mutex<Vec<u64>>,
+    has_unshared: Notify,
     /// Some owner has lately had too much, or there is a flood. At other times nothing is judged.
     overload: Spell,
     flood: Spell,
@@ -85,8 +94,17 @@ pub struct Arrival {
 
 impl Door {
     pub fn new(cluster: Arc<Cluster>, memory: Arc<Ledger>) -> Arc<Self> {
-        let (waste, unanswered, overload, flood) = Default::default();
-        Arc::new(Self { cluster, memory, waste, unanswered, overload, flood })
+        let (waste, unanswered, unshared, has_unshared, overload, flood) = Default::default();
+        Arc::new(Self {
+            cluster,
+            memory,
+            waste,
+            unanswered,
+            unshared,
+            has_unshared,
+            overload,
+            flood,
+        })
     }
 
     pub fn begin_attempt(self: &Arc<Self>, key: Option<&[u8]>) -> Attempt {
@@ -111,6 +129,44 @@ impl Door {
         }
         self.overload.renew(now);
     }
+
+    fn note_unanswered(&self, hash: u64) {
+        if self.unanswered.lock().add(hash) {
+            let mut unshared = self.unshared.lock();
+            if unshared.len() < SHARED_AT_ONCE {
+                unshared.push(hash);
+                self.has_unshared.notify_waiters();
+            }
+        }
+    }
+
+    /// A node that knows of no overload judges nothing, and so has no use for a peer's `hashes`.
+    pub fn learn_unanswered(&self, hashes: &[u64]) {
+        if self.is_judging() {
+            let mut unanswered = self.unanswered.lock();
+            hashes.iter().for_each(|&hash| _ = unanswered.add(hash));
+        }
+    }
+
+    /// Tells every peer which requests have gone unanswered here. A load balancer sends each attempt to
+    /// another node, so in a large fleet nearly all retries would otherwise pass for new requests.
+    ///
+    /// A message that is lost, or that an earlier build refuses, only lets a retry pass for new once more.
+    pub async fn share_unanswered(self: Arc<Self>) {
+        let (cluster, tasks) = (&self.cluster, &self.cluster.tasks);
+        loop {
+            let take =
+                || Some(std::mem::take(&mut *self.unshared.lock())).filter(|it| !it.is_empty());
+            let message = Message::Unanswered(until(&self.has_unshared, take).await);
+            let view = cluster.roster.view();
+            let peers = (view.ring.iter()).filter(|peer| {
+                peer.member.address != cluster.config.address && peer.is_reachable()
+            });
+            let told = join_all(peers.map(|peer| ask::<()>(cluster, &peer.member, None, &message)));
+            let pause = SHARE_UNANSWERED_EVERY.max(SHARING_PAUSE_PER_PEER * view.ring.len() as u32);
+            join(tasks.within(LONGEST_WAIT, told), tasks.sleep(pause)).await;
+        }
+    }
 }
 
 impl Attempt {
@@ -120,7 +176,8 @@ impl Attempt {
     ///
     /// A host that is `behind` in reading finds requests whose clients are about to leave, and so only seems
     /// to have room for them. If it began those it would never catch up. So in a flood it first sheds
-    /// every retry, and then all that comes for an account whose requests have gone unanswered.
+    /// every retry, then all that comes for an account whose requests have gone unanswered, and at last
+    /// all that would have to wait for a place.
     pub fn judge(&mut self, account: &Account, body: Option<&[u8]>, behind: Duration) -> Ruling {
         let Some(door) = self.door.as_ref().filter(|_| self.arrival.is_none()) else {
             return Ruling::Begin;
@@ -136,7 +193,12 @@ impl Attempt {
         let held_sender = !sender;
         let request = self.key_hash.or_else(|| Some(hash.hash_one(body?)));
         let request = request.map(|request| hash.hash_one((sender, request)));
-        let (is_known, is_flooded) = (request.is_some_and(was_unanswered), door.flood.is_on(now));
+        let is_known = request.is_some_and(was_unanswered);
+        // A node that is short of CPU is flooded by far fewer retries than it would take to count as a flood.
+        if is_known && behind > LONGEST_WAIT {
+            door.flood.renew(now);
+        }
+        let is_flooded = door.flood.is_on(now);
         if is_flooded && body.is_none() && !is_known {
             return Ruling::Wait;
         }
@@ -147,8 +209,9 @@ impl Attempt {
         let lane = home.throttle.narrowed_lane(account, is_retry, now);
         let room = if is_retry { RETRIES_HELD_PER_THREAD } else { HELD_PER_THREAD };
         let room = (room * config.threads).div_ceil(view.peers.len());
-        let is_stale =
-            is_known && behind > TARGET_WAIT || behind > 3 * TARGET_WAIT && was_unanswered(sender);
+        let is_stale = is_known && behind > TARGET_WAIT
+            || behind > 3 * TARGET_WAIT && was_unanswered(sender)
+            || behind > LONGEST_WAIT && lane.is_some();
         let ruling = match lane {
             _ if is_flooded && is_stale => Ruling::Surplus,
             Some(lane) if is_flooded && home.throttle.holds_its_part(lane, account, room) => {
@@ -216,7 +279,7 @@ impl Attempt {
 impl Drop for Attempt {
     fn drop(&mut self) {
         let Some(door) = &self.door else { return };
-        self.traces.into_iter().flatten().for_each(|hash| door.unanswered.lock().add(hash));
+        self.traces.into_iter().flatten().for_each(|hash| door.note_unanswered(hash));
         let now = door.cluster.tasks.now();
         if door.waste.lock().add(door.cluster.config.threads, now) {
             door.note_overload(now);

@@ -18,7 +18,7 @@ use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Addressee, Call, Ending, Message, Outcome, Work};
 use crate::cluster::probe::note_overdue;
 use crate::cluster::roster::Peer;
-use crate::database::Origin;
+use crate::database::{Origin, owner_is_stalled};
 use crate::replies::key_is_busy;
 use crate::request::{Failure, ReadMode};
 use crate::runtime::scheduler::{Place, Throttle};
@@ -289,7 +289,11 @@ impl Journey<'_> {
         self.frontend.door.note_narrowed(lane, now);
         let (patient_in, longest) = (self.arrival.at + PATIENT_AFTER - now, self.time_to_wait());
         let place = peer.throttle.place(tasks, lane, &self.account, patient_in, longest);
-        place.await.map(Some).ok_or_else(too_busy)
+        match place.await {
+            // It has the rest of its time to see the stall end, and is otherwise told that the bucket is at fault.
+            None if peer.throttle.is_stalled(tasks.now()) => Ok(None),
+            place => place.map(Some).ok_or_else(too_busy),
+        }
     }
 
     async fn attempt(&mut self, peer: &Peer, mut place: Option<Place>) -> Outcome {
@@ -300,6 +304,12 @@ impl Journey<'_> {
         // Any other call has not been in the owner's queue, and says nothing of that.
         if matches!(outcome, Outcome::Reply(..)) || !feedback.waited.max(feedback.used).is_zero() {
             peer.throttle.note(&self.frontend.tasks, &self.account, feedback, lane);
+        }
+        // An owner that is cut off alone will soon be replaced, and nothing should be held back for it.
+        if matches!(&outcome, Outcome::Failed(why) if *why == owner_is_stalled())
+            && !self.frontend.service.is_serving()
+        {
+            peer.throttle.note_stall(lane, self.frontend.tasks.now());
         }
         if let Outcome::TermOver = outcome {
             self.frontend.cluster.roster.suspect(peer);

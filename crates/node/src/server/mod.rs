@@ -447,6 +447,7 @@ impl Server {
         tasks.spawn(Runtime::Background, placement::keep_seats(self.cluster.clone()));
         tasks.spawn(Runtime::Requests, dialling::watch(self.cluster.clone()));
         tasks.spawn(Runtime::Requests, news::send_bulletins(self.cluster.clone()));
+        tasks.spawn(Runtime::Requests, self.frontend.door.clone().share_unanswered());
         tasks.spawn(Runtime::Log, health::monitor(failover.clone()));
         tasks.spawn(Runtime::Log, failover::follow_members(service.clone()));
         tasks.spawn(Runtime::Log, self.clone().hold_terms(first_listing));

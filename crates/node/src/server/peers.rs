@@ -45,6 +45,10 @@ impl Node {
                 database::forks::end_epoch_of(&server.service, &fork);
                 Reply::of(&())
             }
+            Message::Unanswered(hashes) => {
+                server.frontend.door.learn_unanswered(&hashes);
+                Reply::of(&())
+            }
             Message::Unpin(forks) => {
                 Reply::of(&Box::pin(database::forks::unpin_as_owner(&server.service, forks)).await)
             }

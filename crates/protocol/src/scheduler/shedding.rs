@@ -2,7 +2,7 @@
 //!
 //! A request that is held keeps its head and body, and a place in a fair queue. Clients that give up every
 //! few seconds and try again can so take much of a node's time. But a short backlog keeps an owner as busy
-//! as a long one. So in a *flood*, when clients give up on thousands of requests a second, each
+//! as a long one. So in a *flood*, when clients give up on thousands of requests a second or their retries are read late, each
 //! [lane](super::cpu::Lane) has only so much room. A request that finds its account's part of that
 //! taken is *surplus*. It is refused, and its client is told that after a while.
 //!
@@ -13,21 +13,36 @@ use std::time::Duration;
 use super::tuning::cpu::FLOOD_PER_THREAD_S;
 use crate::time::Instant;
 
-/// Counts the requests that end unanswered: their clients gave up, or they were surplus.
+/// Counts events, and begins anew with the first that comes a second later.
 #[derive(Default)]
-pub struct Waste {
+pub(super) struct PerSecond {
     count: usize,
     since: Instant,
 }
 
-impl Waste {
-    /// Counts one. Returns whether that makes a flood.
-    pub fn add(&mut self, threads: usize, now: Instant) -> bool {
+impl PerSecond {
+    /// Counts one, and returns the count.
+    pub fn add(&mut self, now: Instant) -> usize {
         if now - self.since >= Duration::from_secs(1) {
             *self = Self { count: 0, since: now };
         }
         self.count += 1;
-        self.count == FLOOD_PER_THREAD_S * threads
+        self.count
+    }
+
+    pub fn has_any_within(&self, time: Duration, now: Instant) -> bool {
+        self.count > 0 && now - self.since < time
+    }
+}
+
+/// Counts the requests that end unanswered: their clients gave up, or they were surplus.
+#[derive(Default)]
+pub struct Waste(PerSecond);
+
+impl Waste {
+    /// Counts one. Returns whether that makes a flood.
+    pub fn add(&mut self, threads: usize, now: Instant) -> bool {
+        self.0.add(now) == FLOOD_PER_THREAD_S * threads
     }
 }
 
@@ -60,15 +75,18 @@ impl Unanswered {
         self.sets.get(at).is_some_and(|set| set.contains(&mark))
     }
 
-    pub fn add(&mut self, request: u64) {
+    /// Returns whether it is new.
+    pub fn add(&mut self, request: u64) -> bool {
         if self.sets.is_empty() {
             self.sets = vec![[0; 8]; self.set_count];
         }
         let (at, mark) = self.place_of(request);
-        if let Some(set) = self.sets.get_mut(at).filter(|set| !set.contains(&mark)) {
-            set.rotate_right(1);
-            set[0] = mark;
-        }
+        let Some(set) = self.sets.get_mut(at).filter(|set| !set.contains(&mark)) else {
+            return false;
+        };
+        set.rotate_right(1);
+        set[0] = mark;
+        true
     }
 }
 
@@ -81,7 +99,7 @@ mod tests {
         let mut unanswered = Unanswered::new(1, Instant::default());
         for first in [0, 200_000, 400_000, 600_000] {
             let (recent, new) = (first..first + 200_000, first + 200_000..first + 400_000);
-            recent.clone().for_each(|request| unanswered.add(request));
+            recent.clone().for_each(|request| _ = unanswered.add(request));
             assert!(recent.filter(|&request| !unanswered.has(request)).count() < 1_000);
             assert!(!new.into_iter().any(|request| unanswered.has(request)));
         }

@@ -74,7 +74,7 @@ async fn insist(stage: &Stage, request: &Request) {
 }
 
 /// The `load` must outlast the `work`.
-async fn beside<T>(load: impl Future, work: impl Future<Output = T>) -> T {
+pub async fn beside<T>(load: impl Future, work: impl Future<Output = T>) -> T {
     match select(pin!(load), pin!(work)).await {
         Either::Left(_) => panic!("the load ended first"),
         Either::Right((output, _)) => output,

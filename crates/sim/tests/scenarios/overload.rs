@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use roost_node::{Account, Node, Request, Ruling};
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
-use roost_sim::world::{Dropped, Machine};
+use roost_sim::world::{BucketFault, Dropped, Machine};
 use roost_sim::{CpuCost, Fleet, Process};
 use serde_json::{Value, json};
 
-use crate::cpu::{ATTEMPT_TIMEOUT, fixed, neighbours_wait};
+use crate::cpu::{ATTEMPT_TIMEOUT, beside, fixed, neighbours_wait};
 use crate::stage::{ROUND_TRIP, Stage, pipeline, play, play_seeds, seconds};
 
 const DATABASES: usize = 60;
@@ -28,6 +28,12 @@ const COST: CpuCost = CpuCost {
 const FLOOD_COST: CpuCost = CpuCost {
     per_poll: Duration::from_micros(65),
     per_stopwatch_reading: Duration::from_micros(200),
+};
+
+/// With it, holding an attempt takes a few hundredths of what a commit does, as on a real node.
+const DEAR_SQL: CpuCost = CpuCost {
+    per_poll: Duration::from_micros(80),
+    per_stopwatch_reading: Duration::from_micros(700),
 };
 
 /// Agents that each commit one row under a key of their own, through any node.
@@ -70,7 +76,11 @@ async fn attempt(stage: &Stage, via: Machine, request: &Request, timeout: Durati
 
 impl Agents {
     async fn new(stage: &Stage, attempt_timeout: Duration) -> Self {
-        prepare(stage, COST).await;
+        Self::at_cost(stage, attempt_timeout, COST).await
+    }
+
+    async fn at_cost(stage: &Stage, attempt_timeout: Duration, cost: CpuCost) -> Self {
+        prepare(stage, cost).await;
         Self { stage: stage.clone(), attempt_timeout, commits: Arc::default() }
     }
 
@@ -117,10 +127,19 @@ impl Agents {
     }
 
     /// Of the commits first sent in the last `time`. One that is unanswered has waited until now.
-    fn longest_recent_wait(&self, time: Duration) -> Duration {
+    fn recent_waits(&self, time: Duration) -> Vec<Duration> {
         let (now, commits) = (self.stage.sim.now(), self.commits.lock());
         let recent = commits.iter().filter(|commit| commit.sent + time >= now);
-        recent.map(|commit| commit.acknowledged.unwrap_or(now) - commit.sent).max().unwrap()
+        recent.map(|commit| commit.acknowledged.unwrap_or(now) - commit.sent).collect()
+    }
+
+    fn longest_recent_wait(&self, time: Duration) -> Duration {
+        self.recent_waits(time).into_iter().max().unwrap()
+    }
+
+    fn share_of_recent_waits_over(&self, limit: Duration, time: Duration) -> f64 {
+        let waits = self.recent_waits(time);
+        waits.iter().filter(|&&wait| wait > limit).count() as f64 / waits.len() as f64
     }
 }
 
@@ -208,6 +227,73 @@ fn new_commits_are_served_as_usual_while_retries_take_the_rest_of_the_fleets_tim
     });
 }
 
+/// Each retry goes to another node, so few of them reach a node that has seen them before.
+#[test]
+fn new_commits_get_past_a_backlog_in_a_fleet_of_many_nodes() {
+    play_seeds(1, 10, fixed(), async |stage| {
+        let agents = Agents::at_cost(&stage, ATTEMPT_TIMEOUT, DEAR_SQL).await;
+        let capacity = agents.capacity_per_s().await;
+        agents.offer(3.0 * capacity, seconds(6)).await;
+        agents.offer(0.5 * capacity, seconds(10)).await;
+        let slow = agents.share_of_recent_waits_over(seconds(1), seconds(4));
+        assert!(slow < 0.1, "{slow:.2} of the new commits were slow");
+    });
+}
+
+#[test]
+fn new_commits_are_served_soon_after_a_stall_of_the_bucket_at_seven_tenths_of_capacity() {
+    play_seeds(1, 4, fixed(), async |stage| {
+        let agents = Agents::at_cost(&stage, ATTEMPT_TIMEOUT, DEAR_SQL).await;
+        let load = 0.7 * agents.capacity_per_s().await;
+        let stall = stage.bucket.inject(None, BucketFault::Stall);
+        agents.offer(load, seconds(15)).await;
+        drop(stall);
+        let goodput = agents.offer(load, seconds(12)).await;
+        let slow = agents.share_of_recent_waits_over(seconds(1), seconds(4));
+        assert!(slow < 0.1, "{slow:.2} of the new commits were slow");
+        assert!(goodput > 0.9 * load, "goodput was {goodput:.0} of {load:.0} a second");
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+    });
+}
+
+#[test]
+fn a_crowd_that_is_held_through_a_long_stall_is_told_that_the_bucket_is_at_fault() {
+    play_seeds(1, 1, fixed(), async |stage| {
+        prepare(&stage, COST).await;
+        let _stall = stage.bucket.inject(None, BucketFault::Stall);
+        stage.sim.sleep(seconds(10)).await;
+        let crowd = (0..200).map(|n| stage.request(stage.owner(0), insert(n % DATABASES, n)));
+        for answer in join_all(crowd).await {
+            assert!(format!("{answer:?}").contains("cannot reach the bucket"), "{answer:?}");
+        }
+    });
+}
+
+#[test]
+fn a_step_of_a_transaction_is_never_shed_however_late_it_is_read() {
+    play(1, fixed(), async |stage| {
+        let rulings = async |node: Node| {
+            while !node.is_judging_attempts() {
+                drop(node.begin_attempt(None));
+            }
+            let account = Account::own(&insert(0, 0).name);
+            let judge = |key: &str, body: Option<&[u8]>| {
+                node.begin_attempt(Some(key.as_bytes())).judge(&account, body, seconds(5))
+            };
+            let (plain, step) = (Some(&b"{}"[..]), Some(&br#"{"baton":"open"}"#[..]));
+            judge("first", plain);
+            Ok([
+                judge("second", plain),
+                judge("step", step),
+                judge("step", None),
+                judge("step", step),
+            ])
+        };
+        let expected = [Ruling::Surplus, Ruling::Begin, Ruling::Wait, Ruling::Begin];
+        assert_eq!(stage.call(stage.running()[0], rulings).await.ok(), Some(expected));
+    });
+}
+
 #[test]
 fn a_host_that_is_behind_sheds_retries_then_their_accounts_new_requests_and_nobody_elses() {
     play(1, fixed(), async |stage| {
@@ -230,5 +316,35 @@ fn a_host_that_is_behind_sheds_retries_then_their_accounts_new_requests_and_nobo
         };
         let verdicts = stage.call(stage.running()[0], verdicts).await.ok();
         assert_eq!(verdicts, Some([[false, true], [false, true], [false, false]]));
+    });
+}
+
+#[test]
+fn a_retry_that_is_read_over_a_second_late_makes_a_flood_however_few_clients_leave() {
+    play(1, fixed(), async |stage| {
+        let judge = async |key: &'static str, behind_ms| {
+            let judge = async move |node: Node| {
+                let (account, behind) =
+                    (Account::own(&insert(0, 0).name), Duration::from_millis(behind_ms));
+                Ok(node.begin_attempt(Some(key.as_bytes())).judge(&account, Some(b"{}"), behind))
+            };
+            stage.call(stage.owner(0), judge).await.ok()
+        };
+        prepare(&stage, COST).await;
+        // Clients that wait for their answers narrow a lane, and make no flood.
+        let commit_for_ever = async |client| {
+            for number in (client..).step_by(400) {
+                attempt(&stage, stage.owner(0), &insert(0, number), seconds(30)).await;
+            }
+        };
+        let rulings = beside(join_all((0..400).map(&commit_for_ever)), async {
+            stage.sim.sleep(seconds(3)).await;
+            let mut rulings = Vec::new();
+            for (key, behind_ms) in [("a", 1_100), ("a", 900), ("a", 1_100), ("a", 200)] {
+                rulings.extend(judge(key, behind_ms).await);
+            }
+            rulings
+        });
+        assert_eq!(rulings.await, [Ruling::Wait, Ruling::Wait, Ruling::Surplus, Ruling::Surplus]);
     });
 }

@@ -234,8 +234,11 @@ impl<S: Service> Requests<S> {
         while let Some(waiting) = self.coming.next_ready(Waker::noop()) {
             self.end_wait_for_body(waiting);
         }
-        // One whose client stays needs a task, to count as patient and to be timed out.
-        while let Some(waiting) = (self.held.next_older_than(SURPLUS_HELD, now))
+        // One whose client stays needs a task, to count as patient and to be timed out. While the connection
+        // is behind, all seem to stay, since their resets are unread. Tasks for them would keep it behind.
+        let behind = self.behind_since.map_or(Duration::ZERO, |since| now - since);
+        let longest = SURPLUS_HELD + behind.min(2 * SURPLUS_HELD);
+        while let Some(waiting) = (self.held.next_older_than(longest, now))
             .or_else(|| self.held.next_ready(context.waker()))
         {
             self.begin_unless_gone(waiting);

@@ -326,6 +326,18 @@ async fn held_requests_whose_clients_stay_all_get_tasks_in_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn held_requests_get_no_tasks_while_their_resets_may_lie_unread() {
+    let mut raw = Raw::new().await;
+    raw.ask(streams(10).map(|stream| request(stream, "/", b"held"))).await;
+    raw.send([frame(0xee, 0, 0, b"").repeat(1_000_000)]).await;
+    raw.send(streams(9).map(|stream| frame(RESET, 0, stream, &[0; 4]))).await;
+    yield_now().await;
+    tokio::time::advance(SURPLUS_HELD + LOOK_AT_CLIENTS_EVERY).await;
+    raw.hear().await;
+    assert_eq!(raw.tasks_begun(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_head_is_refused_late_without_its_body_unless_the_library_could_be_left_with_trailers() {
     let mut raw = Raw::new().await;
     raw.1.echo.knows_heads.store(true, Relaxed);

@@ -95,6 +95,14 @@ impl Throttle {
         self.give_places(tasks, windows);
     }
 
+    pub fn note_stall(&self, place: Option<Lane>, now: Instant) {
+        self.0.lock().handle_stall(place, now);
+    }
+
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.0.lock().is_stalled(now)
+    }
+
     pub fn note_abandoned(
         &self,
         account: &Account,

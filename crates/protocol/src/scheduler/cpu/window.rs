@@ -13,6 +13,9 @@
 //! It opens again once it has not been needed for a while. Silence changes nothing while clients wait:
 //! a call may be slow for its wake, and a stall of the bucket must not let a backlog loose.
 //!
+//! A stall of the bucket narrows the lanes too, once it turns many calls away. Otherwise every attempt would travel
+//! to an owner that can do nothing with it, and all would want the CPU at once when the stall ended.
+//!
 //! A request that an overload left unanswered comes back again and again. If each copy had a newcomer's chance,
 //! new requests would join the backlog for as long as there was one. So retries have a fourth lane, which is
 //! always a window, aims at half the wait, and closes while any other holds calls back.
@@ -31,9 +34,10 @@ use serde::{Deserialize, Serialize};
 use crate::Instant;
 use crate::scheduler::Account;
 use crate::scheduler::backlog::{Backlog, End, Waiter};
+use crate::scheduler::shedding::PerSecond;
 use crate::scheduler::tuning::cpu::{
-    FEWEST_FROM_FLEET, FIRST_WINDOW, LONGEST_WAIT, NARROWED_AFTER, PATIENT_PLACE_EVERY, SLICE,
-    SMALLEST_SLICE, TARGET_WAIT,
+    FEWEST_FROM_FLEET, FIRST_WINDOW, LARGEST_CUT, LONGEST_REST, LONGEST_WAIT, NARROWED_AFTER,
+    PATIENT_PLACE_EVERY, SLICE, SMALLEST_SLICE, STALLED_PER_PLACE, TARGET_WAIT,
 };
 
 /// What a call met at the owner.
@@ -65,6 +69,8 @@ pub struct Windows<W> {
     last_swept: Instant,
     last_answer: Instant,
     last_long_wait: Option<Instant>,
+    /// The calls that a stall of the bucket has turned away.
+    stalled: PerSecond,
     /// This node's part of what the whole fleet may always send.
     fewest_places: f64,
     lanes: [Window<W>; 4],
@@ -78,6 +84,8 @@ struct Window<W> {
     patient: Backlog<Held<W>>,
     places_given: u64,
     last_abandoned: Option<Instant>,
+    /// No place is given before this. It has no timer: the next call that comes or ends finds the rest over.
+    rests_until: Instant,
 }
 
 enum Width {
@@ -109,7 +117,8 @@ impl<W> Default for Windows<W> {
                 true => Width::Narrowed { places: FIRST_WINDOW, needed: Instant::default() },
                 false => Width::Open { strikes: 0 },
             };
-            Window { width, in_flight, backlog, patient, places_given, last_abandoned }
+            let rests_until = Instant::default();
+            Window { width, in_flight, backlog, patient, places_given, last_abandoned, rests_until }
         });
         let fewest_places = FIRST_WINDOW;
         Self {
@@ -118,6 +127,7 @@ impl<W> Default for Windows<W> {
             last_swept,
             last_answer,
             last_long_wait,
+            stalled: PerSecond::default(),
             fewest_places,
             lanes,
         }
@@ -168,7 +178,7 @@ impl<W: Waiter> Windows<W> {
         let lane = self.lane_for_arrival(account, now);
         // A call that is sent back makes its account busy, and must not so get past those that are held.
         if self.is_holding_before(lane) {
-            self.lanes[lane as usize].narrow(now);
+            self.lanes[lane as usize].narrow(self.fewest_places, now);
         }
         self.lanes[lane as usize].is_narrowed(now).then_some(lane)
     }
@@ -244,6 +254,22 @@ impl<W: Waiter> Windows<W> {
         }
     }
 
+    /// For a call that came back because the owner cannot reach the bucket, while this node cannot either.
+    pub fn handle_stall(&mut self, place: Option<Lane>, now: Instant) {
+        (self.last_answer, self.last_long_wait) = (now, Some(now));
+        let are_many = self.stalled.add(now) as f64 > STALLED_PER_PLACE * self.fewest_places + 1.0;
+        if are_many || place.is_some() {
+            for lane in &mut self.lanes {
+                lane.width = Width::Narrowed { places: self.fewest_places.max(1.0), needed: now };
+            }
+        }
+    }
+
+    /// If so, the calls that are held wait for the bucket, and not for the owner's CPU.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.stalled.has_any_within(3 * LONGEST_WAIT, now)
+    }
+
     /// For a call that the owner has run or sent back, whether or not it had a `place`.
     pub fn handle_feedback(
         &mut self,
@@ -268,14 +294,24 @@ impl<W: Waiter> Windows<W> {
     ) {
         // So only the first of an account's long waits counts against the calls of others.
         let lane = place.unwrap_or_else(|| self.lane_for_arrival(account, now));
-        // In one round trip a window at most doubles, or halves. That of retries may close at once.
-        let step_for = |target| (1.0 - feedback.waited.div_duration_f64(target)).max(-0.5);
+        // In one round trip a window at most doubles. A very long wait takes away more than a short one
+        // adds, or the accounts that the owner serves first would keep it wide while all others were sent back.
+        let step_for = |target| (1.0 - feedback.waited.div_duration_f64(target)).max(-LARGEST_CUT);
         let change = match lane {
             Lane::Retry if self.is_holding_before(lane) => (-1.0, self.fewest_places / 2.0),
             Lane::Retry => (step_for(TARGET_WAIT / 2), self.fewest_places / 2.0),
             _ => (step_for(TARGET_WAIT), self.fewest_places),
         };
         self.lanes[lane as usize].handle_feedback(account, feedback, place.is_some(), change, now);
+        // One retry from each node of a large fleet is enough to fill an owner. So with one place left
+        // that lane rests between calls, for longer the larger the fleet is and the longer the call waited.
+        if let Window { width: Width::Narrowed { places: ..=1.0, .. }, rests_until, .. } =
+            &mut self.lanes[lane as usize]
+            && lane == Lane::Retry
+        {
+            let times = FIRST_WINDOW / self.fewest_places - 1.0;
+            *rests_until = now + feedback.waited.min(LONGEST_WAIT).mul_f64(times).min(LONGEST_REST);
+        }
         if feedback.waited > TARGET_WAIT {
             self.busy_accounts.insert(account.clone(), now);
             self.busy_tenants.insert(account.tenant.clone(), now);
@@ -284,9 +320,9 @@ impl<W: Waiter> Windows<W> {
 }
 
 impl<W: Waiter> Window<W> {
-    fn narrow(&mut self, now: Instant) {
+    fn narrow(&mut self, places: f64, now: Instant) {
         if let Width::Open { .. } = self.width {
-            self.width = Width::Narrowed { places: FIRST_WINDOW, needed: now };
+            self.width = Width::Narrowed { places: places.max(1.0), needed: now };
         }
     }
 
@@ -306,7 +342,8 @@ impl<W: Waiter> Window<W> {
             return None;
         }
         if let Width::Narrowed { places, needed } = &mut self.width
-            && self.in_flight as f64 >= *places
+            && (self.in_flight as f64 >= *places
+                || now < self.rests_until && self.patient.is_empty())
         {
             *needed = now;
             return None;
@@ -347,14 +384,19 @@ impl<W: Waiter> Window<W> {
         now: Instant,
     ) {
         let (is_long, was_sent_back) = (waited > TARGET_WAIT, waited >= LONGEST_WAIT);
+        // In a large fleet each node sees few of an owner's calls. One that is sent back stands for others
+        // too, or the fleet would go on sending for seconds. It still takes two to narrow a lane.
+        let weight = if was_sent_back { (FIRST_WINDOW / fewest_places) as u32 } else { 1 };
+        let weight = weight.min(NARROWED_AFTER / 2);
         match &mut self.width {
             Width::Open { strikes } if !is_long => *strikes = strikes.saturating_sub(1),
-            Width::Open { strikes } if *strikes + 1 < NARROWED_AFTER => *strikes += 1,
-            Width::Open { .. } => self.narrow(now),
+            Width::Open { strikes } if *strikes + weight < NARROWED_AFTER => *strikes += weight,
+            Width::Open { .. } if was_sent_back => self.narrow(fewest_places, now),
+            Width::Open { .. } => self.narrow(FIRST_WINDOW, now),
             Width::Narrowed { places, needed } => {
                 if !had_place {
                     // It left while the lane was open. The window starts from what the owner has been taking.
-                    *places += if was_sent_back { 0.0 } else { 1.0 + step };
+                    *places += if was_sent_back { 0.0 } else { (1.0 + step).max(0.5) };
                 } else if step < 0.0 || *places < 2.0 * self.in_flight as f64 {
                     *places = (*places + step).max(fewest_places).max(1.0);
                 }
@@ -441,7 +483,8 @@ mod tests {
 
     #[test]
     fn it_doubles_while_calls_do_not_wait_holds_at_the_target_and_halves_beyond_it() {
-        let [none, target, long] = [Duration::ZERO, TARGET_WAIT, LONGEST_WAIT];
+        let [none, target, long] = [Duration::ZERO, TARGET_WAIT, TARGET_WAIT * 3 / 2];
+        assert_eq!(round_trips([none, none, none, LONGEST_WAIT, none]), [4, 8, 16, 32, 4]);
         assert_eq!(
             round_trips([none, none, target, long, long, long, long]),
             [4, 8, 16, 16, 8, 4, 4]
@@ -467,6 +510,49 @@ mod tests {
             [1, 4, 8, 80].map(|nodes| settled_places(BusyAccount, nodes, LONG)),
             [4, 4, 2, 1]
         );
+    }
+
+    #[test]
+    fn the_larger_the_fleet_the_sooner_and_further_calls_that_are_sent_back_narrow_a_lane() {
+        let calls_and_places = |nodes, wait| {
+            let (mut windows, new) = (Windows::<char>::default(), account("new", 0));
+            windows.handle_fleet_size(nodes);
+            let calls = (1..100).find(|n| {
+                windows.handle_feedback(&account(&format!("t{n}"), 0), waited(wait), None, at(0));
+                windows.narrowed_lane(&new, at(0)).is_some()
+            });
+            (0..100).for_each(|_| windows.push(Calm, &new, 'n', at(0)));
+            (calls.unwrap(), places(&mut windows, at(0)).len())
+        };
+        let sent_back = [1, 4, 24, 400].map(|nodes| calls_and_places(nodes, LONGEST_WAIT));
+        assert_eq!(sent_back, [(16, 4), (16, 4), (3, 1), (2, 1)]);
+        assert_eq!(calls_and_places(400, LONG), (16, 4));
+    }
+
+    #[test]
+    fn a_stall_holds_calls_back_only_if_it_turns_many_away_at_once() {
+        let is_held_after = |gap_ms: u64| {
+            let (mut windows, one) = (Windows::<char>::default(), account("t", 0));
+            (0..100).for_each(|n| windows.handle_stall(None, at(n * gap_ms)));
+            windows.narrowed_lane(&one, at(100 * gap_ms)).is_some()
+        };
+        assert_eq!([5, 50].map(is_held_after), [true, false]);
+    }
+
+    #[test]
+    fn only_in_a_large_fleet_do_retries_rest_after_a_long_wait_and_never_the_patient() {
+        let sent_at = |nodes, ms, is_patient| {
+            let (mut windows, one) = (Windows::default(), account("t", 0));
+            windows.handle_fleet_size(nodes);
+            (0..4).for_each(|_| {
+                windows.handle_feedback(&one, waited(LONG), Some(Lane::Retry), at(0))
+            });
+            let push = if is_patient { Windows::push_patient } else { Windows::push };
+            push(&mut windows, Lane::Retry, &one, 'r', at(0));
+            places(&mut windows, at(ms)).len()
+        };
+        assert_eq!([sent_at(4, 0, false), sent_at(24, 900, false)], [1, 0]);
+        assert_eq!([sent_at(24, 1_100, false), sent_at(24, 0, true)], [1, 1]);
     }
 
     #[test]

@@ -61,6 +61,13 @@ pub const PATIENT_PLACE_EVERY: u64 = 8;
 pub const FIRST_WINDOW: f64 = 4.0;
 /// The fleet's windows for one lane of an owner shrink until they add up to this, or each has one place.
 pub const FEWEST_FROM_FLEET: f64 = 16.0;
+/// The most places that one long wait takes from a window.
+pub const LARGEST_CUT: f64 = 2.0;
+/// A stall narrows the lanes once it turns away this many calls a second for each place of the smallest window.
+/// From the whole fleet that is about what an owner can run within [`TARGET_WAIT`] when the stall ends.
+pub const STALLED_PER_PLACE: f64 = 16.0;
+/// The most that the lane of retries waits between two calls, so that it learns soon when the owner has time.
+pub const LONGEST_REST: Duration = Duration::from_secs(3);
 /// A lane is narrowed once so many more of its calls have waited long than have not.
 pub const NARROWED_AFTER: u32 = 16;
 /// A refusal is not sent before its request is about this old. A client that retries at once
@@ -77,6 +84,12 @@ pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
 pub const HELD_PER_THREAD: usize = 1024;
 /// A retry finds room only while fewer are held. So many fill each place as it comes free.
 pub const RETRIES_HELD_PER_THREAD: usize = 32;
+/// How often a node tells its peers which requests it has left unanswered. That is several times in an attempt.
+pub const SHARE_UNANSWERED_EVERY: Duration = Duration::from_millis(250);
+/// In a large fleet it pauses this long for each peer instead, which bounds its messages a second.
+pub const SHARING_PAUSE_PER_PEER: Duration = Duration::from_millis(40);
+/// The most hashes in one such message, which is about 40 KB. Peers learn any others from the retries themselves.
+pub const SHARED_AT_ONCE: usize = 4096;
 /// How long HTTP/2's refusal of a surplus request is held back. Most clients give up before this is over,
 /// and so come back as seldom as they can be made to.
 pub const SURPLUS_HELD: Duration = Duration::from_secs(4);
