@@ -44,7 +44,7 @@ enum Lost {
     Commits,
     /// The record of its owner's term, which therefore cannot be sealed.
     Term,
-    /// Its own record, so nothing says who owns it.
+    /// Its own record, or the latest copy of that, so nothing says who owns it.
     Record,
 }
 
@@ -64,7 +64,7 @@ impl Remains {
     /// `None` if the name has no record and no marker, so that the damage is not the database's own.
     pub async fn find(writer: &Writer, account: &Account) -> Result<Option<Self>, Failure> {
         let (backend, name, why) = (&writer.backend, &account.database, Purpose::Client(account));
-        let key = keys::database(name);
+        let (key, written) = (keys::database(name), backend.written.txid(name));
         let decode = |bytes: &Bytes| match DatabaseRecord::decode(bytes)? {
             record if record.name == *name => Ok(record),
             _ => Err(Damage::Misplaced),
@@ -77,6 +77,7 @@ impl Remains {
             None => return Ok(None),
         };
         let (record, lost) = match read {
+            Ok(record) if Some(record.txid) < written => (record, Lost::Record),
             Ok(record) => match predecessor(&record, writer.term) {
                 Some(owner) if !is_sealed(backend, why, owner).await? => (record, Lost::Term),
                 _ => (record, Lost::Layers),

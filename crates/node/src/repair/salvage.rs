@@ -149,10 +149,6 @@ impl Salvager<'_> {
         self.writer.tasks.spawn(Runtime::Background, async move {
             let answer =
                 remains.replace(&writer, &policy, &account, &replacement, &contents, jump).await;
-            if answer.is_some() {
-                // What it has replaced may be an older copy, so its `txid` may still be below the one remembered.
-                writer.backend.written.forget(&account.database);
-            }
             // The old record may be too damaged to say which its layers are.
             gc_intent.search_at(writer.tasks.now());
             if let Some(mut tenure) = seat.take()

@@ -28,7 +28,7 @@ impl WrittenRecords {
         self.0.insert(record.name.clone(), record.txid);
     }
 
-    /// For a name that starts again after damage: by a salvage, or by a claim that has found no record.
+    /// For a name that starts again, because a conditional write has shown that it has no record.
     pub fn forget(&self, name: &DatabaseName) {
         self.0.remove(name);
     }
