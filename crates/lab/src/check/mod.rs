@@ -33,10 +33,32 @@ const EXAMPLES_PER_RULE: usize = 10;
 pub struct Verdict {
     pub violations: u64,
     pub by_rule: BTreeMap<Rule, u64>,
-    /// The first breach of a rule in a database, for a few databases of each rule.
-    pub examples: Vec<Violation>,
+    /// The first breach of each rule in each database, in the order of the rules.
+    pub firsts: Vec<Violation>,
     /// For each database of the history, in order: whether a fault hit its owner.
     pub moved: Vec<bool>,
+}
+
+impl Verdict {
+    /// A few of each rule.
+    pub fn examples(&self) -> impl Iterator<Item = &Violation> {
+        let rules = self.firsts.chunk_by(|a, b| a.rule == b.rule);
+        rules.flat_map(|of_a_rule| of_a_rule.iter().take(EXAMPLES_PER_RULE))
+    }
+
+    /// Show these wherever the total is shown, since that could hide a lost write among a thousand slow failovers.
+    pub fn counts(&self) -> String {
+        let count = |(rule, count): (&Rule, _)| format!("{} {rule:?}: {count}", rule.promise());
+        self.by_rule.iter().map(count).collect::<Vec<_>>().join(", ")
+    }
+
+    /// The total, with its [counts](Self::counts).
+    pub fn total(&self) -> String {
+        match self.violations {
+            0 => "violations 0".into(),
+            total => format!("violations {total} ({})", self.counts()),
+        }
+    }
 }
 
 /// `nodes` are the names of all the workload's nodes, those that joined included.
@@ -56,13 +78,10 @@ pub fn check(
         for (first, count) in findings.into_breaches() {
             verdict.violations += count;
             *verdict.by_rule.entry(first.rule).or_default() += count;
-            let shown = verdict.examples.iter().filter(|example| example.rule == first.rule);
-            if shown.count() < EXAMPLES_PER_RULE {
-                verdict.examples.push(first);
-            }
+            verdict.firsts.push(first);
         }
     }
-    verdict.examples.sort_by_key(|example| example.rule);
+    verdict.firsts.sort_by_key(|first| first.rule);
     verdict
 }
 

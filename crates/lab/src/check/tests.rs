@@ -48,6 +48,8 @@ fn an_acknowledged_write_whose_place_was_taken_fails() {
     story.roll_back(1);
     story.answer(Op::Append);
     assert_eq!(story.broken(), [Rule::LostWrite, Rule::Stale]);
+    let verdict = story.verdict(ReadBack::Found(story.end()));
+    assert_eq!(verdict.total(), "violations 2 (P1 LostWrite: 1, P2 Stale: 1)");
 }
 
 #[test]

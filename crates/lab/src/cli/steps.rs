@@ -62,6 +62,6 @@ pub fn check_history(
 ) -> check::Verdict {
     let step = Step::uncounted("Check");
     let verdict = check::check(workload, names, history, timeline);
-    step.done(format_args!("{} violations", verdict.violations));
+    step.done(verdict.total());
     verdict
 }

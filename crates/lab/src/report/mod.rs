@@ -123,13 +123,6 @@ impl<'a> Report<'a> {
         is_zero("violations") && is_answered && self.evidence.troubles.is_empty()
     }
 
-    /// The examples alone could hide a lost write among a thousand slow failovers.
-    fn violations_by_rule(&self) -> String {
-        let rules = self.evidence.verdict.by_rule.iter();
-        let counts = rules.map(|(rule, count)| format!("{} {rule:?}: {count}", rule.promise()));
-        counts.collect::<Vec<_>>().join(", ")
-    }
-
     fn marks_missed(&self) -> usize {
         self.judgements
             .iter()
@@ -158,7 +151,7 @@ impl<'a> Report<'a> {
         write(HTML, html::Page(self).to_string())?;
         write(POINTS, html::Points(self).to_string())?;
         write(LONGEST_WAITS, format!("{}\n{}", text::LongestWaits(self), text::Tail(self)))?;
-        let violations = &self.evidence.verdict.examples;
+        let violations = &self.evidence.verdict.firsts;
         if !violations.is_empty() {
             write(
                 VIOLATIONS,
@@ -201,7 +194,7 @@ impl Serialize for Report<'_> {
         object.serialize_entry("passed", &self.passed())?;
         object.serialize_entry("marks_missed", &self.marks_missed())?;
         object.serialize_entry("marks_ignored", &ignore_marks)?;
-        object.serialize_entry("violations_by_rule", &self.violations_by_rule())?;
+        object.serialize_entry("violations_by_rule", &self.evidence.verdict.counts())?;
         object.serialize_entry("troubles", &troubles.join("\n"))?;
         object.serialize_entry("conditions", &conditions.join(" "))?;
         for (name, figure) in self.figures.iter() {

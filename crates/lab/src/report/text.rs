@@ -36,12 +36,9 @@ impl Display for Summary<'_> {
         for condition in conditions {
             writeln!(f, "{condition}")?;
         }
-        let violations = verdict.examples.iter().take(EXAMPLES_SHOWN).map(|v| v.to_string());
+        let violations = verdict.examples().take(EXAMPLES_SHOWN).map(|v| v.to_string());
         for example in troubles.iter().take(EXAMPLES_SHOWN).cloned().chain(violations) {
             writeln!(f, "! {example:.EXAMPLE_CHARS$}")?;
-        }
-        if verdict.violations > 0 {
-            writeln!(f, "! {}", report.violations_by_rule())?;
         }
         for (group, endings) in &report.evidence.history.runaways {
             let counts = endings.iter().map(|(ending, count)| format!("{ending}: {count}"));
@@ -59,7 +56,7 @@ impl Display for Summary<'_> {
             }
         }
         write!(f, "{} {}: ", workload.name, if report.passed() { "PASSED" } else { "FAILED" })?;
-        write!(f, "violations {}, unanswered {}", figure("violations"), figure("unanswered"))?;
+        write!(f, "{}, unanswered {}", verdict.total(), figure("unanswered"))?;
         write!(f, ", troubles {}, marks missed {}", troubles.len(), report.marks_missed())?;
         write!(f, "{}", if ignore_marks { " (ignored)" } else { "" })?;
         write!(f, "; scale {}, {} nodes", workload.scale, workload.fleet.nodes)?;

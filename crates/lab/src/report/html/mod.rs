@@ -87,7 +87,7 @@ impl Page<'_> {
 
     fn failures(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Evidence { troubles, verdict, .. } = self.0.evidence;
-        if troubles.is_empty() && verdict.examples.is_empty() {
+        if troubles.is_empty() && verdict.violations == 0 {
             return Ok(());
         }
         writeln!(f, r#"<h2>What went wrong</h2><ul class="card">"#)?;
@@ -95,9 +95,9 @@ impl Page<'_> {
             writeln!(f, r#"<li class="bad">{}</li>"#, Escaped(trouble))?;
         }
         if verdict.violations > 0 {
-            writeln!(f, r#"<li class="bad">{}</li>"#, self.0.violations_by_rule())?;
+            writeln!(f, r#"<li class="bad">{}</li>"#, verdict.counts())?;
         }
-        for violation in &verdict.examples {
+        for violation in verdict.examples() {
             writeln!(f, "<li>{}</li>", Escaped(&violation.to_string()))?;
         }
         writeln!(f, "</ul>")
