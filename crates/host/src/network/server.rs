@@ -148,13 +148,25 @@ where
         caller: &Arc<Caller>,
         unproven: Option<&dyn Registry>,
     ) -> io::Result<Infallible> {
+        let mut has_looked = false;
         loop {
             let received = inbox.next().await?;
             // A node of an earlier build that wants to join is not yet a member. Only its message says who it is.
             if let Some(registry) = unproven.filter(|registry| !registry.has_earlier_builds()) {
-                let Received::Message(_, message) = &received else { return Err(no_proof()) };
-                if !registry.finds_earlier_build(Some(message.clone())).await {
-                    return Err(no_proof());
+                let (id, message) = match &received {
+                    Received::Message(id, message) => (id, message),
+                    Received::HungUp(_) | Received::Ping => continue,
+                    _ => return Err(no_proof()),
+                };
+                if std::mem::replace(&mut has_looked, true)
+                    || !registry.finds_earlier_build(Some(message.clone())).await
+                {
+                    // The connection lasts until its proof is due, since a joiner's ping may be behind other calls.
+                    let answer = registry.answer_without_proof(message);
+                    if answer.is_none_or(|answer| caller.outbox.send(*id, answer).is_err()) {
+                        signal(&caller.outbox, Kind::Abandoned, *id);
+                    }
+                    continue;
                 }
             }
             match received {

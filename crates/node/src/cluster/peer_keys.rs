@@ -12,6 +12,10 @@
 //! node: a term that is open, has no registration, and is either a member or was reserved moments ago. That too
 //! takes a write, so a reader can neither open this way in nor keep it open. It shuts [`LINGER`] after the last
 //! such term is sealed, and opens again if an operator goes back to the earlier build.
+//!
+//! Such a node may have reserved its term long ago, and it becomes a member only once peers pass its ping back to
+//! it. So that one message is [answered](echo_of_a_joiners_ping) while the way is shut. The node then writes
+//! its mark as a member, which a reader cannot.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
@@ -25,7 +29,7 @@ use roost_format::{Member, TermId, TermRecord, TermState, keys};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::Cluster;
-use super::envelope::{report_disowning, sender_of};
+use super::envelope::{echo_of_a_joiners_ping, report_disowning, sender_of};
 use super::identity::report_stranger;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::until;
@@ -308,5 +312,9 @@ impl Registry for InBucket {
             cluster.tasks.within(SURVEY_LIMIT, until(&cluster.peer_keys.changed, is_found)).await
         };
         Box::pin(found.map(|found| found.is_some()))
+    }
+
+    fn answer_without_proof(&self, message: &Bytes) -> Option<Bytes> {
+        echo_of_a_joiners_ping(message)
     }
 }

@@ -24,4 +24,7 @@ pub trait Registry: Send + Sync {
 
     /// The same, after a short look for such a node, which may be the one that has sent `message`.
     fn finds_earlier_build(&self, message: Option<Bytes>) -> BoxFuture<'static, bool>;
+
+    /// The answer to a message from a peer that may not do without a key, if it gets any. Nothing is acted on.
+    fn answer_without_proof(&self, message: &Bytes) -> Option<Bytes>;
 }
