@@ -22,4 +22,4 @@ So TLS stays as it was, and each end then signs a value that is exported from th
 
 A flag in the bucket that shuts the way for good was the first plan. But the last earlier node may crash and come back, or an operator may step back, and it would then stay out.
 So each node decides from the bucket: the secret alone is accepted while an open term has no registered key. A peer's word is not enough, or an intruder could keep the way open by announcing terms.
-An earlier node that is joining is not yet a member, so its first message is read for the sender's term, and that counts for five minutes after it was reserved. One that has waited longer, with no other earlier node left, must be restarted.
+An earlier node that is joining is not yet a member, so its first message is read for the sender's term, and that counts for five minutes after it was reserved. One that has waited longer [gets only its own ping answered](bugs/older_node_locked_out.md), which lets it become a member.
