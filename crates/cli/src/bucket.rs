@@ -146,6 +146,8 @@ pub struct Watched {
 #[derive(Default)]
 struct Health {
     has_answered: bool,
+    /// How many attempts have failed for some other reason than throttling.
+    failures: usize,
     /// When the first request was sent that no answer has followed.
     waiting_since: Option<Instant>,
     last_error: Option<BucketError>,
@@ -159,6 +161,11 @@ struct Health {
 type Request = (&'static str, String);
 
 impl Health {
+    /// A wrong name or key fails every attempt. A sound bucket may throttle the first, or lose its reply and then stall.
+    fn seems_misconfigured(&self) -> bool {
+        !self.has_answered && self.failures > 1
+    }
+
     /// Gives up if `request` was first sent longer than `patience` ago.
     fn note_attempt(&mut self, request: &Request, patience: Duration, why: &dyn Display) {
         let since = self.unanswered.entry(request.clone()).or_insert_with(Instant::now);
@@ -169,6 +176,7 @@ impl Health {
 
     fn note_outcome(&mut self, request: &Request, error: Option<&BucketError>) {
         self.last_error = error.cloned();
+        self.failures += usize::from(matches!(error, Some(BucketError::Failed(_))));
         if let Some(error) = error {
             return self.note_attempt(request, PATIENCE, error);
         }
@@ -216,8 +224,7 @@ impl Watched {
             if let Some(why) = &health.stuck {
                 return why.clone();
             }
-            let is_misconfigured = !health.has_answered && health.last_error.is_some();
-            let patience = if is_misconfigured { FIRST_PATIENCE } else { PATIENCE };
+            let patience = if health.seems_misconfigured() { FIRST_PATIENCE } else { PATIENCE };
             if health.waiting_since.is_some_and(|since| since.elapsed() > patience) {
                 return health
                     .last_error
@@ -332,4 +339,21 @@ fn unusable(bucket: &Location, why: &str) -> Error {
 pub fn endpoint(text: &str) -> std::result::Result<String, &'static str> {
     let is_url = text.starts_with("http://") || text.starts_with("https://");
     is_url.then(|| text.to_owned()).ok_or("it must start with http:// or https://")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_throttling_nor_one_lost_reply_passes_for_a_wrong_setting() {
+        let (mut health, request) = (Health::default(), ("read", "fleet".into()));
+        let failed = BucketError::Failed("the connection was closed".into());
+        for error in [&BucketError::Throttled, &BucketError::Throttled, &failed] {
+            health.note_outcome(&request, Some(error));
+            assert!(!health.seems_misconfigured());
+        }
+        health.note_outcome(&request, Some(&failed));
+        assert!(health.seems_misconfigured());
+    }
 }
