@@ -10,7 +10,8 @@
 
 **Test.** `a_fork_waits_for_a_living_node_as_an_import_that_has_been_sent_does` and `a_fork_waits_no_longer_once_its_copy_exists_or_an_hour_has_passed`, in the cli, cover only those conditions.
 
-**Cost.** If a proxy swallows the request and keeps the connection, the command waits an hour, and exits 6. It used to send it again after five minutes.
+**Cost.** If a proxy swallowed the request and kept the connection, the command waited an hour. So it now also reads the target's record every five minutes. A fork keeps its target awake, and if that has no owner the request is sent again.
+`a_fork_waits_no_longer_if_no_node_has_its_target` covers the condition. The hour remains for a token that may not read records, and for `roost restore`, whose database may be awake anyway.
 
 **What failed.** At first it waited for as long as any node lived, and so for ever if a proxy had lost the reply. The attack on the fix found that.
 

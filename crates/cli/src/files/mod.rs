@@ -42,8 +42,11 @@ pub async fn fork(Fork { from, to, when, connection }: Fork, output: Output) -> 
     let body = when.added_to(json!({"to": to}));
     let attempt = async |request: reqwest::RequestBuilder| {
         let began = Instant::now();
-        let may_be_under_way =
-            async || may_be_copying(began.elapsed(), &client.get(&format!("db/{to}")).await);
+        let may_be_under_way = async || {
+            // First, since the look at the copy may wake it.
+            may_be_held(&client.get(&format!("db/{to}/record")).await)
+                && may_be_copying(began.elapsed(), &client.get(&format!("db/{to}")).await)
+        };
         client.send_long(request.body(body.clone()), &progress, may_be_under_way).await
     };
     let reply: Value = client.persist(Method::POST, &format!("db/{from}/fork"), attempt).await?;
@@ -69,6 +72,14 @@ pub async fn confirm_loss(
 /// A proxy may have lost the request or its reply, while the nodes are alive and well.
 fn may_be_copying(waited: Duration, copy: &Result<Value>) -> bool {
     copy.is_err() && waited < Duration::from_secs(3600)
+}
+
+/// A fork keeps its target awake while it copies. So if the target's `record` has no owner, no node has the request.
+fn may_be_held(record: &Result<Value>) -> bool {
+    match record {
+        Ok(record) => !record["owner"].is_null(),
+        Err(error) => error.exit != Exit::NoSuchDatabase,
+    }
 }
 
 fn what_would_be_lost(found: Result<Value>) -> Result<Option<String>> {
@@ -111,6 +122,15 @@ mod tests {
         assert!(may_be_copying(Duration::from_secs(300), &none));
         assert!(!may_be_copying(Duration::from_secs(300), &Ok(Value::Null)));
         assert!(!may_be_copying(Duration::from_secs(3600), &none));
+    }
+
+    #[test]
+    fn a_fork_waits_no_longer_if_no_node_has_its_target() {
+        let failed = |exit| Err(crate::error::Error::new(exit, ""));
+        assert!(!may_be_held(&failed(Exit::NoSuchDatabase)));
+        assert!(!may_be_held(&Ok(json!({"owner": null}))));
+        assert!(may_be_held(&Ok(json!({"owner": {"state": "open"}}))));
+        assert!(may_be_held(&failed(Exit::Denied)));
     }
 
     #[test]
