@@ -13,3 +13,5 @@
 **Cost.** Each node's cache is cold once, after the upgrade. Plain layers are fetched again after every restart.
 
 **Left.** What stays in the bucket is another matter: layers that a fork shares, history within its retention, and old versions in a versioned bucket.
+
+None of that has been fixed. A layer has one key for all its pages, so hiding the old ones from a fork's keys takes a copy or a new format. Old versions of objects can be removed only by the bucket's own rule. A lost record had the only list of its forks, so its layers cannot be proved unneeded without reading every database's record: `the_layers_of_such_a_parent_go_with_its_last_fork` is expected to fail.

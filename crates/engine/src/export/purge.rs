@@ -22,30 +22,67 @@ const SCHEMA_PAGES_AT_ONCE: usize = 8;
 pub const PURGE_SETTINGS: [&str; 3] =
     ["PRAGMA importing = ON", "PRAGMA journal_mode = OFF", "PRAGMA foreign_keys = OFF"];
 
-/// A query whose rows are the statements that purge a database.
+/// The start of a query, which names a database's `plain` tables, its `searches` and its `rtrees`.
 ///
 /// A module is known by its shadow tables, and a search table also by a hidden column of its own name.
 /// (`pragma_table_list` would compile every view.) An R-tree's node has a header of four bytes, the
 /// last two of which count its cells, and a cell has a rowid and four bytes for each coordinate.
-pub const PURGE_PLAN: &str = r#"
+/// `used` is an expression for the bytes that those take.
+macro_rules! derived_tables {
+    () => {
+        r#"
     WITH plain AS MATERIALIZED (SELECT lower(name) AS name FROM sqlite_schema WHERE type LIKE 'table' AND rootpage),
     modules AS MATERIALIZED (SELECT lower(name) AS name, sql FROM sqlite_schema WHERE type LIKE 'table' AND NOT rootpage),
-    searches AS MATERIALIZED (SELECT name FROM modules
+    indexed_by_words AS MATERIALIZED (SELECT name FROM modules
         WHERE name || '_idx' IN plain AND name || '_data' IN plain
         OR name || '_segdir' IN plain AND name || '_segments' IN plain),
-    rtrees AS MATERIALIZED (SELECT name FROM modules WHERE sql LIKE '%using%rtree%'
-        AND name || '_node' IN plain AND name || '_parent' IN plain AND name || '_rowid' IN plain)
+    noded AS MATERIALIZED (SELECT name FROM modules WHERE sql LIKE '%using%rtree%'
+        AND name || '_node' IN plain AND name || '_parent' IN plain AND name || '_rowid' IN plain),
+    searches AS (SELECT name FROM indexed_by_words
+        WHERE name IN (SELECT lower(it.name) FROM pragma_table_xinfo(indexed_by_words.name) it WHERE hidden)),
+    rtrees AS (SELECT name, format('4 + %d * json_extract(''0x'' || hex(substr(data, 3, 2)), ''$'')',
+        8 + 4 * ((SELECT count(*) - 1 FROM pragma_table_info(noded.name))
+            - (SELECT count(*) - 2 FROM pragma_table_info(noded.name || '_rowid')))) AS used FROM noded)"#
+    };
+}
+
+/// A query whose rows are the statements that purge a database.
+pub const PURGE_PLAN: &str = concat!(
+    derived_tables!(),
+    r#"
     SELECT format('INSERT INTO "%w" ("%w") VALUES (''optimize'')', name, name) FROM searches
-    WHERE name IN (SELECT lower(it.name) FROM pragma_table_xinfo(searches.name) it WHERE hidden)
     UNION ALL
     SELECT format('UPDATE "%w_node" SET data = (SELECT unhex(hex(substr(data, 1, used)) '
-        || '|| hex(zeroblob(length(data) - used))) FROM (SELECT '
-        || '4 + %d * json_extract(''0x'' || hex(substr(data, 3, 2)), ''$'') AS used))',
-        name, 8 + 4 * ((SELECT count(*) - 1 FROM pragma_table_info(rtrees.name))
-            - (SELECT count(*) - 2 FROM pragma_table_info(rtrees.name || '_rowid'))))
-    FROM rtrees
+        || '|| hex(zeroblob(length(data) - used))) FROM (SELECT %s AS used))', name, used) FROM rtrees
     UNION ALL
-    SELECT 'DELETE FROM ' || name FROM plain WHERE name GLOB 'sqlite_stat[234]'"#;
+    SELECT 'DELETE FROM ' || name FROM plain WHERE name GLOB 'sqlite_stat[234]'"#
+);
+
+/// A query whose rows are queries. If none of those gives a row, the database has nothing to purge.
+///
+/// A deletion always begins a new segment, and a merge drops it once no level is above the merge's own.
+/// So an index is clean if it has no segment, or one on its highest level. In FTS3 a lone segment always is.
+/// FTS5 keeps its levels in row 10: four bytes, the counts of levels and of segments, a counter, and then two
+/// zeros for each empty level. With `contentless_delete` the fifth byte is 255, and with `secure-delete` the
+/// version is 5. Both delete without a new segment, so neither counts as clean.
+const SEARCH_FOR_DELETED_DATA: &str = concat!(
+    derived_tables!(),
+    r#"
+    SELECT format('SELECT 1 FROM "%w_config" WHERE k = ''version'' AND v <> 4 UNION ALL SELECT 1 FROM '
+        || '(SELECT block, json_extract(''0x'' || hex(substr(block, 5, 1)), ''$'') AS levels, '
+        || 'hex(substr(block, 6, 1)) AS segments FROM "%w_data" WHERE id = 10) '
+        || 'WHERE levels = 255 OR segments > ''01'' OR segments = ''01'' '
+        || 'AND NOT instr(substr(block, 8), unhex(hex(zeroblob(2 * levels - 1)) || ''01''))', name, name)
+    FROM searches WHERE name || '_idx' IN plain AND name || '_config' IN plain
+    UNION ALL
+    SELECT format('SELECT 1 FROM "%w_segdir" GROUP BY level / 1024 HAVING count(*) > 1 LIMIT 1', name)
+    FROM searches WHERE name || '_segdir' IN plain AND name || '_segments' IN plain
+    UNION ALL
+    SELECT format('SELECT 1 FROM (SELECT substr(data, 1 + %s) AS spare FROM "%w_node") '
+        || 'WHERE spare <> zeroblob(length(spare)) LIMIT 1', used, name) FROM rtrees
+    UNION ALL
+    SELECT format('SELECT 1 FROM %s LIMIT 1', name) FROM plain WHERE name GLOB 'sqlite_stat[234]'"#
+);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PurgeError {
@@ -125,13 +162,40 @@ impl Engine {
         let page_count = Header::settle(&mut copy).await?.page_count;
         Ok((copy, page_count))
     }
+
+    /// Whether [`Self::purge`] may have anything to remove. It only reads, and of a search index only a few pages.
+    pub async fn may_have_deleted_data<S: Spool + 'static>(
+        &self,
+        holder: &Holder,
+        file: S,
+        evidence: Option<Evidence>,
+        offload: &dyn Offload,
+    ) -> Result<bool, PurgeError> {
+        let len_bytes = file.len_bytes();
+        let work = |engine: &Engine, usual: &_, [file]: &mut [S; 1]| {
+            engine.with_file(usual, file, None, |file, _| Ok(search_for_deleted_data(file)?))
+        };
+        Ok(self.work_on_files(holder, [file], len_bytes, evidence, offload, work).await?.1)
+    }
+}
+
+fn prepare(file: &Connection) -> Result<(), SqliteError> {
+    file.allow_writes_to_shadow_tables();
+    PURGE_SETTINGS.into_iter().try_for_each(|setting| sql::run_own(file, setting).map(drop))
+}
+
+fn search_for_deleted_data(file: &Connection) -> Result<bool, SqliteError> {
+    prepare(file)?;
+    for [query] in rows(file, SEARCH_FOR_DELETED_DATA)? {
+        if !rows::<1>(file, &query)?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn run_plan(file: &Connection) -> Result<(), SqliteError> {
-    file.allow_writes_to_shadow_tables();
-    for setting in PURGE_SETTINGS {
-        sql::run_own(file, setting)?;
-    }
+    prepare(file)?;
     rows(file, PURGE_PLAN)?.iter().try_for_each(|[purge]| sql::run_own(file, purge).map(drop))
 }
 

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{join, join_all, select};
-use roost_format::keys;
+use roost_format::{Point, TxId, keys};
 use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Inspector, Node};
 use roost_protocol::retention::Retention;
@@ -32,8 +32,14 @@ impl Stage {
     }
 
     pub async fn fork(&self, from: usize, to: usize) {
+        self.fork_state(from, None, to).await;
+    }
+
+    async fn fork_state(&self, from: usize, point: Option<Point>, to: usize) {
         let [from, to] = [from, to].map(|database| Account::own(&name(database)));
-        let fork = async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, None).await;
+        let fork = async move |node: Node| {
+            node.fork_at((&from, point), &to, Caller::ANY_WRITER, None).await
+        };
         self.call(self.running()[0], fork).await.unwrap();
     }
 
@@ -235,4 +241,74 @@ fn deleting_a_parent_whose_record_is_lost_takes_nothing_from_its_fork() {
         stage.sim.sleep(GONE_WITHIN).await;
         assert!(stage.export(2).await.unwrap() == original);
     });
+}
+
+/// A known issue: the lost record had the only list of its forks.
+#[test]
+#[should_panic(expected = "layers stay")]
+fn the_layers_of_such_a_parent_go_with_its_last_fork() {
+    play_seeds(1, 1, sharing(), async |stage| {
+        stage.fill_the_parent().await;
+        stage.fork(0, 1).await;
+        stage.until_asleep(0).await;
+        stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+        stage.delete(0).await.unwrap();
+        stage.delete(1).await.unwrap();
+        stage.expect_no_layers().await;
+    });
+}
+
+/// Gives the parent a search table from which a word has been deleted.
+async fn delete_a_word(stage: &Stage, module: &str) {
+    let create = format!("CREATE VIRTUAL TABLE s USING {module}(x)");
+    let insert = "INSERT INTO s VALUES ('kept'), ('forgotten')";
+    stage.run(0, &[&create, insert, "DELETE FROM s WHERE x = 'forgotten'"]).await;
+    stage.fill_the_parent().await;
+}
+
+async fn count(stage: &Stage, database: usize, from: &str) -> u32 {
+    let reply = stage.sql(database, &[&format!("SELECT count(*) FROM {from}")]).await.unwrap();
+    reply["response"]["result"]["rows"][0][0]["value"].as_str().unwrap().parse().unwrap()
+}
+
+const IN_FTS5: &str = "s_data WHERE instr(block, CAST('rgotten' AS BLOB))";
+const IN_FTS4: &str = "s_segdir WHERE instr(root, CAST('rgotten' AS BLOB))";
+
+#[test]
+fn a_fork_has_no_deleted_words_and_its_own_forks_share_again() {
+    for (module, leftovers) in [("fts5", IN_FTS5), ("fts4", IN_FTS4)] {
+        let config = Config { retain: Retention(seconds(3600)), ..sharing() };
+        play(2, config, move |stage| async move {
+            let boxes = "CREATE VIRTUAL TABLE r USING rtree(id, low, high)";
+            stage.run(0, &[boxes, "INSERT INTO r VALUES (1, 2, 3)"]).await;
+            delete_a_word(&stage, module).await;
+            let earlier = Some(Point::TxId(TxId(stage.txid().await)));
+            stage.run(0, &["DELETE FROM t WHERE i = 1"]).await;
+            stage.fork(0, 1).await;
+            stage.fork_state(0, earlier, 2).await;
+            stage.fork(1, 3).await;
+            assert!(
+                stage.audit.record(&name(3)).unwrap().layers.iter().all(|it| it.id.is_on_loan())
+            );
+            assert_ne!(count(&stage, 0, leftovers).await, 0);
+            for (fork, rows) in [(1, 499), (2, 500), (3, 499)] {
+                assert_eq!(count(&stage, fork, leftovers).await, 0, "{module}, fork {fork}");
+                assert_eq!(count(&stage, fork, "s WHERE s MATCH 'kept'").await, 1);
+                assert_eq!(count(&stage, fork, "t").await, rows);
+                stage
+                    .run(
+                        fork,
+                        &[
+                            "INSERT INTO s VALUES ('new')",
+                            "INSERT INTO s(s) VALUES ('integrity-check')",
+                        ],
+                    )
+                    .await;
+            }
+            for database in 0..4 {
+                stage.delete(database).await.unwrap();
+            }
+            stage.expect_no_layers().await;
+        });
+    }
 }

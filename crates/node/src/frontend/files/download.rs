@@ -8,31 +8,27 @@ use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_engine::{Caller, Eraser, PurgeError, Spool as _, needs_purge};
-use roost_format::{Activity, PAGE_BYTES, Page, keys};
+use roost_engine::Eraser;
+use roost_format::{PAGE_BYTES, Page};
 use roost_protocol::scheduler::memory::Holder;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::mpsc;
 
-use super::export::Snapshot;
-use super::overlay::Overlay;
-use super::spool::{Spool, disk_failed};
+use super::export::{PAGES_PER_CHUNK, Snapshot};
+use super::purge::SharedSpool;
+use super::spool::disk_failed;
 use super::stalls::{STALLED, stalled};
-use crate::request::{Damaged, Failure};
+use crate::request::Failure;
 use crate::runtime::tasks::Tasks;
-use crate::storage::pages::unpack_all;
 
-/// Unpacking and erasing this many pages takes well under a millisecond.
-pub(super) const PAGES_PER_CHUNK: usize = 64;
 /// While the node reads ahead, the client gets one byte this often, so that it does not time out.
 const TRICKLE_EVERY: Duration = Duration::from_secs(2);
 
 type Sender = mpsc::Sender<Result<Bytes, Failure>>;
-type Copy = Mutex<Box<dyn roost_engine::Spool>>;
 
 pub(super) struct Download<'a> {
     snapshot: &'a Arc<Snapshot>,
     /// If the database needed a purge, the pages come from this copy, and not from the bucket.
-    purged: Option<Copy>,
+    purged: Option<SharedSpool>,
     first_page: Page,
     pub page_count: u32,
 }
@@ -42,61 +38,13 @@ impl<'a> Download<'a> {
     pub async fn prepare(snapshot: &'a Arc<Snapshot>, holder: &Holder) -> Result<Self, Failure> {
         let (first_page, page_count) = (snapshot.page(1).await?, snapshot.pages.page_count());
         let mut download = Self { snapshot, purged: None, first_page, page_count };
-        if needs_purge(&download.first_page, page_count, |number| snapshot.page(number)).await?
-            && let Some((copy, page_count)) = download.purge(holder).await?
+        if snapshot.may_need_purge(&download.first_page).await?
+            && let Some((copy, page_count)) = snapshot.purge(holder).await?
         {
             (download.purged, download.page_count) = (Some(copy), page_count);
             download.first_page = download.page(1).await?;
         }
         Ok(download)
-    }
-
-    /// `None` if SQLite cannot open the database or merge its indexes. Its owner must still be able to
-    /// save it, and SQL can read those indexes' tables as they are anyway.
-    async fn purge(&self, holder: &Holder) -> Result<Option<(Copy, u32)>, Failure> {
-        let (frontend, account) = (&self.snapshot.frontend, holder.account());
-        if frontend.policy.holds().check_database(&account.database).is_err() {
-            return Ok(None);
-        }
-        match self.purge_on_disk(holder).await {
-            Err(failure) if failure == disk_failed() => {
-                let copy = Overlay::new(self.snapshot.clone(), holder);
-                let cause = copy.failure.clone();
-                self.purge_in(copy, holder).await.map_err(|it| cause.get().cloned().unwrap_or(it))
-            }
-            purged => purged,
-        }
-    }
-
-    async fn purge_on_disk(&self, holder: &Holder) -> Result<Option<(Copy, u32)>, Failure> {
-        let frontend = &self.snapshot.frontend;
-        let (mut copy, mut chunks) = (Spool::new(frontend, holder).await?, self.chunks_from(1));
-        while let Some(chunk) = chunks.try_next().await? {
-            copy.write(copy.len_bytes(), &chunk).await.map_err(|_| disk_failed())?;
-        }
-        drop(chunks);
-        self.purge_in(copy, holder).await
-    }
-
-    async fn purge_in(
-        &self,
-        copy: impl roost_engine::Spool + 'static,
-        holder: &Holder,
-    ) -> Result<Option<(Copy, u32)>, Failure> {
-        let (frontend, account) = (&self.snapshot.frontend, holder.account());
-        // No SQL of the caller's runs, so a crash is the database's doing.
-        let evidence = Caller::ANY_WRITER.evidence(account, Activity::Opening);
-        let offload = frontend.service.scheduler.offload.of(account);
-        match frontend.service.engine.purge(holder, copy, Some(evidence), &offload).await {
-            Ok((copy, page_count)) => Ok(Some((Mutex::new(Box::new(copy)), page_count))),
-            Err(PurgeError::Impossible(why)) => {
-                let database = &account.database;
-                tracing::warn!(%database, %why, "exporting search indexes that cannot be merged");
-                Ok(None)
-            }
-            Err(PurgeError::Unavailable) => Err(disk_failed()),
-            Err(PurgeError::OverShare(refusal)) => Err(refusal.into()),
-        }
     }
 
     pub async fn send_to(&self, sender: &Sender) -> Result<(), Failure> {
@@ -136,14 +84,7 @@ impl<'a> Download<'a> {
                 let firsts = (first..=self.page_count).step_by(PAGES_PER_CHUNK);
                 stream::iter(firsts).then(move |first| read(copy, first, count(first))).boxed()
             }
-            None => {
-                let key = keys::database(&self.snapshot.record.name);
-                let split = |stretch| stream::iter(stretch).chunks(PAGES_PER_CHUNK).map(Ok);
-                let unpack = move |pages: Result<Vec<_>, Failure>| {
-                    Ok(unpack_all(&pages?).map_err(Damaged::at(&key))?.into())
-                };
-                self.snapshot.stretches_from(first).map_ok(split).try_flatten().map(unpack).boxed()
-            }
+            None => self.snapshot.chunks_from(first),
         };
         let after_others = move |chunk| async move {
             self.snapshot.frontend.tasks.yield_now().await;
@@ -153,7 +94,7 @@ impl<'a> Download<'a> {
     }
 }
 
-async fn read(copy: &Copy, first: u32, count: usize) -> Result<Vec<u8>, Failure> {
+async fn read(copy: &SharedSpool, first: u32, count: usize) -> Result<Vec<u8>, Failure> {
     let (offset, mut pages) =
         (u64::from(first - 1) * PAGE_BYTES as u64, vec![0; count * PAGE_BYTES]);
     copy.lock().await.read(offset, &mut pages).await.map_err(|_| disk_failed())?;

@@ -19,7 +19,7 @@ use roost_protocol::scheduler::memory::{Charge, Holder};
 use roost_protocol::scheduler::tuning::transfers::READ_AHEAD_HALVINGS;
 use tokio::sync::mpsc;
 
-use super::download::{Download, PAGES_PER_CHUNK};
+use super::download::Download;
 use super::limits::size_buffer;
 use super::past::{record_that_covers, state_at};
 use super::stalls::stalled;
@@ -34,6 +34,8 @@ use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, Stretch, unpack_all};
 use crate::tenants::memory::image_bytes;
 use crate::world::{Instant, Runtime};
 
+/// Unpacking and erasing this many pages takes well under a millisecond.
+pub(super) const PAGES_PER_CHUNK: usize = 64;
 /// Besides the chunk that is being sent.
 const CHUNKS_QUEUED: usize = 2;
 
@@ -168,23 +170,43 @@ impl Snapshot {
             record = frontend.while_reading(account, due, latest_bytes, read).await??;
             due = Some(frontend.first_answer_due(arrived));
         }
-        let file_bytes = record.page_count as usize * PAGE_BYTES;
         let earlier = (record.txid < latest).then_some(record.txid);
+        let lasting = record.layers.iter().filter(|it| present.contains(&it.id)).copied().collect();
+        let read_ahead = (holder, READ_AHEAD_BYTES);
+        let opened = Self::open(frontend, account, (record, earlier), read_ahead, due).await?;
+        Ok(Self { lasting, ..opened })
+    }
+
+    /// For reading a few pages of a state whose layers a fork has pinned.
+    pub async fn of_pinned(
+        frontend: &Arc<Frontend>,
+        account: &Account,
+        record: DatabaseRecord,
+        holder: &Holder,
+        arrived: Instant,
+    ) -> Result<Self, Failure> {
+        let due = Some(frontend.first_answer_due(arrived));
+        Self::open(frontend, account, (record, None), (holder, 0), due).await
+    }
+
+    async fn open(
+        frontend: &Arc<Frontend>,
+        account: &Account,
+        (record, earlier): (DatabaseRecord, Option<TxId>),
+        (holder, best_read_ahead): (&Holder, usize),
+        due: Option<Instant>,
+    ) -> Result<Self, Failure> {
+        let file_bytes = record.page_count as usize * PAGE_BYTES;
         let source = Source { account: account.clone(), file_bytes, earlier };
         let held = |read_ahead: usize| image_bytes(&record) + read_ahead.min(file_bytes);
         let (read_ahead_bytes, memory) =
-            size_buffer(&frontend.tasks, holder, (READ_AHEAD_BYTES, READ_AHEAD_HALVINGS), held)
+            size_buffer(&frontend.tasks, holder, (best_read_ahead, READ_AHEAD_HALVINGS), held)
                 .await?;
         let open = StoredPages::open(&record, frontend.store.clone(), account);
         match frontend.while_reading(account, due, file_bytes, open).await? {
             Ok(pages) => Ok(Self {
                 frontend: frontend.clone(),
-                lasting: record
-                    .layers
-                    .iter()
-                    .filter(|it| present.contains(&it.id))
-                    .copied()
-                    .collect(),
+                lasting: Vec::new(),
                 record,
                 source,
                 pages: Arc::new(pages),
@@ -204,7 +226,21 @@ impl Snapshot {
         unless(staying, work).await.expect("staying never ends")
     }
 
-    pub fn stretches_from(&self, first: u32) -> Stretches<Failure> {
+    pub fn account(&self) -> &Account {
+        &self.source.account
+    }
+
+    /// The pages from `first` on, as they lie in a file.
+    pub fn chunks_from(&self, first: u32) -> BoxStream<'static, Result<Vec<u8>, Failure>> {
+        let key = keys::database(&self.record.name);
+        let split = |stretch| stream::iter(stretch).chunks(PAGES_PER_CHUNK).map(Ok);
+        let unpack = move |pages: Result<Vec<_>, Failure>| {
+            Ok(unpack_all(&pages?).map_err(Damaged::at(&key))?.into())
+        };
+        self.stretches_from(first).map_ok(split).try_flatten().map(unpack).boxed()
+    }
+
+    fn stretches_from(&self, first: u32) -> Stretches<Failure> {
         self.watch(self.pages.clone().stretches(first, self.read_ahead_bytes).boxed())
     }
 

@@ -5,18 +5,22 @@
 //!
 //! A fork of an earlier state pins the parent's latest layers just the same. It shares those that the
 //! earlier state had too, and copies the rest of its pages.
+//!
+//! A fork may be given to someone who never had its parent, and SQL can read deleted words from a search
+//! index. So a state that may have any is not shared: a [purged](super::purge) copy of it is written.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
-use futures::{FutureExt, TryFutureExt};
-use roost_engine::Caller;
-use roost_format::{AtHome, ForkId, Format, LayerRef, Point};
+use futures::FutureExt;
+use futures::future::{join, ready};
+use roost_engine::{Caller, needs_purge};
+use roost_format::{AtHome, DatabaseRecord, ForkId, Format, LayerRef, Point};
 use roost_protocol::scheduler::Account;
 use tokio::sync::OnceCell;
 
 use super::export::Snapshot;
+use super::import::pack;
 use super::stage::{Source, Stretches, replace};
 use super::{ask, confirm, in_background, refused};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Replacement};
@@ -64,9 +68,10 @@ impl Frontend {
                     .await
                     .map(|()| None);
             }
-            let copy = |_| {
-                original(&frontend, &from, None, &to, arrived)
-                    .map_ok(|it| Stretches::of(it, |_| None))
+            let copy = async |_| {
+                let snapshot = Arc::new(original(&frontend, &from, None, &to, arrived).await?);
+                let purged = Box::pin(purged_copy(&snapshot, &to)).await?;
+                Ok(purged.unwrap_or_else(|| Stretches::of(snapshot, |_| None)))
             };
             replace(&frontend, &to, replacement, copy).await
         };
@@ -103,11 +108,15 @@ async fn share(
     let source = async |epoch| {
         if point.is_none()
             && let Some(contents) = borrow(epoch).await?
+            && !Box::pin(may_have_deleted_data(frontend, from, &contents, to, arrived)).await?
         {
             return Ok(Source::Lent(contents));
         }
         turn_to_copy.get_or_try_init(|| frontend.transfers.take(tasks, from)).await?;
-        let snapshot = original(frontend, from, point, to, arrived).await?;
+        let snapshot = Arc::new(original(frontend, from, point, to, arrived).await?);
+        if let Some(purged) = Box::pin(purged_copy(&snapshot, to)).await? {
+            return Ok(Source::Pages(purged));
+        }
         let may_borrow = point.is_some() && !snapshot.lasting.is_empty();
         let lent = if may_borrow { borrow(epoch).await? } else { None };
         Ok(Source::Pages(over_loan(snapshot, lent)))
@@ -122,8 +131,51 @@ async fn share(
     replaced.await.expect("what goes on meanwhile never ends").map(drop)
 }
 
+/// Judges the `lent` contents of `from`.
+async fn may_have_deleted_data(
+    frontend: &Arc<Frontend>,
+    from: &Account,
+    lent: &Contents,
+    to: &Account,
+    arrived: Instant,
+) -> Result<bool, Failure> {
+    // The schema is often among the pages that came with them, and then a plain database needs no read.
+    let page = |number| {
+        let found = lent.pages.iter().find(|(it, _)| it.0 == number);
+        found.and_then(|(_, page)| page.unpack().ok()).ok_or(())
+    };
+    if let Ok(first) = page(1)
+        && needs_purge(&first, lent.page_count, |number| ready(page(number))).await == Ok(false)
+    {
+        return Ok(false);
+    }
+    let record = DatabaseRecord {
+        layers: lent.layers.clone(),
+        pages: lent.pages.clone(),
+        page_count: lent.page_count,
+        ..DatabaseRecord::unused(from.database.clone())
+    };
+    let holder = frontend.service.memory.holder(to);
+    let snapshot = Snapshot::of_pinned(frontend, from, record, &holder, arrived).await?;
+    Arc::new(snapshot).may_have_deleted_data(&holder).await
+}
+
+/// `None` if a purge would remove nothing, or is impossible.
+async fn purged_copy(snapshot: &Arc<Snapshot>, to: &Account) -> Result<Option<Stretches>, Failure> {
+    let holder = snapshot.frontend.service.memory.holder(to);
+    let purge = async {
+        if snapshot.may_have_deleted_data(&holder).await? {
+            snapshot.purge(&holder).await
+        } else {
+            Ok(None)
+        }
+    };
+    let purged = snapshot.while_staying(purge).await?;
+    Ok(purged.map(|(copy, page_count)| pack(&snapshot.frontend, &copy, page_count)))
+}
+
 /// Has an earlier state share those of its layers that are among the `lent` ones of the latest.
-fn over_loan(snapshot: Snapshot, lent: Option<Contents>) -> Stretches {
+fn over_loan(snapshot: Arc<Snapshot>, lent: Option<Contents>) -> Stretches {
     let (parent, lent) = (snapshot.record.name.clone(), lent.unwrap_or_default().layers);
     let on_loan = |layer: &LayerRef| {
         lent.iter().find(|it| it.at_home(&parent) == layer.at_home(&parent)).copied()

@@ -13,6 +13,7 @@ use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage, PageNo};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
+use super::purge::SharedSpool;
 use super::spool::{Spool, disk_failed};
 use super::stage::{Stretches, replace};
 use super::{FIRST_ANSWER_WITHIN, confirm, in_background, watch_key};
@@ -110,7 +111,7 @@ impl Frontend {
                 };
             let Imported { spool, page_count } =
                 checked.map_err(|error| failure(&frontend, error))?;
-            let spool = Arc::new(Mutex::new(spool));
+            let spool: SharedSpool = Arc::new(Mutex::new(spool));
             let read = |_| ready(seen.hand_over().map(|()| pack(&frontend, &spool, page_count)));
             replace(&frontend, &account, replacement, read).await?;
             frontend.policy.release_database(&name).await;
@@ -158,7 +159,7 @@ async fn until_stopped(frontend: &Frontend, account: &Account, caller: Caller) -
     }
 }
 
-fn pack(frontend: &Arc<Frontend>, spool: &Arc<Mutex<Spool>>, page_count: u32) -> Stretches {
+pub(super) fn pack(frontend: &Arc<Frontend>, spool: &SharedSpool, page_count: u32) -> Stretches {
     let (frontend, spool) = (frontend.clone(), spool.clone());
     let stretch = move |first: u32| {
         let (frontend, spool) = (frontend.clone(), spool.clone());

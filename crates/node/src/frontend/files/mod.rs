@@ -10,6 +10,7 @@ mod import;
 mod limits;
 mod overlay;
 mod past;
+mod purge;
 mod restore;
 mod space;
 mod spool;

@@ -18,6 +18,7 @@ use crate::world::BoxFuture;
 /// So many pages are read from the bucket at once, and the last few such runs are kept.
 const RUN_PAGES: usize = 256;
 const RUNS_KEPT: usize = 4;
+const SHORT_RUN_PAGES: usize = 16;
 
 /// Its pages are counted from zero.
 pub(super) struct Overlay {
@@ -26,6 +27,7 @@ pub(super) struct Overlay {
     written: BTreeMap<usize, Vec<u8>>,
     /// Each with its first page. The most recently used is first.
     runs: VecDeque<(usize, Vec<u8>)>,
+    run_pages: usize,
     memory: Charge,
     /// Why the first read or write that failed did so.
     pub failure: Arc<OnceLock<Failure>>,
@@ -40,9 +42,15 @@ impl Overlay {
             len_bytes,
             written,
             runs,
+            run_pages: RUN_PAGES,
             memory: holder.charge(Use::Requests, 0),
             failure,
         }
+    }
+
+    /// For reading only a few pages, which may be far apart.
+    pub fn for_a_look(snapshot: Arc<Snapshot>, holder: &Holder) -> Self {
+        Self { run_pages: SHORT_RUN_PAGES, ..Self::new(snapshot, holder) }
     }
 
     /// The bytes from `offset` to the end of its page.
@@ -56,7 +64,7 @@ impl Overlay {
 
     async fn page(&mut self, index: usize, will_change: bool) -> Result<&mut [u8], Failure> {
         if !self.written.contains_key(&index) {
-            let bytes = (RUNS_KEPT * RUN_PAGES + self.written.len() + 1) * PAGE_BYTES;
+            let bytes = (RUNS_KEPT * self.run_pages + self.written.len() + 1) * PAGE_BYTES;
             let tasks = &self.snapshot.frontend.tasks;
             self.memory.resize_or_wait(bytes, |time| tasks.sleep(time)).await?;
             let page = match index < self.snapshot.pages.page_count() as usize {
@@ -70,13 +78,13 @@ impl Overlay {
     }
 
     async fn original(&mut self, index: usize) -> Result<&mut [u8], Failure> {
-        let first = index - index % RUN_PAGES;
+        let first = index - index % self.run_pages;
         let kept = self.runs.iter().position(|&(start, _)| start == first);
         let run = match kept.and_then(|place| self.runs.remove(place)) {
             Some(run) => run,
             None => {
                 self.runs.truncate(RUNS_KEPT - 1);
-                let last = self.snapshot.pages.page_count().min((first + RUN_PAGES) as u32);
+                let last = self.snapshot.pages.page_count().min((first + self.run_pages) as u32);
                 (first, self.snapshot.read(first as u32 + 1..=last).await?)
             }
         };

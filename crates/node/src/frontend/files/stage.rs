@@ -52,7 +52,11 @@ pub(super) struct Stretches {
 
 impl Stretches {
     /// `share` gives the reference by which the copy may name a layer that has lasted.
-    pub fn of(snapshot: Snapshot, share: impl Fn(&LayerRef) -> Option<LayerRef>) -> Self {
+    pub fn of(
+        snapshot: impl Into<Arc<Snapshot>>,
+        share: impl Fn(&LayerRef) -> Option<LayerRef>,
+    ) -> Self {
+        let snapshot = snapshot.into();
         let (shared, beneath): (Vec<_>, _) =
             snapshot.lasting.iter().filter_map(|layer| Some((layer.id, share(layer)?))).unzip();
         let (page_count, (most_pages, pages)) =
