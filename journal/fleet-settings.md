@@ -28,4 +28,5 @@ A timeline assumed that all of its unsaved commits were kept for history, or non
 ## Upgrades
 
 Earlier builds tell nobody their flags. While one is in the fleet, upgraded nodes expire nothing, and treat a retention of zero as five minutes, so that they clear nothing.
-Nothing in the bucket says whether an earlier fleet had keys. Refusing every keyless first node would have broken the upgrade of each keyless fleet, so such a node serves until one with keys starts.
+Nothing in the bucket says whether an earlier fleet had keys. Refusing every keyless first node would have broken the upgrade of each keyless fleet, so such a node serves until one with keys starts, or an earlier one forwards it a request with a token.
+In case the fleet was stopped for its upgrade, the first node also expires nothing for 15 minutes.

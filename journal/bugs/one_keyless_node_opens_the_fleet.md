@@ -10,4 +10,8 @@
 
 **Test.** `a_node_that_would_accept_more_than_the_fleet_stays_out`, `the_strictest_flags_win_although_a_laxer_node_came_first`.
 
-**Cost.** Giving keys to a keyless fleet is no longer a rolling change. If the first upgraded node of an earlier fleet is keyless, it serves until the second starts, unless `roost fleet set` was run first.
+**Cost.** Giving keys to a keyless fleet is no longer a rolling change.
+
+**In an upgrade.** A request that an earlier node forwards shows whether it had a token. On the first that has, a keyless upgraded node stores that tokens are required, and leaves (`tests/repro/first_upgraded_node_is_lax.py keyless`).
+
+**What is left.** Until such a request comes it serves anyone, unless `roost fleet set` was run first (the variant `idle`, which is expected to fail). Neither the bucket nor an earlier node's reports say whether that has keys, so refusing sooner would stop every keyless fleet's upgrade.

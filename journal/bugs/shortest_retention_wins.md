@@ -11,3 +11,7 @@
 **Test.** `a_node_cannot_shorten_the_fleets_retention_and_an_operator_can`, and `tests/repro/bucket_reader_becomes_a_node.py` for a rolling upgrade.
 
 **Cost.** One small read for each node every 5 s. Shortening the retention takes a command.
+
+**In the upgrade of a stopped fleet.** The node that stores the first settings expires nothing for 15 minutes, so that the others can state their flags (`tests/repro/first_upgraded_node_is_lax.py`).
+
+**What is left.** A short flag still applies if no node with a longer one starts in that time, or if another with the short one starts first. For a lone node no fix exists: a restart with a shorter flag is how `f8073616` shortens the retention, so the mistake and the intent give the same bucket and the same flags.

@@ -68,6 +68,7 @@ pub(crate) struct Cluster {
     pub demand: Mutex<Demand>,
     /// They are set before the node has a term.
     pub settings: watch::Sender<SettingsRecord>,
+    pub upgrade: settings::Upgrade,
     pub peer_keys: PeerKeys,
     answer_times: Mutex<AnswerTimes>,
     format: Mutex<Format>,
@@ -91,6 +92,7 @@ impl Cluster {
             outbound: Outbound::default(),
             demand: Mutex::default(),
             settings: watch::Sender::default(),
+            upgrade: settings::Upgrade::default(),
             peer_keys: PeerKeys::default(),
             answer_times: Mutex::default(),
             format: Mutex::new(Format::V2),
@@ -141,7 +143,10 @@ impl Cluster {
 
     /// Nodes of an earlier build do not store their `--retain`, so the longest is known only once they are all upgraded.
     fn is_retention_unsettled(&self) -> bool {
-        !self.settings.borrow().is_retain_chosen && self.peer_keys.has_earlier_builds()
+        let expects_peers =
+            self.upgrade.peers_expected_until.get().is_some_and(|&until| self.tasks.now() < until);
+        !self.settings.borrow().is_retain_chosen
+            && (expects_peers || self.peer_keys.has_earlier_builds())
     }
 
     /// Reads a term's record into the roster.

@@ -58,6 +58,7 @@ mod successors;
 mod sweeps;
 mod tampering;
 mod tenants;
+mod tokens;
 mod transfers;
 mod upgrade;
 mod waits;

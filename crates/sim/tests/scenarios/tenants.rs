@@ -1247,14 +1247,14 @@ fn so_is_one_that_sends_hundreds_of_changes_at_once() {
 }
 
 impl Stage {
-    fn operator(&self, token: u8, via: Machine) -> Caller {
+    pub fn operator(&self, token: u8, via: Machine) -> Caller {
         let (sender, pauses) =
             (Sender::Token(TokenId([token; 8])), self.node(via).unwrap().pauses());
         let admitted = Some(Admitted { signer: None, is_suspendable: false, pauses });
         Caller { sender, admitted, ..Caller::ANY_WRITER }
     }
 
-    async fn edit_as(&self, token: u8, via: Machine, edit: Edit) -> Result<(), Unanswered> {
+    pub async fn edit_as(&self, token: u8, via: Machine, edit: Edit) -> Result<(), Unanswered> {
         let (caller, key) = (self.operator(token, via), format!("{token} {:?}", self.sim.now()));
         let edit = async move |node: Node| node.edit_rules(&edit, caller, None, Some(&key)).await;
         self.call(via, edit).await
@@ -1297,7 +1297,7 @@ impl Stage {
     }
 }
 
-fn revoke(token: u8) -> Edit {
+pub fn revoke(token: u8) -> Edit {
     Edit::Revoke(TokenId([token; 8]), None)
 }
 

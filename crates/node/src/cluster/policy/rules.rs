@@ -4,22 +4,32 @@ use std::sync::Arc;
 
 use futures::future::join;
 use roost_engine::Caller;
-use roost_format::{Damage, PolicyRecord, Rules, Sender, Stored, Tenant, keys};
+use roost_format::{Damage, PolicyRecord, Rules, Sender, SettingsRecord, Stored, Tenant, keys};
 use roost_protocol::rules::{Edit, InForce, edited_by};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::repeats::Request;
 use super::revoking::BEING_REVOKED;
 use super::{ANSWER_LIMIT, Policy, copies, read_stored};
-use crate::cluster::Cluster;
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
 use crate::cluster::roster::Peer;
+use crate::cluster::{Cluster, settings};
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Runtime};
+
+/// The answer to [`Message::RulesAfter`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PeersRules {
+    newer: Option<Rules>,
+    /// A node that is cut off from the bucket has no other way to learn these. Earlier builds send none.
+    #[serde(deserialize_with = "roost_format::appended")]
+    settings: Option<SettingsRecord>,
+}
 
 impl Policy {
     pub fn in_force(&self) -> Arc<InForce> {
@@ -44,13 +54,7 @@ impl Policy {
         tenant: Option<&Tenant>,
     ) -> Result<(), Failure> {
         let Some(admitted) = caller.admitted else { return Ok(()) };
-        // The node that let it in has not heard yet, and may be cut off from the bucket. Or else tokens
-        // have just become optional, and it is this node that has not heard, so the request is tried again.
-        if admitted.signer.is_none() && self.cluster.settings.borrow().requires_tokens {
-            return Err(Failure::retry(
-                "The fleet requires tokens, and this came by a node with no keys",
-            ));
-        }
+        settings::check_caller(&self.cluster, admitted.signer.is_some())?;
         let stopped = |code, what: &str| Err(Failure::stopped_by_operator(code, what));
         if admitted.signer.zip(self.was_removed.get()).is_some_and(|(key, removed)| removed(key)) {
             return stopped(Failure::TOKEN_INVALID, "removed the key that signed this token");
@@ -209,9 +213,10 @@ impl Policy {
         self.changed.send_replace(());
     }
 
-    pub fn rules_after(&self, revision: u64) -> Option<Rules> {
+    pub fn rules_after(&self, revision: u64) -> PeersRules {
         let rules = &self.in_force().rules;
-        (rules.revision > revision).then(|| rules.clone())
+        let newer = (rules.revision > revision).then(|| rules.clone());
+        PeersRules { newer, settings: Some(*self.cluster.settings.borrow()) }
     }
 
     /// Runs for as long as the bucket does not answer. A node that is cut off from it still forwards
@@ -233,11 +238,14 @@ impl Policy {
     pub(super) async fn ask_for_rules(&self, peer: &Peer) -> bool {
         let (cluster, route) = (&self.cluster, peer.route());
         let question = Message::RulesAfter(self.in_force().rules.revision);
-        let answer = ask::<Option<Rules>>(cluster, &peer.member, route.relay.as_deref(), &question);
-        let Some(Ok(newer)) = cluster.tasks.within(ANSWER_LIMIT, answer).await else {
+        let answer = ask::<PeersRules>(cluster, &peer.member, route.relay.as_deref(), &question);
+        let Some(Ok(answer)) = cluster.tasks.within(ANSWER_LIMIT, answer).await else {
             return false;
         };
-        self.learn_rules(newer.unwrap_or_default());
+        self.learn_rules(answer.newer.unwrap_or_default());
+        if let Some(theirs) = answer.settings {
+            settings::learn(cluster, theirs);
+        }
         true
     }
 }

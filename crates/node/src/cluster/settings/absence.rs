@@ -21,7 +21,7 @@ pub(crate) async fn has_a_node_stored_them(store: &Store) -> bool {
 
 pub(super) async fn have_only_earlier_builds_run(store: &Store) -> bool {
     // In this order, because a node of this build registers before it writes its term.
-    has_any(store, keys::TERMS).await && !has_a_node_stored_them(store).await
+    !store.was_unused() && has_any(store, keys::TERMS).await && !has_a_node_stored_them(store).await
 }
 
 /// Takes a recent [`read`], and gives `None` only if there never were any settings. If they have been

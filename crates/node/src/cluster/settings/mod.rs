@@ -12,12 +12,13 @@
 mod absence;
 mod restore;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use humantime::format_duration;
 use roost_format::{Damage, SettingsRecord, Stored, keys};
+use tokio::sync::Notify;
 
 pub(crate) use self::absence::{first, has_a_node_stored_them, unless_lost};
 use super::Cluster;
@@ -26,10 +27,21 @@ use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::{Store, Written};
-use crate::world::{Condition, Version};
+use crate::world::{Condition, Instant, Version};
 
 const WHY: Purpose<'static> = Purpose::Lease;
 const READ_EVERY: Duration = Duration::from_secs(5);
+
+/// A fleet may be stopped for its upgrade. Its first upgraded node gives the others this long to state their flags.
+const PEERS_EXPECTED_FOR: Duration = Duration::from_secs(15 * 60);
+
+/// What a node knows of the flags of nodes of an earlier build, which do not store them.
+#[derive(Default)]
+pub(crate) struct Upgrade {
+    pub peers_expected_until: OnceLock<Instant>,
+    /// One has forwarded a request with a token, and so has keys.
+    showed_a_token: Notify,
+}
 
 type Found = Result<Option<(SettingsRecord, Version)>, Damaged>;
 
@@ -94,6 +106,9 @@ pub(crate) async fn join(
     let Cluster { store, tasks, config, .. } = cluster;
     loop {
         let (stored, when) = or_first(store, unless_lost(store, tasks, found).await?, secret).await;
+        if when == Condition::Absent && absence::have_only_earlier_builds_run(store).await {
+            _ = cluster.upgrade.peers_expected_until.set(tasks.now() + PEERS_EXPECTED_FOR);
+        }
         let next = restore::advance(cluster, with_flags(stored, config)?).await;
         let is_stored = next == stored && matches!(when, Condition::Matches(_))
             || matches!(
@@ -101,7 +116,7 @@ pub(crate) async fn join(
                 Written::Won(_)
             );
         if is_stored && !restore::is_under_way(&next) {
-            adopt(cluster, next);
+            learn(cluster, next);
             return Ok(next);
         }
         found = read(store).await;
@@ -143,8 +158,14 @@ fn merged(known: SettingsRecord, stored: SettingsRecord) -> SettingsRecord {
     }
 }
 
-fn adopt(cluster: &Cluster, settings: SettingsRecord) {
-    if cluster.settings.send_if_modified(|known| std::mem::replace(known, settings) != settings) {
+/// Takes in settings that a peer or the bucket has.
+pub(crate) fn learn(cluster: &Cluster, theirs: SettingsRecord) {
+    let merge = |known: &mut SettingsRecord| {
+        let before = std::mem::replace(known, merged(*known, theirs));
+        *known != before
+    };
+    if cluster.settings.send_if_modified(merge) {
+        let settings = *cluster.settings.borrow();
         tracing::info!(
             retain = %format_duration(settings.retain),
             requires_tokens = settings.requires_tokens,
@@ -154,21 +175,44 @@ fn adopt(cluster: &Cluster, settings: SettingsRecord) {
     }
 }
 
+/// Judges a client's request, which another node may have let in.
+pub(crate) fn check_caller(cluster: &Cluster, has_token: bool) -> Result<(), Failure> {
+    let SettingsRecord { requires_tokens, edition, .. } = *cluster.settings.borrow();
+    if has_token && !requires_tokens && edition == 0 && cluster.peer_keys.has_earlier_builds() {
+        cluster.upgrade.showed_a_token.notify_one();
+    }
+    // The node that let it in has not heard yet. Or else tokens have just become optional, and it is
+    // this node that has not heard, so the request is tried again.
+    if requires_tokens && !has_token {
+        return Err(Failure::retry(
+            "The fleet requires tokens, and this came by a node with no keys",
+        ));
+    }
+    Ok(())
+}
+
 pub(crate) async fn follow(cluster: Arc<Cluster>) {
     let store = &cluster.store;
     loop {
-        cluster.tasks.sleep(READ_EVERY).await;
+        let token =
+            cluster.tasks.within(READ_EVERY, cluster.upgrade.showed_a_token.notified()).await;
         let check = |bytes: &Bytes| SettingsRecord::decode(bytes);
         let (object, stored) = store.get_checked(WHY, keys::SETTINGS, None, check).await.unzip();
-        let (known, stored) = (*cluster.settings.borrow(), stored.unwrap_or(Err(Damage::Missing)));
-        let settings = stored.map_or(known, |stored| merged(known, stored));
-        adopt(&cluster, settings);
+        let stored = stored.unwrap_or(Err(Damage::Missing));
+        stored.into_iter().for_each(|stored| learn(&cluster, stored));
+        let mut settings = *cluster.settings.borrow();
+        // This ends the node, so it is stored before it is learnt. An operator's later choice stands.
+        settings.requires_tokens |= token.is_some() && settings.edition == 0;
         if let Err(damage) = stored {
             let consequence = "the settings that this node knows stay in force";
             store.report_damage(&Damaged::at(keys::SETTINGS)(damage), consequence);
         }
-        if stored != Ok(settings) && !stored.is_err_and(Damage::is_of_version) {
-            store.write(WHY, keys::SETTINGS, settings.encode(), Condition::of(object)).await;
+        if stored != Ok(settings)
+            && !stored.is_err_and(Damage::is_of_version)
+            && let Written::Won(_) =
+                store.write(WHY, keys::SETTINGS, settings.encode(), Condition::of(object)).await
+        {
+            learn(&cluster, settings);
         }
     }
 }
