@@ -22,6 +22,7 @@ mod keyless;
 mod manual;
 mod many_databases;
 mod observing;
+mod open_leaks;
 mod origins;
 mod peers;
 mod quarantine;
