@@ -6,7 +6,7 @@ use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Machine};
 use serde_json::{Value, json};
 
-use crate::stage::{ROUND_TRIP, ROW, config, name, pipeline, play, seconds, with_quick_reads};
+use crate::stage::{ROUND_TRIP, ROW, config, name, pipeline, play, play_with_each_read, seconds};
 
 #[test]
 fn a_crowd_that_a_failover_holds_up_is_delayed_and_not_refused() {
@@ -46,7 +46,7 @@ fn a_crowd_that_waits_for_a_transaction_holds_up_neither_its_end_nor_other_datab
 #[test]
 fn a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction() {
     for writers in [70, 2_000] {
-        play(4, with_quick_reads(config()), move |stage| async move {
+        play_with_each_read(4, config(), move |stage| async move {
             stage.write(0, ROW).await;
             let (busy, manner) = (name(0), Manner::once_via(stage.all_but(stage.owner(0))[0]));
             let write = async |_| stage.clients.write(&busy, ROW, manner).await.unwrap();
@@ -59,7 +59,7 @@ fn a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction() {
                 let select = r#"{"requests": [{"type": "execute", "stmt": {"sql": "SELECT 1"}}]}"#;
                 let (read, took) =
                     stage.timed(stage.request(Machine(0), pipeline(0, select))).await;
-                assert!(read.is_ok() && took < ROUND_TRIP, "{took:?}");
+                assert!(read.is_ok() && took < stage.witness_wait() + ROUND_TRIP, "{took:?}");
             };
             let transaction = stage.clients.transact(&busy, ROW, seconds(4), manner);
             assert!(join(transaction, join(crowd, read)).await.0.is_some());

@@ -136,8 +136,7 @@ fn a_copys_node_that_keeps_calling_costs_each_node_two_reads_a_minute() {
         reads.retain(|read| !ours.contains(&read.key));
         for node in stage.running() {
             assert_eq!(stage.metric(node, "roost_strangers_total"), 2.0, "look-ups");
-            // The store sends a copy of any read that it finds slow.
-            assert!((2..=4).contains(&reads.iter().filter(|read| read.from == node).count()));
+            assert_eq!(reads.iter().filter(|read| read.from == node).count(), 2, "{reads:?}");
         }
     });
 }

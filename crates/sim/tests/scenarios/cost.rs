@@ -11,7 +11,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketRequest, Climate, Machine, Verb};
 
-use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds, sleepy, with_quick_reads};
+use crate::stage::{ROUND_TRIP, ROW, config, name, play, play_with_each_read, seconds, sleepy};
 
 /// What is not a round trip: the wait for the next segment, and transfers.
 const SLACK: Duration = Duration::from_millis(60);
@@ -106,14 +106,15 @@ fn a_database_that_lacks_its_marker_is_not_created_anew() {
 }
 
 #[test]
-fn a_warm_read_waits_for_no_round_trip_and_a_strict_one_for_one() {
-    play(3, with_quick_reads(config()), async |stage| {
+fn a_warm_read_waits_for_one_round_trip_and_a_quick_one_for_none() {
+    play_with_each_read(3, config(), async |stage| {
         stage.write(0, ROW).await;
         let read = async |strict| {
             let manner = Manner { strict, ..Manner::DOGGED };
             stage.timed(stage.clients.read(&name(0), false, manner)).await.1
         };
-        assert!(read(false).await < ROUND_TRIP / 10);
+        let (least, took) = (stage.witness_wait(), read(false).await);
+        assert!((least..least + ROUND_TRIP / 10).contains(&took), "{took:?}");
         assert!((ROUND_TRIP..ROUND_TRIP + SLACK).contains(&read(true).await));
     });
 }

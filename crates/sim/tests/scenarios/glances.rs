@@ -9,7 +9,7 @@ use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::Verb;
 use serde_json::{Value, json};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, name, pipeline, play, sleepy, with_quick_reads};
+use crate::stage::{ROUND_TRIP, ROW, Stage, name, pipeline, play, play_with_each_read, sleepy};
 
 const SLACK: Duration = Duration::from_millis(60);
 const COLD: &str = "SELECT count(*) FROM blobs WHERE data = copy";
@@ -44,12 +44,14 @@ async fn ask(stage: &Stage, sql: &[&str], read_only: bool) -> Value {
 
 #[test]
 fn one_read_of_a_sleeper_takes_a_round_trip_and_no_write_and_a_second_wakes_it() {
-    play(3, with_quick_reads(sleepy()), async |stage| {
+    play_with_each_read(3, sleepy(), async |stage| {
         put_to_sleep(&stage, ROW).await;
         for swaps in [0, 1] {
             let read = async {
                 let (writes, took) = stage.timed(glance(&stage)).await;
-                assert!(writes == 1 && took < ROUND_TRIP + SLACK, "{writes}, {took:?}");
+                // A read that has woken its database then waits for a witness, as any owner's does.
+                let most = ROUND_TRIP + stage.witness_wait() * swaps as u32 + SLACK;
+                assert!(writes == 1 && took < most, "{writes}, {took:?}");
             };
             assert_eq!(record_writes(&stage, read).await, swaps);
         }
@@ -94,10 +96,10 @@ fn a_read_that_needs_an_owner_gets_one() {
 
 #[test]
 fn reads_that_come_together_wake_the_database() {
-    play(2, with_quick_reads(sleepy()), async |stage| {
+    play_with_each_read(2, sleepy(), async |stage| {
         put_to_sleep(&stage, ROW).await;
         let (_, took) = stage.timed(join_all((0..10).map(|_| glance(&stage)))).await;
-        assert!(took < ROUND_TRIP * 2 + SLACK, "{took:?}");
+        assert!(took < ROUND_TRIP * 2 + stage.witness_wait() + SLACK, "{took:?}");
         assert_eq!(
             stage.running().iter().map(|&it| stage.metric(it, "roost_glances_total")).sum::<f64>(),
             0.0

@@ -1,4 +1,4 @@
-//! Which requests wait for the log: a read does not wait for others' commits, unless it may be a look.
+//! Which requests wait for the log: a quick read does not wait for others' commits, unless it may be a look.
 
 use std::time::Duration;
 
@@ -10,14 +10,12 @@ use roost_sim::world::BucketFault::StallUnder;
 use roost_sim::world::{Cut, Machine};
 use serde_json::{Value, json};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, name, pipeline, play, seconds, with_quick_reads};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_with_each_read, seconds,
+    with_quick_reads,
+};
 
 const OVERFLOWS: Effect = Effect::Blob { bytes: 400_000 };
-
-/// Only a quick read passes over a commit.
-fn config() -> Config {
-    with_quick_reads(crate::stage::config())
-}
 
 /// How many writes a read shows, and how long it takes.
 async fn read(stage: &Stage, manner: Manner) -> (u64, Duration) {
@@ -26,8 +24,8 @@ async fn read(stage: &Stage, manner: Manner) -> (u64, Duration) {
 }
 
 #[test]
-fn a_read_does_not_wait_for_the_commits_of_others() {
-    play(3, config(), async |stage| {
+fn a_read_waits_for_its_witness_at_most_and_not_for_the_later_commits_of_others() {
+    play_with_each_read(3, config(), async |stage| {
         stage.write(0, ROW).await;
         let end = stage.sim.now() + seconds(3);
         let write = async || {
@@ -38,7 +36,8 @@ fn a_read_does_not_wait_for_the_commits_of_others() {
         let reads = async {
             while stage.sim.now() < end {
                 let (_, wait) = read(&stage, Manner::DOGGED).await;
-                assert!(wait < ROUND_TRIP / 5, "{wait:?}");
+                // A witness also waits for the beat of a busy log.
+                assert!(wait < (stage.witness_wait() * 3 / 2).max(ROUND_TRIP / 5), "{wait:?}");
             }
         };
         join(join(write(), write()), reads).await;
@@ -49,7 +48,7 @@ fn a_read_does_not_wait_for_the_commits_of_others() {
 #[test]
 fn a_commit_is_passed_over_neither_for_long_nor_by_a_strict_read() {
     for (pause, strict) in [(seconds(2), false), (ROUND_TRIP, true)] {
-        play(2, config(), move |stage| async move {
+        play(2, with_quick_reads(config()), move |stage| async move {
             stage.write(0, ROW).await;
             let stall = stage.bucket.inject(None, StallUnder(layout::OVERFLOW));
             let reads = async {
@@ -70,10 +69,27 @@ fn a_commit_is_passed_over_neither_for_long_nor_by_a_strict_read() {
 }
 
 #[test]
+fn a_default_read_passes_over_no_commit() {
+    play(2, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let stall = stage.bucket.inject(None, StallUnder(layout::OVERFLOW));
+        let heal = async {
+            stage.sim.sleep(seconds(1)).await;
+            drop(stall);
+        };
+        let reads = async {
+            stage.sim.sleep(ROUND_TRIP).await;
+            assert_eq!(read(&stage, Manner::DOGGED).await.0, 2);
+        };
+        join(stage.write(0, OVERFLOWS), join(reads, heal)).await;
+    });
+}
+
+#[test]
 fn a_look_finds_a_commit_that_was_made_just_before_its_deadline() {
     // So short that a commit's deadline comes before its passing would otherwise end.
-    let hasty = roost_node::Config { patience: Duration::from_millis(800), ..config() };
-    play(1, hasty, async |stage| {
+    let hasty = Config { patience: Duration::from_millis(800), ..config() };
+    play_with_each_read(1, hasty, async |stage| {
         stage.write(0, ROW).await;
         let stall = stage.bucket.inject(None, StallUnder(layout::OVERFLOW));
         let once = Manner::once_via(stage.owner(0));
@@ -100,7 +116,7 @@ async fn result(stage: &Stage, via: Machine, request: Request) -> Value {
 
 #[test]
 fn a_statement_that_changes_nothing_waits_for_the_log_but_commits_only_if_it_has_a_key() {
-    play(2, config(), async |stage| {
+    play_with_each_read(2, config(), async |stage| {
         let create = "CREATE TABLE IF NOT EXISTS t(x)";
         stage.run(0, &[create]).await;
         let mut txid = 1;
@@ -119,7 +135,7 @@ fn a_statement_that_changes_nothing_waits_for_the_log_but_commits_only_if_it_has
 
 #[test]
 fn a_keyless_statement_that_changes_nothing_is_recorded_if_an_earlier_attempt_is_in_doubt() {
-    play(2, config(), async |stage| {
+    play_with_each_read(2, config(), async |stage| {
         stage.run(0, &["CREATE TABLE t(x)"]).await;
         let (owner, other) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
         let txid = async || {

@@ -22,7 +22,7 @@ fn layout_of(stage: &Stage) -> Layout {
     FleetRecord::decode(&stage.bucket.bytes(keys::FLEET)).unwrap().layout
 }
 
-/// Each inspector begins with these listings, whatever it is asked.
+/// Each inspector begins by listing the terms and the databases of the older layout.
 const CHECKS_OF_THE_LAYOUT: usize = 2;
 
 /// The names on all pages, sorted, and how many listings that took.
@@ -49,7 +49,7 @@ async fn list_all(stage: &Stage, prefix: &str, limit: usize) -> (Vec<DatabaseNam
     let listing = async { names = stage.inspect(OPERATOR, 1000.0, list).await };
     let requests = stage.bucket.requests_during(listing).await;
     names.sort();
-    (names, requests.iter().filter(|it| it.verb == Verb::List).count() - CHECKS_OF_THE_LAYOUT)
+    (names, requests.iter().filter(|it| it.verb == Verb::List).count())
 }
 
 #[test]
@@ -83,14 +83,17 @@ fn a_listing_has_each_name_once_and_a_prefix_takes_one_request_for_each_shard() 
             expected.sort();
             assert_eq!(list_all(&stage, prefix, 700).await.0, expected, "{prefix}");
         }
-        assert_eq!(list_all(&stage, "e20", 1000).await.1, usize::from(Shard::COUNT));
+        assert_eq!(
+            list_all(&stage, "e20", 1000).await.1,
+            CHECKS_OF_THE_LAYOUT + usize::from(Shard::COUNT)
+        );
     });
 }
 
 #[test]
 fn a_listing_that_takes_many_rounds_has_each_name_once_in_either_layout() {
     const NAMES: usize = 70_000;
-    for format in [Format::V3, Format::V4] {
+    for (format, listings) in [(Format::V3, 83), (Format::V4, 128)] {
         play_seeds(1, 0, of_format_4(), move |stage| async move {
             stage.create_in(format);
             let mut expected = Vec::from_iter((0..NAMES).map(name));
@@ -100,7 +103,8 @@ fn a_listing_that_takes_many_rounds_has_each_name_once_in_either_layout() {
                 stage.timed(list_all(&stage, "", ListingQuery::MAX_LIMIT)).await;
             assert!(names == expected, "{format:?}: {} names", names.len());
             // One listing after another would take 7 s.
-            assert!(requests <= 128 && took < seconds(2), "{format:?}: {requests}, {took:?}");
+            assert!(took < seconds(2), "{format:?}: {took:?}");
+            assert_eq!(requests, CHECKS_OF_THE_LAYOUT + listings, "{format:?}");
         });
     }
 }

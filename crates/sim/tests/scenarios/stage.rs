@@ -85,6 +85,20 @@ where
     play_seeds(SEEDS, nodes, config, story);
 }
 
+/// Tells the story with the default read, and again with quick ones.
+pub fn play_with_each_read<F>(
+    nodes: usize,
+    config: Config,
+    story: impl Fn(Stage) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    for config in [config.clone(), with_quick_reads(config)] {
+        println!("reads are {:?}", config.reads);
+        play(nodes, config, story);
+    }
+}
+
 /// For a figure that differs much between seeds.
 pub fn play_seeds<F>(
     seeds: u64,
@@ -125,6 +139,11 @@ impl Stage {
         let metrics = self.node(machine).unwrap().metrics();
         let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
         value.unwrap().parse().unwrap()
+    }
+
+    /// How long a read waits for an idle log to confirm its owner.
+    pub fn witness_wait(&self) -> Duration {
+        if self.config.reads == ReadMode::Quick { Duration::ZERO } else { ROUND_TRIP }
     }
 
     pub fn times(&self, moment: Moment) -> u64 {
