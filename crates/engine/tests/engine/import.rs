@@ -747,6 +747,19 @@ async fn an_export_with_a_slow_index_can_be_imported() {
     import_within(limits, pages_of(&db)).await.unwrap();
 }
 
+/// A shorter limit stands for a slower node.
+/// See journal/bugs/backup_refused.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the export is refused")]
+async fn a_much_slower_node_can_import_it_too() {
+    let within = |ms| Limits { statement_time: Duration::from_millis(ms), ..Limits::default() };
+    let db = TestDatabase::with_limits(within(10_000));
+    let index = "CREATE INDEX i ON t (x REGEXP '[0-7].{300}x')";
+    db.client().all_ok(&["CREATE TABLE t AS SELECT hex(randomblob(30000)) AS x", index]).await;
+    import_within(within(10_000), pages_of(&db)).await.unwrap();
+    import_within(within(1), pages_of(&db)).await.expect("the export is refused");
+}
+
 /// Its clock stands still, so time is counted in steps of SQLite's.
 #[tokio::test(start_paused = true)]
 async fn whatever_sql_had_the_time_to_build_there_is_time_to_check() {

@@ -80,6 +80,17 @@ async fn one_slow_match_is_stopped() {
     assert_eq!(client.sql("SELECT hex(randomblob(30000)) REGEXP '(.*)*x'").await, "0");
 }
 
+/// See journal/bugs/uncounted_sql_holds_a_thread.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it ran to its end")]
+async fn so_is_the_compiling_of_one_large_pattern() {
+    let limits = Limits { statement_time: Duration::from_micros(100), ..Limits::default() };
+    let mut client = TestDatabase::with_limits(limits).client();
+    // The compiler finds this too complex only after a megabyte of work.
+    let answer = client.sql("SELECT 'a' REGEXP '(a{1000}){1000}'").await;
+    assert_eq!(answer, "SQLITE_INTERRUPT", "it ran to its end");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_request_pays_for_its_patterns() {
     let db = TestDatabase::new();

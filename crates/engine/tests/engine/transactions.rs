@@ -274,6 +274,23 @@ async fn a_writer_that_keeps_another_waiting_for_too_many_cold_pages_fails_for_g
     db.client().all_ok(&scan).await;
 }
 
+/// See journal/bugs/cold_pages_hold_the_turn.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the small write waited")]
+async fn a_writer_that_waits_for_cold_pages_keeps_no_other_waiting() {
+    let db = TestDatabase::with_table().await;
+    db.client().all_ok(&["CREATE TABLE cold AS SELECT zeroblob(1200000) AS x"]).await;
+    let db = db.fail_over();
+    db.base().set(Access::Slow);
+    let (slow, mut other) = (db.client(), db.client());
+    let write_behind = async {
+        sleep(Duration::from_secs(1)).await;
+        let write = other.all_ok(&["INSERT INTO t VALUES (2)"]);
+        tokio::time::timeout(Duration::from_secs(10), write).await.expect("the small write waited");
+    };
+    _ = futures::join!(slow.attempt(&["UPDATE cold SET x = length(hex(x))"], 100), write_behind);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_read_only_transaction_refuses_writes_until_it_ends() {
     let db = TestDatabase::with_table().await;

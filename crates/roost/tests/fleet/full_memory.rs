@@ -236,6 +236,18 @@ async fn only_so_many_refused_heads_wait_on_a_connection_that_others_share() {
 /// journal/bugs/waiting_bodies_fill_the_window.md
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_empty_frames_of_one_request_end_no_connection_that_others_share() {
+    send_frames_with_no_data(0, &[]).await;
+}
+
+/// See journal/bugs/waiting_bodies_fill_the_window.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the whole connection is ended")]
+async fn nor_do_those_that_hold_only_padding() {
+    let padded = 8;
+    send_frames_with_no_data(padded, &[1, 0]).await;
+}
+
+async fn send_frames_with_no_data(flags: u8, payload: &[u8]) {
     let [data, headers, settings, ping, go_away] = [0, 1, 4, 6, 7];
     let frame = |kind: u8, flags: u8, stream: u8, payload: &[u8]| {
         [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()
@@ -247,7 +259,7 @@ async fn the_empty_frames_of_one_request_end_no_connection_that_others_share() {
         b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
         frame(settings, 0, 0, &[]),
         frame(headers, 4, 1, &head),
-        frame(data, 0, 1, &[]).repeat(200),
+        frame(data, flags, 1, payload).repeat(200),
         frame(ping, 0, 0, &[0; 8]),
     ];
     let node = OwnNode::start().await;

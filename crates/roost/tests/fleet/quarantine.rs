@@ -296,6 +296,37 @@ async fn two_agents_cannot_get_an_applications_request_held() {
     }
 }
 
+/// See journal/bugs/quarantine_trap.md.
+#[tokio::test]
+#[should_panic(expected = "held on a sound database")]
+async fn an_agents_traps_in_two_databases_get_the_application_held_on_no_other() {
+    visit_traps(&["s.a", "s.b"]).await;
+}
+
+#[tokio::test]
+async fn an_agents_traps_in_one_database_get_the_application_held_on_no_other() {
+    visit_traps(&["s.a"]).await;
+}
+
+/// An agent hides a crash in two views of each database, and the application's ordinary queries meet them.
+async fn visit_traps(names: &[&str]) {
+    let issuer = Issuer::new().await;
+    let mut fleet = Fleet::start_with_keys(3, &issuer).await;
+    let application = issuer.token("--prefix s. --tenant application").await;
+    for (name, view) in names.iter().flat_map(|&name| [(name, "notes"), (name, "tasks")]) {
+        let agent = issuer.token(&format!("--db {name} --sql-only")).await;
+        let trap = format!("CREATE VIEW {view} AS {SEGV} AS x");
+        assert_eq!(fleet.insist_on(&agent, name, &[&trap]).await.status, 200);
+        fleet.insist_on(&application, name, &[&format!("SELECT x FROM {view}")]).await;
+    }
+    fleet.expect_crashes(names.len()).await;
+    let ordinary =
+        ["CREATE TABLE notes (x)", "INSERT INTO notes VALUES (1)", "SELECT x FROM notes"];
+    let reply = fleet.insist_on(&application, "s.other", &ordinary).await;
+    assert_ne!(reply.status, 403, "held on a sound database");
+    assert_eq!(reply.status, 200);
+}
+
 #[tokio::test]
 async fn a_reader_gets_nothing_held_against_the_writer_nor_against_a_bystander() {
     let issuer = Issuer::new().await;

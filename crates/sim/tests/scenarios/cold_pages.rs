@@ -2,11 +2,14 @@
 
 use futures::future::join_all;
 use roost_layout as layout;
-use roost_node::Config;
-use roost_sim::clients::Effect;
+use roost_node::{Config, Request};
+use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{Machine, Verb};
+use serde_json::json;
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, play, seconds, with_quick_reads};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, config, pipeline, play, play_seeds, play_with_each_read, seconds,
+};
 use crate::upgrade::of_format_4;
 
 const NODE: Machine = Machine(0);
@@ -43,14 +46,14 @@ async fn layer_reads(stage: &Stage, work: impl Future<Output = ()>) -> usize {
 
 #[test]
 fn a_wake_reads_a_layer_once_and_no_later_request_waits_for_the_bucket() {
-    play(1, with_quick_reads(Config { cache_bytes: 64 << 20, ..small() }), async |stage| {
+    play_with_each_read(1, Config { cache_bytes: 64 << 20, ..small() }, async |stage| {
         put_to_sleep(&stage, 1).await;
         stage.wipe(NODE);
         restart(&stage).await;
         assert_eq!(stage.metric(NODE, DISK_BYTES), 0.0);
         let wake_and_scan = async {
             stage.run(0, &["SELECT 1 FROM t LIMIT 1"]).await;
-            assert!(stage.timed(stage.run(0, &[SCAN])).await.1 < ROUND_TRIP);
+            assert!(stage.timed(stage.run(0, &[SCAN])).await.1 < stage.witness_wait() + ROUND_TRIP);
         };
         assert_eq!(layer_reads(&stage, wake_and_scan).await, 1);
         assert_eq!(stage.metric(NODE, COLD_PAGES), 0.0);
@@ -59,7 +62,7 @@ fn a_wake_reads_a_layer_once_and_no_later_request_waits_for_the_bucket() {
 
 #[test]
 fn the_disk_keeps_what_a_sleep_wrote_for_the_next_wake_and_the_next_process() {
-    play(1, with_quick_reads(small()), async |stage| {
+    play_with_each_read(1, small(), async |stage| {
         put_to_sleep(&stage, 1).await;
         for _ in 0..2 {
             assert_eq!(layer_reads(&stage, stage.run(0, &[SCAN])).await, 1, "only the head");
@@ -132,5 +135,80 @@ fn a_default_disk_grows_no_larger_than_what_it_leaves_free() {
         put_to_sleep(&stage, 8).await;
         let held = stage.metric(NODE, DISK_BYTES);
         assert!((4e6..6.4e6).contains(&held), "{held}");
+    });
+}
+
+fn scan(database: usize) -> Request {
+    pipeline(
+        database,
+        json!({"requests": [{"type": "execute", "stmt": {"sql": SCAN}}]}).to_string(),
+    )
+}
+
+/// See journal/bugs/unshared_resources.md.
+#[test]
+#[should_panic(expected = "its pages were evicted")]
+fn a_tenant_that_needs_a_quarter_of_the_disk_keeps_it_beside_one_that_wants_it_all() {
+    play(1, Config { disk_bytes: 7 << 20, ..small() }, async |stage| {
+        put_to_sleep(&stage, 8).await;
+        let mut cold_pages = 0.0;
+        for _round in 0..3 {
+            for database in (1..8).cycle().take(140) {
+                let greedy = Request { tenant: "greedy".parse().unwrap(), ..scan(database) };
+                stage.request(NODE, greedy).await.unwrap();
+                stage.run(0, &["SELECT roost_epoch()"]).await;
+            }
+            let before = stage.metric(NODE, COLD_PAGES);
+            stage.run(0, &[SCAN]).await;
+            cold_pages = stage.metric(NODE, COLD_PAGES) - before;
+        }
+        assert_eq!(cold_pages, 0.0, "its pages were evicted");
+    });
+}
+
+fn scan_side_by_side_with_few_reads(disk_bytes: u64) {
+    const DATABASES: usize = 32;
+    let config = Config { disk_bytes, bucket_reads_per_s: 10.0, ..small() };
+    play_seeds(1, 1, config, async |stage| {
+        put_to_sleep(&stage, DATABASES).await;
+        let keep_scanning = async |database| {
+            for _ in 0..5 {
+                stage.request(NODE, scan(database)).await.expect("a scan goes unanswered");
+            }
+        };
+        join_all((0..DATABASES).map(&keep_scanning)).await;
+    });
+}
+
+#[test]
+fn scans_are_answered_though_the_bucket_allows_few_reads() {
+    scan_side_by_side_with_few_reads(100 << 20);
+}
+
+/// See journal/bugs/small_disk_leaves_unanswered.md.
+#[test]
+#[should_panic(expected = "a scan goes unanswered")]
+fn so_are_they_with_a_disk_for_a_quarter_of_them() {
+    scan_side_by_side_with_few_reads(13 << 20);
+}
+
+/// One in 200 of 60,000 databases, with that part of the bucket's reads.
+/// See journal/bugs/cold_start_late.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn databases_with_layers_are_back_in_time_after_a_restart_with_empty_disks() {
+    const DATABASES: usize = 300;
+    play_seeds(1, 1, config(), async |stage| {
+        for database in 0..DATABASES {
+            stage.write(database, Effect::Blob { bytes: 100_000 }).await;
+        }
+        stage.until_asleep(DATABASES - 1).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        stage.crash(NODE);
+        stage.wipe(NODE);
+        let bucket_reads_per_s = config().bucket_reads_per_s / 200.0;
+        stage.start_with(NODE, Config { bucket_reads_per_s, ..config() });
+        let took = stage.write_all(DATABASES, Manner::DOGGED).await;
+        assert!(took < seconds(20), "too late for P5: {took:?}");
     });
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use roost_format::{Epoch, LayerId, PAGE_BYTES, keys};
 use roost_layout as layout;
@@ -12,7 +13,8 @@ use roost_sim::world::{BucketFault, Requests};
 
 use crate::damage::replace_the_node;
 use crate::stage::{
-    ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy, with_and_without_history,
+    ROW, Stage, config, forgetful, name, pipeline, play, play_seeds, seconds, sleepy,
+    with_and_without_history,
 };
 
 const SMALL: Effect = Effect::Blob { bytes: 300_000 };
@@ -282,6 +284,16 @@ fn the_pages_that_a_database_gives_back_leave_the_bucket() {
     }
 }
 
+async fn expect_at_most_after_a_death(stage: &Stage, bytes: usize) {
+    stage.crash(stage.owner(0));
+    stage.until_asleep(0).await;
+    stage.sim.sleep(seconds(900)).await;
+    stage.outlast_history().await;
+    let layers = stage.bucket.keys(layout::LAYERS).into_iter();
+    let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+    assert!(stored_bytes <= bytes, "the pages stay: {stored_bytes}");
+}
+
 #[test]
 fn so_do_those_whose_owner_dies_first() {
     for config in with_and_without_history(sleepy()) {
@@ -290,27 +302,23 @@ fn so_do_those_whose_owner_dies_first() {
             stage.run(0, &[&kept, &gone]).await;
             stage.until_asleep(0).await;
             stage.run(0, &["DROP TABLE gone", "VACUUM"]).await;
-            stage.crash(stage.owner(0));
-            stage.until_asleep(0).await;
-            stage.sim.sleep(seconds(900)).await;
-            stage.outlast_history().await;
-            let layers = stage.bucket.keys(layout::LAYERS).into_iter();
-            let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
-            assert!(stored_bytes <= 500_000, "the pages stay: {stored_bytes}");
+            expect_at_most_after_a_death(&stage, 500_000).await;
         });
     }
 }
 
 /// Only an imported file can shrink without having all its pages written again.
+fn file_that_can_shrink(kept_bytes: usize, gone_bytes: usize) -> Bytes {
+    let mut stock = rusqlite::Connection::open_in_memory().unwrap();
+    let [kept, gone] = filling(kept_bytes, gone_bytes);
+    stock.execute_batch(&format!("PRAGMA auto_vacuum = FULL; {kept}; {gone}")).unwrap();
+    stock.serialize(rusqlite::MAIN_DB).unwrap().to_vec().into()
+}
+
 fn shrink_an_import(slice_bytes: usize, kept_bytes: usize, gone_bytes: usize) {
     for config in with_and_without_history(Config { slice_bytes, ..sleepy() }) {
         play_seeds(1, 1, config, move |stage| async move {
-            let file = {
-                let mut stock = rusqlite::Connection::open_in_memory().unwrap();
-                let [kept, gone] = filling(kept_bytes, gone_bytes);
-                stock.execute_batch(&format!("PRAGMA auto_vacuum = FULL; {kept}; {gone}")).unwrap();
-                stock.serialize(rusqlite::MAIN_DB).unwrap().to_vec().into()
-            };
+            let file = file_that_can_shrink(kept_bytes, gone_bytes);
             stage.import(Account::own(&name(0)), "k", &file).await.unwrap();
             expect_at_most(&stage, &["DROP TABLE gone"], kept_bytes + 400_000).await;
         });
@@ -325,4 +333,34 @@ fn so_do_those_in_a_slice_of_an_import() {
 #[test]
 fn so_do_those_beside_more_pages_than_a_release_may_merge() {
     shrink_an_import(32 << 20, 9_000_000, 12_000_000);
+}
+
+/// See journal/bugs/returned_pages_stay.md.
+#[test]
+#[should_panic(expected = "the pages stay")]
+fn so_do_those_whose_owner_dies_after_it_has_given_back_only_half() {
+    play_seeds(1, 2, forgetful(sleepy()), async |stage| {
+        let file = file_that_can_shrink(2_000_000, 2_500_000);
+        stage.import(Account::own(&name(0)), "k", &file).await.unwrap();
+        stage.run(0, &["DROP TABLE gone"]).await;
+        expect_at_most_after_a_death(&stage, 2_400_000).await;
+    });
+}
+
+/// See journal/bugs/garbage_outlasts_its_times.md.
+#[test]
+#[should_panic(expected = "the late layer stays")]
+fn a_layer_that_lands_after_all_searches_goes_in_six_minutes_among_many_databases() {
+    const DATABASES: usize = 60;
+    play_seeds(1, 1, forgetful(sleepy()), async |stage| {
+        join_all((0..DATABASES).map(|database| stage.write(database, SMALL))).await;
+        stage.sim.sleep(ROUNDS).await;
+        let late = copies(&stage, &[layout::LAYERS]);
+        join_all((0..DATABASES).map(|database| stage.write(database, Effect::Shrink))).await;
+        stage.sim.sleep(ROUNDS).await;
+        let are_gone = || late.iter().all(|(key, _)| stage.bucket.keys(key).is_empty());
+        assert!(are_gone());
+        late.iter().for_each(|(key, bytes)| stage.bucket.land_late(key, bytes.clone()));
+        assert!(stage.sim.eventually(seconds(360), are_gone).await, "the late layer stays");
+    });
 }

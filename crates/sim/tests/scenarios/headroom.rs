@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use roost_node::Config;
 use roost_protocol::headroom::{Estimate, LIMIT, Resource};
-use roost_sim::clients::Manner;
-use roost_sim::world::Machine;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::{Climate, Machine};
 
-use crate::stage::{Stage, config, play_seeds, seconds};
+use crate::stage::{ROUND_TRIP, Stage, config, play_seeds, seconds};
 
 const ZONES: [&str; 3] = ["a", "b", "c"];
 const DATABASES: usize = 60;
@@ -18,11 +18,15 @@ fn start(stage: &Stage, config: &Config) {
     }
 }
 
-/// For a zone's loss, and for a restart.
 async fn estimates_under_load(stage: &Stage, config: &Config) -> [Estimate; 2] {
     start(stage, config);
     stage.until(|| stage.has_settled()).await;
     stage.keep_writing(DATABASES, seconds(8), Manner::DOGGED).await;
+    estimates(stage).await
+}
+
+/// For a zone's loss, and for a restart.
+async fn estimates(stage: &Stage) -> [Estimate; 2] {
     let survey = stage.call(Machine(0), async |node| Ok(node.survey(Duration::ZERO).await)).await;
     let headroom = survey.unwrap().headroom.unwrap();
     [headroom.zone_loss.unwrap().estimate, headroom.restart]
@@ -52,5 +56,27 @@ fn a_budget_that_would_do_for_one_zone_is_said_to_be_short_for_a_restart() {
         let config = Config { bucket_reads_per_s: 3.0, ..config() };
         let [zone_loss, restart] = estimates_under_load(&stage, &config).await;
         assert_eq!((zone_loss.short_of, restart.short_of), (vec![], vec![Resource::Reads]));
+    });
+}
+
+/// See journal/bugs/status_says_yes_too_readily.md.
+#[test]
+#[should_panic(expected = "it was said to have room")]
+fn a_fleet_whose_link_is_too_narrow_for_a_restart_is_not_said_to_have_room() {
+    play_seeds(1, 0, config(), async |stage| {
+        start(&stage, &config());
+        stage
+            .bucket
+            .set_climate(Climate { total_bytes_per_s: 0.5e6, ..Climate::steady(ROUND_TRIP) });
+        stage.until(|| stage.has_settled()).await;
+        stage.write(0, Effect::Blob { bytes: 4 << 20 }).await;
+        let [_, restart] = estimates(&stage).await;
+        stage.running().into_iter().for_each(|machine| stage.crash(machine));
+        start(&stage, &config());
+        let took = stage.write_all(1, Manner::DOGGED).await;
+        assert!(
+            took < LIMIT || !restart.short_of.is_empty(),
+            "it was said to have room: {restart:?}, {took:?}"
+        );
     });
 }

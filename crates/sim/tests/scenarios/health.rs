@@ -247,3 +247,56 @@ fn an_idle_node_with_the_shortest_lease_stays_ready_on_a_slow_bucket() {
         }
     });
 }
+
+/// See journal/bugs/mildly_sick_node_stays.md.
+#[test]
+#[should_panic(expected = "its databases stay slow")]
+fn a_node_whose_route_is_eight_times_slower_than_its_peers_hands_over() {
+    play(3, config(), async |stage| {
+        let usual = stage.write_all(DATABASES, Manner::DOGGED).await;
+        let slow = BucketFault::SlowRoute { by: Duration::from_millis(700), over: seconds(1) };
+        let _slow = stage.bucket.inject(Some(stage.owner(0)), slow);
+        write_for(&stage, LASTS).await;
+        let took = write_for(&stage, seconds(1)).await;
+        assert!(took < usual * 2, "its databases stay slow: {took:?}, against {usual:?}");
+    });
+}
+
+/// See journal/bugs/slow_bucket_is_down.md.
+#[test]
+#[should_panic(expected = "no node is ready")]
+fn a_fleet_that_serves_on_a_bucket_of_two_seconds_says_that_it_is_ready() {
+    play(2, config(), async |stage| {
+        let _slow = serve_on_a_slow_bucket(&stage, seconds(2)).await;
+        let is_ready = |machine| stage.node(machine).unwrap().is_ready();
+        assert!(stage.running().into_iter().any(is_ready), "no node is ready");
+    });
+}
+
+/// See journal/bugs/slow_bucket_is_down.md.
+#[test]
+#[should_panic(expected = "nothing is served")]
+fn a_fleet_serves_on_a_bucket_of_five_seconds() {
+    play(2, config(), async |stage| drop(serve_on_a_slow_bucket(&stage, seconds(5)).await));
+}
+
+async fn serve_on_a_slow_bucket(stage: &Stage, by: Duration) -> InForce {
+    stage.write_all(1, Manner::DOGGED).await;
+    let slow = stage.bucket.inject(None, BucketFault::SlowRoute { by, over: seconds(1) });
+    stage.sim.sleep(seconds(30)).await;
+    let write = stage.sim.within(seconds(60), stage.write_all(1, Manner::DOGGED));
+    assert!(write.await.is_some(), "nothing is served");
+    slow
+}
+
+/// See journal/bugs/slow_bucket_is_down.md.
+#[test]
+#[should_panic(expected = "nothing is served")]
+fn a_node_whose_packs_are_all_held_up_goes_on_serving_reads() {
+    play(1, Config { ring: Ring::of(64), ..config() }, async |stage| {
+        let _no_packs = stage.bucket.inject(None, BucketFault::StallUnder(layout::PACKS));
+        stage.sim.within(seconds(60), stage.keep_writing(1, seconds(60), Manner::DOGGED)).await;
+        let read = stage.clients.read(&name(0), false, Manner::once_via(Machine(0))).await;
+        assert!(read.is_some(), "nothing is served");
+    });
+}

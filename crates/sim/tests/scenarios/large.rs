@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use roost_format::Format;
 use roost_layout as layout;
+use roost_node::Config;
 use roost_protocol::scheduler::tuning::bucket::MOST_TAIL_BYTES;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
@@ -40,16 +42,34 @@ fn a_large_commit_at_the_end_of_a_log_delays_neither_the_seal_nor_other_database
     });
 }
 
-/// Reading it takes under 12 s, and writing it again would take as long.
-#[test]
-fn a_database_with_a_large_commit_is_back_in_time_if_reading_that_once_allows_it() {
-    play(2, config(), async |stage| {
-        neighbours_on_a_narrow_bucket(&stage, 1.25e6).await;
+fn kill_after_a_large_commit(config: Config, bytes_per_s: f64) {
+    play(2, config, move |stage| async move {
+        neighbours_on_a_narrow_bucket(&stage, bytes_per_s).await;
         stage.write(0, commit_of(14 << 20)).await;
         stage.crash(stage.owner(0));
         let ((), waited) = stage.timed(stage.write(0, ROW)).await;
         assert!(waited < seconds(20), "too late for P5: {waited:?}");
     });
+}
+
+/// Reading it takes under 12 s, and writing it again would take as long.
+#[test]
+fn a_database_with_a_large_commit_is_back_in_time_if_reading_that_once_allows_it() {
+    kill_after_a_large_commit(config(), 1.25e6);
+}
+
+/// See journal/bugs/failover_needs_bandwidth.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn it_takes_a_small_write_in_time_though_that_commit_takes_longer_to_read() {
+    kill_after_a_large_commit(config(), 0.7e6);
+}
+
+/// See journal/bugs/format_2_is_weaker.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn it_is_back_as_soon_in_a_fleet_of_format_2() {
+    kill_after_a_large_commit(Config { format: Format::V2, ..config() }, 1.25e6);
 }
 
 /// Its own messages get out, so it is given longer than a node that is cut off both ways.

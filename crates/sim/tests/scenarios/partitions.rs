@@ -422,7 +422,34 @@ fn of_three_nodes_that_are_all_cut_from_each_other_and_have_clients_only_one_sta
     }
 }
 
+/// See journal/bugs/three_nodes_all_cut.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn of_four_nodes_that_are_all_cut_from_each_other_one_carries_on() {
+    play(4, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let _cuts = cut_all_links(&stage, Cut::Silent);
+        let writes = stage.write_all(DATABASES, Manner { via: Some(Machine(0)), ..Manner::DOGGED });
+        assert!(stage.sim.within(seconds(20), writes).await.is_some(), "too late for P5");
+    });
+}
+
 fn cut_all_links(stage: &Stage, cut: Cut) -> Vec<InForce> {
     let cut_off = |machine| stage.network.split(&[machine], &stage.all_but(machine), cut);
     stage.running().into_iter().flat_map(cut_off).collect()
+}
+
+/// See journal/bugs/sound_node_is_sealed.md.
+#[test]
+#[should_panic(expected = "a sound node was sealed")]
+fn a_pause_of_three_seconds_costs_no_node_its_term() {
+    play(5, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let pause = async {
+            let _paused = stage.host(stage.owner(0)).unwrap().freeze(None);
+            stage.sim.sleep(seconds(3)).await;
+        };
+        join(pause, stage.keep_writing(DATABASES, seconds(10), Manner::DOGGED)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 0, "a sound node was sealed");
+    });
 }

@@ -49,3 +49,25 @@ fn keys_that_are_written_too_often_cost_the_node_none_of_its_budget() {
         assert!(took < seconds(2) + ROUND_TRIP * 7, "{took:?}");
     });
 }
+
+/// See journal/bugs/rebalance_into_a_queue.md.
+#[test]
+#[should_panic(expected = "a wake outside the range waited")]
+fn a_crowd_of_creations_in_a_range_that_is_full_delays_no_wake_outside_it() {
+    play(1, config(), async |stage| {
+        let crowd = 1000..2000;
+        let refuse = |database| {
+            stage
+                .bucket
+                .inject(None, BucketFault::ThrottleUnder(keys::database(&name(database)).leak()))
+        };
+        let full = Vec::from_iter(crowd.clone().map(refuse));
+        let others = async {
+            stage.sim.sleep(seconds(8)).await;
+            let wakes = stage.sim.within(ROUND_TRIP * 8, stage.write_all(20, Manner::DOGGED));
+            assert!(wakes.await.is_some(), "a wake outside the range waited");
+            drop(full);
+        };
+        join(join_all(crowd.map(|database| stage.write(database, ROW))), others).await;
+    });
+}

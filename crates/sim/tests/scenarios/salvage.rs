@@ -930,3 +930,17 @@ fn a_term_that_was_fenced_without_its_record_is_soon_sealed_once_that_is_put_bac
         stage.clients.read_back(&name(1)).await;
     });
 }
+
+/// See journal/bugs/salvage_left_in_doubt.md.
+#[test]
+#[should_panic(expected = "the deletion is left in doubt")]
+fn a_keyless_deletion_whose_first_call_went_to_a_frozen_owner_is_carried_out() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let (owner, via) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
+        let _frozen = stage.host(owner).unwrap().freeze(None);
+        stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+        let delete = async |node: Node| node.delete(&own(), Caller::ANY_WRITER, None).await;
+        stage.call(via, delete).await.expect("the deletion is left in doubt");
+    });
+}

@@ -272,3 +272,23 @@ fn a_search_table_is_exported_without_its_deleted_words_whatever_the_disk_does()
         }
     });
 }
+
+/// See journal/bugs/transfer_steps_have_own_deadlines.md.
+#[test]
+#[should_panic(expected = "it outlasts its 20 s")]
+fn a_small_fork_whose_steps_are_each_slow_ends_in_time() {
+    play(2, small(), async |stage| {
+        stage.write(0, Effect::Blob { bytes: 100_000 }).await;
+        stage.until_asleep(0).await;
+        let stall_record = async |database, time| {
+            let record = keys::database(&name(database)).leak();
+            let _stall = stage.bucket.inject(None, BucketFault::StallWritesUnder(record));
+            stage.sim.sleep(time).await;
+        };
+        let stalls = join(stall_record(1, seconds(15)), stall_record(0, seconds(30)));
+        let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
+        let fork = async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, None).await;
+        let (_, (ended, took)) = join(stalls, stage.timed(stage.call(Machine(0), fork))).await;
+        assert!(took < seconds(22), "it outlasts its 20 s: {ended:?} after {took:?}");
+    });
+}

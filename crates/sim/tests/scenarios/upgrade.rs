@@ -228,3 +228,21 @@ fn the_history_of_an_epoch_from_before_the_upgrade_names_its_latest_commit() {
         assert_eq!((extent.oldest.txid.0, extent.newest.txid.0), (2, 2));
     });
 }
+
+/// See journal/bugs/upgrade_misses_a_frozen_node.md.
+#[test]
+#[should_panic(expected = "the upgrade shuts out a node")]
+fn a_node_of_the_earlier_build_that_is_frozen_holds_the_upgrade_up() {
+    play(0, of_format_4(config()), async |stage| {
+        stage.begin_in_format_3(2).await;
+        let earlier = stage.start_with(Machine(2), of_format_3(config()));
+        stage.until(|| stage.has_settled()).await;
+        let _frozen = earlier.freeze(None);
+        assert!(matches!(stage.upgrade().await, Upgrade::HeldUpBy(_)));
+        stage.keep_writing(BUSY, seconds(20), Manner::DOGGED).await;
+        assert!(
+            matches!(stage.upgrade().await, Upgrade::HeldUpBy(_)),
+            "the upgrade shuts out a node"
+        );
+    });
+}
