@@ -52,3 +52,5 @@ too small a share, and it got 429. A client that sends more bytes behind its fil
 `an_export_with_a_slow_index_can_be_imported` went by the wall clock, and failed twice on a crowded machine. It now counts steps.
 
 A sixth went for what `ALTER TABLE` and many requests can add up to: see [grown_object_refused](grown_object_refused.md), [schema_size_hidden](schema_size_hidden.md) and [check_holds_too_much](check_holds_too_much.md).
+
+**The test of what is left.** `a_much_slower_node_can_import_it_too`, in the engine's `import.rs`, is expected to fail.

@@ -17,3 +17,5 @@ One that keeps nobody waiting still gets 504 at 20 s.
 **What failed.** With the limit alone the small writes still got 429, since they gave up after 10 s. A limit below that would have refused bulk writes that take 9 to 14 s on a slow bucket, and succeed today.
 
 **Attacked.** By reading only, which found nothing more.
+
+**The test of what is left.** `a_writer_that_waits_for_cold_pages_keeps_no_other_waiting`, in the engine's `transactions.rs`, is expected to fail.

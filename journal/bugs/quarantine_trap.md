@@ -62,3 +62,5 @@ A later attack mixed the kinds of crash. A close is put down to a whole request,
 where before a close had held it everywhere. Both have one history, which now counts as the text does: `a_request_that_crashes_in_a_statement_and_in_a_close_ends_two_nodes` failed before.
 If the histories differ, or the close was of a shared connection, nothing ties the two crashes together, and a third node can end: `a_statement_that_also_crashes_a_shared_close_ends_two_nodes` is expected to fail.
 Holding the text on all after any such pair would let one trap, and a close that another has crashed, get it held everywhere.
+
+**The test of what is left.** On real nodes, `an_agents_traps_in_two_databases_get_the_application_held_on_no_other` is expected to fail. Its twin with one database passes, and replaces the script, which needed a special build.

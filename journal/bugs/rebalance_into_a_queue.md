@@ -15,3 +15,5 @@ And after the release, the claim waited for a write behind all the creations.
 
 **What failed.** `2f7d7db7` assigned no homes while claims queued. But a node that is short of memory has such a queue too, and then kept its databases.
 `too_many_small` left 19 to 44 requests unanswered in six runs of seven with it, and none in four without.
+
+**The test of what is left.** `a_crowd_of_creations_in_a_range_that_is_full_delays_no_wake_outside_it`, in the simulator's `ranges.rs`, is expected to fail.

@@ -31,3 +31,5 @@ now leaves a deferred search too, which wakes the database again with backoff. T
 **The third fix, attacked.** Each wake that the search made left another search, if the merge was cut short again. So a database that could not shed its replies was woken for ever: 11 times in 40 minutes, with ever more searches.
 Now only the epoch in which the replies expired leaves one, at whichever of its checkpoints first falls short (`a_database_that_cannot_shed_its_replies_is_woken_ever_less_often`, which failed before).
 That search gives up after 30 hours, as all do, and the replies then go when the database is next used.
+
+**The test of what is left.** `nor_beside_pages_of_ten_times_their_size`, in the simulator's `repeats.rs`, is expected to fail.

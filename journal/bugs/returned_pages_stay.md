@@ -17,3 +17,5 @@ A sweep wakes a database whose layers have over three times its pages, so that i
 **Limits.** In format 3 a merge is still left for later if memory is short, and a sweep cannot count the pages of a layer that has a key table. The sleep after such a wake merges no more than a release may, and a database that has kept a third of its pages is not woken. The pages then stay until it is next used.
 
 **What failed.** A first version also counted pages that had only been overwritten. Those are within the size that the quota charges, so that made merges for nothing.
+
+**The test of what is left.** `so_do_those_whose_owner_dies_after_it_has_given_back_only_half`, in the simulator's `garbage.rs`, is expected to fail.

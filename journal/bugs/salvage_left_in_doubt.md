@@ -7,3 +7,5 @@ Two builds failed so. The next passed, with no change that was aimed at this, so
 
 **Likely cause, by reading.** A call that is on its way to a dead node when that node's seal begins is abandoned, and counts as in doubt, although it would have been refused.
 A keyless replacement that is in doubt is never applied to a database whose keys are lost. The answer is then true, and the client can send the deletion again.
+
+**Test.** `a_keyless_deletion_whose_first_call_went_to_a_frozen_owner_is_carried_out`, in the simulator's `salvage.rs`, is expected to fail. It plays that cause, and gets the same 504 after 20 s.

@@ -14,3 +14,5 @@ The takeover itself has [fewer steps](../takeover-steps.md) too.
 **Test.** `a_fleet_that_falls_silent_is_soon_replaced_at_new_addresses_over_a_slow_route` in the simulator's `failover.rs` failed before. Its requests to the bucket take 0.8 s, and the seals now end after 16.3 s, so little slack is left. Real nodes were not run again.
 
 **Not built.** A shorter wait would let a node that is cut off join and take databases. Looking at the silent terms' logs during that wait would save two more round trips.
+
+**The test of what is left.** `so_is_one_whose_route_adds_over_a_second`, in the simulator's `failover.rs`, is expected to fail. Its databases are back after 23 s.

@@ -13,3 +13,5 @@ Nothing was lost. With nodes of one size it did not happen.
 
 **What is left.** Under a storage quota a database's replies stay in memory, since nothing else bounds what they take in the bucket. Letting small commits through
 would let a database that is over its share grow, at its neighbours' cost.
+
+**The test of what is left.** `a_smaller_successor_takes_writes_beside_such_replies_under_a_quota_too`, in the simulator's `key_tables.rs`, is expected to fail.

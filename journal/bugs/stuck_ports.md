@@ -19,3 +19,5 @@ So the ports are free, and callers' connections are closed, as soon as the other
 
 **Attacked.** The kernel may give the process's `SIGTERM` to any thread, as when a frozen node is told to stop and then thawed. The handler writes to a descriptor, which those threads no longer had, so a real node ignored the signal and ran on.
 They now block every signal but their own faults (`a_node_stops_whichever_thread_its_signal_falls_on`). By reading: no job of the disk wakes a task, and where a kernel or a sandbox refuses the call, all threads share one table as before.
+
+**The test of what is left.** None. It takes a kernel from before 5.9, or a real disk that hangs under the binary.

@@ -24,3 +24,5 @@ By reading, the library lets no table grow again after the two frames that the m
 The bound on TLS was attacked by reading only. Strangers are suspected as before, and a connection that is not waiting to read is suspected of its whole buffer. Nothing was found.
 
 **Since then,** `tls.rs` charges for TLS by itself, and its test is `very_many_idle_connections_of_a_tenant_are_not_cut_near_the_limit`.
+
+**The test of what is left.** That of [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) shows one request that gets a shared connection cut.

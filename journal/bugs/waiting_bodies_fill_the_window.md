@@ -47,3 +47,5 @@ All got 200. The charge went from 189 to 263 KiB, and was all given back when th
 **Since then,** a request's task [takes its body from the library as it comes](../own-http2.md), and joins small frames. No frames are queued, so the meter counts none, and that mends what was left.
 The test is `tiny_frames_and_resets_cost_a_shared_connection_little_even_near_the_limit`, which replaces those of the meter. An empty frame is now hidden from the library by changing its kind in place.
 One that is padded, or whose nine bytes two reads share, still counts towards the library's hundred.
+
+**The test of what is left.** `nor_do_those_that_hold_only_padding`, in `full_memory.rs`, is expected to fail. Padding counts against the sender's window, so such a frame cannot simply be hidden.

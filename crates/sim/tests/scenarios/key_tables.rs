@@ -3,9 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use roost_format::Quota;
 use roost_layout as layout;
-use roost_node::{Account, Config, Edit, Failure, Request};
+use roost_node::{Account, Config, Failure, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
@@ -140,9 +139,7 @@ fn a_repeat_whose_reply_is_damaged_does_not_run_again_and_other_writes_go_on() {
 #[should_panic(expected = "the successor takes no write")]
 fn a_smaller_successor_takes_writes_beside_such_replies_under_a_quota_too() {
     play_seeds(1, 1, config(), async |stage| {
-        let (bytes, prefix) = (Some(1 << 30), "e".parse().unwrap());
-        let quota = Quota { requests_per_s: None, databases: None, bytes, prefix };
-        stage.edit(Machine(0), Edit::SetQuota(name(0).into(), quota)).await;
+        stage.allow_bytes(1 << 30).await;
         stage.write_under(0..300).await;
         stage.crash(Machine(0));
         stage.start_with(Machine(1), Config { memory_bytes: 256 << 20, ..cramped() });

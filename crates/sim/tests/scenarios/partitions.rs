@@ -425,8 +425,8 @@ fn of_three_nodes_that_are_all_cut_from_each_other_and_have_clients_only_one_sta
 /// See journal/bugs/three_nodes_all_cut.md.
 #[test]
 #[should_panic(expected = "too late for P5")]
-fn of_four_nodes_that_are_all_cut_from_each_other_one_carries_on() {
-    play(4, config(), async |stage| {
+fn of_eight_nodes_that_are_all_cut_from_each_other_one_carries_on() {
+    play(8, config(), async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;
         let _cuts = cut_all_links(&stage, Cut::Silent);
         let writes = stage.write_all(DATABASES, Manner { via: Some(Machine(0)), ..Manner::DOGGED });

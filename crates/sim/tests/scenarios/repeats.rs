@@ -97,7 +97,7 @@ impl Stage {
         self.must(&["BEGIN", INSERT]).await["baton"].take()
     }
 
-    async fn allow_bytes(&self, bytes: u64) {
+    pub async fn allow_bytes(&self, bytes: u64) {
         let (requests_per_s, databases, prefix) = (None, None, "e".parse().unwrap());
         let quota = Quota { requests_per_s, databases, bytes: Some(bytes), prefix };
         let edit = Edit::SetQuota("acme".parse().unwrap(), quota);
@@ -599,17 +599,34 @@ fn expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge() {
 
 #[test]
 fn expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages() {
+    let_a_reply_expire_beside_pages(1_000_000);
+}
+
+/// See journal/bugs/replies_escape_quota.md.
+#[test]
+#[should_panic(expected = "the expired reply stays")]
+fn nor_beside_pages_of_ten_times_their_size() {
+    let_a_reply_expire_beside_pages(400_000);
+}
+
+fn let_a_reply_expire_beside_pages(reply_bytes: usize) {
     for config in with_history_and_without(sleepy(), Retention(seconds(60))) {
-        play(1, config, async |stage| {
+        play(1, config, move |stage| async move {
             stage.allow_bytes(20_000_000).await;
-            let stash =
-                [CREATE, "INSERT INTO t VALUES (randomblob(4e6))", "SELECT randomblob(1e6)"];
+            let stash = [
+                CREATE,
+                "INSERT INTO t VALUES (randomblob(4e6))",
+                &format!("SELECT randomblob({reply_bytes})"),
+            ];
             stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
             stage.export(0).await.unwrap();
             stage.sim.sleep(seconds(700)).await;
             let layers = stage.bucket.keys(layout::LAYERS).into_iter();
             let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
-            assert!(stored_bytes < 4_500_000, "{stored_bytes}");
+            assert!(
+                stored_bytes < 4_000_000 + reply_bytes / 2,
+                "the expired reply stays: {stored_bytes}"
+            );
         });
     }
 }

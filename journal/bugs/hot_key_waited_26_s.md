@@ -1,0 +1,9 @@
+# hot_key_waited_26_s: a busy database once waited 26 s after its home had rejoined
+
+**Status:** open. **Kind:** broken promise (P5, D50). **Found by** someone who worked on Roost; it is not recorded who.
+
+**How it showed.** In `workloads/freeze.toml` with `key_writes_per_s = 1`, at 800 commits a second. It did not repeat on eight pinned cores.
+
+**Cause.** Not known. A handover writes one record twice, and the backlog may then have overloaded the home's one thread.
+
+**Test.** None, since the trigger is not known.

@@ -1,0 +1,9 @@
+# transfer_steps_have_own_deadlines: a small fork can take over 20 s to end
+
+**Status:** open. **Kind:** broken promise (D1). **Found by** someone who worked on Roost; it is not recorded who.
+
+**How it showed.** First by reading. In the simulator a small fork takes 30.6 s if its target's record cannot be written for 15 s, and its source's for 30.
+
+**Cause.** Each call to an owner within a transfer has 20 s of its own.
+
+**Test.** `a_small_fork_whose_steps_are_each_slow_ends_in_time`, in the simulator's `transfers.rs`, is expected to fail.
