@@ -4,6 +4,8 @@
 //! index as it is. A search would then find other rows than those that match. So an index that the dump has
 //! copied, and whose content has such rowids, is checked against that content.
 
+mod unnamed;
+
 use std::collections::BTreeSet;
 
 use rusqlite::{Connection, ErrorCode};
@@ -54,12 +56,14 @@ fn find_shifted(sqlite: &Connection, statements: &[&str]) -> rusqlite::Result<Op
     for (name, sql) in tables {
         let is_copied = |suffix| filled.contains(&format!("{name}_{suffix}").to_ascii_lowercase());
         let is_shifted = match content_of(&sql).as_deref() {
-            None => false,
             _ if !is_copied("data") && !is_copied("segdir") => false,
-            Some("") => has_lost_its_table(sqlite, &name, &renumbered)?,
+            None => unnamed::is_copy_shifted(sqlite, &name, &renumbered)?,
+            Some("") => unnamed::is_index_shifted(sqlite, &name, &renumbered)?,
             Some(content) => {
                 let key = option(&sql, "content_rowid").unwrap_or_else(|| "rowid".to_owned());
-                is_keyed_by(sqlite, content, &key, &renumbered) && differs(sqlite, &name, &sql)
+                is_keyed_by(sqlite, content, &key, &renumbered)
+                    && differs(sqlite, &name, &sql)
+                        .unwrap_or_else(|| !has_same_ids(sqlite, &name, content, &key))
             }
         };
         if is_shifted {
@@ -128,45 +132,31 @@ fn is_keyed_by(sqlite: &Connection, content: &str, key: &str, tables: &[Renumber
     reads_one().unwrap_or(true)
 }
 
-/// Has the module compare its index with its content. Any other failure is left for the node to judge.
-fn differs(sqlite: &Connection, name: &str, create: &str) -> bool {
+/// Has the module compare its index with its content. `None` if it cannot, as when their columns' names differ.
+fn differs(sqlite: &Connection, name: &str, create: &str) -> Option<bool> {
     let name = quoted(name);
     let check = match words(create).skip_while(|it| it != "using").nth(1).as_deref() {
         Some("fts5") => format!("INSERT INTO {name}({name}, rank) VALUES ('integrity-check', 1)"),
         _ => format!("INSERT INTO {name}({name}) VALUES ('integrity-check')"),
     };
-    let checked = sqlite.execute(&check, []);
-    checked.is_err_and(|error| error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt))
-}
-
-/// A search table with no content names no table, so this goes by the ids that it has indexed. It is true if
-/// no table has all those rowids, and a renumbered one has enough rows to have had them.
-fn has_lost_its_table(
-    sqlite: &Connection,
-    name: &str,
-    renumbered: &[Renumbered],
-) -> rusqlite::Result<bool> {
-    const TABLES: &str = "SELECT name FROM pragma_table_list WHERE type = 'table' AND NOT wr";
-    let ids = format!("SELECT rowid AS id FROM {}", quoted(&format!("{name}_docsize")));
-    let extent = format!("SELECT count(*), max(id) FROM ({ids})");
-    // That fails if it is empty, or keeps no sizes.
-    let Ok((count, highest)) = sqlite.query_row(&extent, [], |row| <(i64, i64)>::try_from(row))
-    else {
-        return Ok(false);
-    };
-    if !renumbered.iter().any(|it| (count..highest).contains(&it.rows)) {
-        return Ok(false);
-    }
-    for table in sqlite.prepare(TABLES)?.query_map([], |row| row.get::<_, String>(0))? {
-        let table = table?;
-        let missing = format!("{ids} EXCEPT SELECT _rowid_ FROM {}", quoted(&table));
-        let kept_rowids =
-            !table.starts_with("sqlite_") && renumbered.iter().all(|it| it.name != table);
-        if kept_rowids && !sqlite.prepare(&missing)?.exists([])? {
-            return Ok(false);
+    match sqlite.execute(&check, []) {
+        Ok(_) => Some(false),
+        Err(error) => {
+            (error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)).then_some(true)
         }
     }
-    Ok(true)
+}
+
+/// Whether a search table is known to have indexed just the keys that its content has now.
+fn has_same_ids(sqlite: &Connection, name: &str, content: &str, key: &str) -> bool {
+    let ids = format!("SELECT rowid FROM {}", quoted(&format!("{name}_docsize")));
+    let keys = format!("SELECT {} FROM {}", quoted(key), quoted(content));
+    holds(sqlite, &format!("NOT EXISTS ({ids} EXCEPT {keys}) AND NOT EXISTS ({keys} EXCEPT {ids})"))
+        == Ok(true)
+}
+
+fn holds(sqlite: &Connection, condition: &str) -> rusqlite::Result<bool> {
+    sqlite.query_row(&format!("SELECT {condition}"), [], |row| row.get(0))
 }
 
 fn is_rowid(column: &str) -> bool {

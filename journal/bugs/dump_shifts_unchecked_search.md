@@ -1,0 +1,13 @@
+# dump_shifts_unchecked_search: an imported dump searched the wrong rows
+
+**Status:** fixed where the dump shows the link. **Kind:** wrong answer. **Found by** an independent tester.
+
+**How it showed.** A table with a `TEXT` key was joined by rowid to a search table that keeps its own text, or whose column is named otherwise than its content's. After a plain dump and an import, a search found its match's neighbour.
+
+**Cause.** The first kind was not checked. For the second, a comparison that could not run counted as a match.
+
+**Fix.** Where the comparison cannot run, the indexed ids must be the content's. A table with its own text is refused if a trigger gives it rowids that no longer fit, or if it has another table's text under ids that no table has, and none of that table's keys. Gaps in its ids alone would refuse the many that are joined by a key.
+
+**Test.** `tests/repro/dump_shifts_unchecked_search.py`, which also has dumps that must be accepted.
+
+**Cost.** Such a copy is refused even if no query joins it. A dump does not hold the application's queries, so a shift still passes if no trigger shows the link and the text was changed on its way in.
