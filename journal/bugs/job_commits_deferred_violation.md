@@ -6,8 +6,8 @@
 
 **Cause.** A job leaves out its script's `COMMIT`s. The `OFF` then ran inside the job's transaction, where it makes SQLite forget the deferred violations.
 
-**Fix.** A job leaves that `OFF` out too, so its own `COMMIT` finds them.
+**Fix.** The job has the node look for them where the script commits. Leaving that `OFF` out was tried first, and caused [job_lifts_restrict](job_lifts_restrict.md).
 
 **Test.** `tests/repro/job_commits_deferred_violation.py`.
 
-**Cost.** Keys stay deferred to the job's end. A script cannot use that `OFF` to commit a broken key on purpose.
+**Cost.** An owner of an earlier release does not look.

@@ -175,6 +175,29 @@ test("npm's libsql loses no child once it has closed the stream that turned fore
   assert.equal((await other.execute("SELECT * FROM tags")).rows.length, 1);
 });
 
+test("npm's libsql loses no child if a commit came before it closed that stream", async () => {
+  const { name, 0: other } = await database("http");
+  await other.batch([insert("a"), "CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE)", "INSERT INTO tags VALUES (1)"]);
+  const db = new Database(shared.url(name));
+  db.pragma("foreign_keys = OFF");
+  db.prepare("INSERT INTO notes (body) VALUES ('b') RETURNING id").get();
+  db.prepare("INSERT INTO notes (body) VALUES ('c')").run();
+  assert.throws(() => db.exec("DELETE FROM notes"), /foreign_keys = ON/);
+});
+
+test("npm's libsql is still in its transaction after a script fails short of its COMMIT", async () => {
+  const { name, 0: other } = await database("http");
+  const db = new Database(shared.url(name));
+  const add = (id, body) => `INSERT INTO notes (id, body) VALUES (${id}, '${body}');`;
+  for (const [ending, kept] of [["ROLLBACK", []], ["COMMIT", ["a", "b"]]]) {
+    db.exec(`BEGIN; ${add(1, "a")}`);
+    assert.throws(() => db.exec(`${add(1, "b")} COMMIT`), /UNIQUE/);
+    assert.equal(db.inTransaction, true);
+    db.exec(add(2, "b") + ending);
+    assert.deepEqual(await notes(other), kept);
+  }
+});
+
 test("drizzle-kit push rebuilds a table and keeps its children", async () => {
   const url = shared.url(randomUUID());
   const push = (env) => promisify(execFile)(

@@ -7,15 +7,16 @@ use crate::error::{Error, Exit, Result};
 
 /// Keeps a request's pragmas from leaving an unused `OFF` in the database, or ending the application's.
 pub const SELF_CONTAINED: &str = "PRAGMA roost_self_contained";
+/// Keeps a request from leaving an unused `OFF`. Its `ON` still ends one.
+const LEAVE_NO_OFF: &str = "PRAGMA roost_leave_no_off";
 const ON: &str = "PRAGMA foreign_keys = ON";
 const OFF: &str = "PRAGMA foreign_keys = OFF";
-const DEFER: &str = "defer_foreign_keys";
 
 pub fn is_pragma(sql: &str) -> bool {
     sets(sql, "foreign_keys")
 }
 
-fn sets(sql: &str, pragma: &str) -> bool {
+pub fn sets(sql: &str, pragma: &str) -> bool {
     let words = Vec::from_iter(split::words(sql).take(5));
     let sets_it = |pair: &[&str]| {
         unquoted(pair[0]).eq_ignore_ascii_case(pragma) && ["=", "("].contains(&pair[1])
@@ -24,20 +25,24 @@ fn sets(sql: &str, pragma: &str) -> bool {
 }
 
 /// Whether a statement that [`sets`] the pragma turns it on.
-fn turns_on(sql: &str, pragma: &str) -> rusqlite::Result<bool> {
+pub fn turns_on(sql: &str, pragma: &str) -> rusqlite::Result<bool> {
     let sqlite = dump::open(Path::new(":memory:"))?;
     sqlite.execute_batch(sql)?;
     sqlite.pragma_query_value(None, pragma, |row| row.get(0))
 }
 
-/// Whether a script's last word on foreign keys is an `OFF` that is for its own changes, as a dump's is.
-pub fn uses_its_own_off(statements: &[&str]) -> bool {
+/// The pragma to send first if a script's `OFF` is only for the script itself: either changes follow it, as
+/// in a dump, or an `ON` does, which a script that fails will not reach.
+pub fn confine_off(statements: &[&str]) -> Option<&'static str> {
     let writes =
         |sql: &&str| changes_table(sql) || ["create", "drop"].contains(&&*split::first_word(sql));
-    statements.iter().rposition(|sql| is_pragma(sql)).is_some_and(|last| {
-        statements[last..].iter().any(writes)
-            && turns_on(statements[last], "foreign_keys") == Ok(false)
-    })
+    let is_off = |sql: &&str| is_pragma(sql) && turns_on(sql, "foreign_keys") == Ok(false);
+    let last = statements.iter().rposition(|sql| is_pragma(sql))?;
+    if is_off(&statements[last]) {
+        statements[last..].iter().any(writes).then_some(SELF_CONTAINED)
+    } else {
+        statements.iter().any(is_off).then_some(LEAVE_NO_OFF)
+    }
 }
 
 /// Returns the pragma to send before the job's `BEGIN`, if one holds for all of the script that foreign
@@ -61,9 +66,6 @@ pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
         } else if is_pragma(sql) {
             // SQLite ignores it, but the node would let an ON end the OFF that is in the job's transaction.
             rewritten.extend(latest.filter(|&it| it == OFF).map(|it| (index, it)));
-        } else if sets(sql, DEFER) && turns_on(sql, DEFER) == Ok(false) {
-            // It would make SQLite forget the violations that the script's own commits would have refused.
-            rewritten.push((index, SELF_CONTAINED));
         } else if latest == Some(ON) && replaces_table(&statements[index..]) {
             needed.push(None);
         } else if drops_table(sql) || changes_table(sql) {

@@ -14,6 +14,7 @@ use roost_format::DatabaseName;
 use serde_json::Value;
 
 use super::controls::{self, BEGIN_READ_ONLY, Ending};
+use super::deferral::{self, Step};
 use super::rows::Rows;
 use super::schema::may_hide_a_write;
 use super::stream::{Ran, Stream};
@@ -26,7 +27,7 @@ const BEGIN_WRITING: &str = "BEGIN IMMEDIATE";
 
 pub struct Job<'a> {
     pub name: DatabaseName,
-    statements: Vec<&'a str>,
+    steps: Vec<Step<'a>>,
     /// The pragmas that begin each of its requests.
     prelude: Vec<&'static str>,
     args: &'a [String],
@@ -75,6 +76,8 @@ impl<'a> Job<'a> {
         let sets_flags = Cell::new(name.is_none());
         let name = name.unwrap_or_else(|| name_for(&as_written, args));
         let mut prelude = Vec::from_iter(foreign_keys::hoist(&mut statements)?);
+        let mut steps = deferral::steps(&statements).map_err(Error::failed)?;
+        steps.retain(|step| is_kept(&step.sql));
         statements.retain(is_kept);
         // A script of nothing else is meant for the databases' other streams.
         if is_dry_run || !statements.iter().all(|sql| foreign_keys::is_pragma(sql)) {
@@ -92,22 +95,12 @@ impl<'a> Job<'a> {
         }
         let writes = Cell::new(may_write && may_hide_a_write(&statements));
         let flagged = RefCell::default();
-        Ok(Self {
-            name,
-            statements,
-            prelude,
-            args,
-            is_dry_run,
-            may_write,
-            writes,
-            sets_flags,
-            flagged,
-        })
+        Ok(Self { name, steps, prelude, args, is_dry_run, may_write, writes, sets_flags, flagged })
     }
 
     /// False for a lone `VACUUM`.
     pub fn leaves_marks(&self) -> bool {
-        !self.statements.iter().all(is_vacuum)
+        !self.steps.iter().all(|step| is_vacuum(&step.sql))
     }
 
     pub async fn run(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
@@ -167,8 +160,8 @@ impl<'a> Job<'a> {
     /// so it follows a statement that fails if there is none.
     async fn vacuum(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
         const HAS_PAGES: &str = "SELECT json(iif(page_count, '1', '')) FROM pragma_page_count";
-        let vacuum = self.statements.iter().filter(|_| !self.is_dry_run);
-        let steps = [(HAS_PAGES, &[][..])].into_iter().chain(vacuum.map(|sql| (*sql, self.args)));
+        let vacuum = self.steps.iter().filter(|_| !self.is_dry_run);
+        let steps = [(HAS_PAGES, &[][..])].into_iter().chain(vacuum.map(|it| (it.sql, self.args)));
         match Stream::new(client, database).run_steps_and_close(steps).await? {
             Ran { results, error: None } => Ok(Done::Wrote(results.into_iter().skip(1).collect())),
             Ran { error: Some(error), .. } if !error.message.contains("malformed JSON") => {
@@ -273,7 +266,7 @@ impl<'a> Job<'a> {
         closing: &[&str],
     ) -> Result<Ran> {
         let steps = (self.prelude.iter().chain(opening).map(|sql| (*sql, &[][..])))
-            .chain(self.statements.iter().map(|sql| (*sql, self.args)))
+            .chain(self.steps.iter().map(|step| (step.sql, self.args)))
             .chain(closing.iter().map(|sql| (*sql, &[][..])));
         let mut ran = stream.run_steps_and_close(steps).await?;
         ran.results.drain(..self.prelude.len().min(ran.results.len()));
@@ -283,7 +276,8 @@ impl<'a> Job<'a> {
     /// The script's results, which follow those of so many `opening` statements.
     fn own_results(&self, Ran { results, error }: Ran, opening: usize) -> Result<Vec<Rows>> {
         error.map_or(Ok(()), Err)?;
-        Ok(results.into_iter().skip(opening).take(self.statements.len()).collect())
+        let results = results.into_iter().skip(opening).zip(&self.steps);
+        Ok(results.filter(|(_, step)| step.is_in_script).map(|(rows, _)| rows).collect())
     }
 }
 

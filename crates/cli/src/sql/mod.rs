@@ -2,6 +2,7 @@
 
 mod batch;
 mod controls;
+mod deferral;
 pub mod dump;
 mod foreign_keys;
 mod input;

@@ -76,8 +76,7 @@ impl<'a> Stream<'a> {
 
     pub async fn run_and_close(&mut self, statements: &[&str], args: &[String]) -> Result<Ran> {
         // The command is a connection of its own, so the caller's other streams may go on cascading.
-        let prelude =
-            foreign_keys::uses_its_own_off(statements).then_some(foreign_keys::SELF_CONTAINED);
+        let prelude = foreign_keys::confine_off(statements);
         let steps = prelude.iter().chain(statements).map(|sql| (*sql, args));
         let mut ran = self.run_steps_and_close(steps).await?;
         ran.results.drain(..prelude.iter().len().min(ran.results.len()));

@@ -3,7 +3,7 @@
 //! That client, which Python's and npm's `libsql` wrap, sends a close with every statement that was prepared
 //! outside a transaction. After any reply to it, the client goes on with a new stream. A program that caught
 //! the statement's error would then have lost its earlier writes, and would commit its later ones singly.
-//! The client keeps its baton only if the whole request fails. The transaction then goes on, as it does
+//! The client keeps its baton if the whole request fails. The transaction then goes on, as it does
 //! after a failed statement in SQLite.
 
 use roost_hrana::{Batch, Pipeline, Sql, StreamRequest, StreamState};

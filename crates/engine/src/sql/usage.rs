@@ -28,6 +28,10 @@ pub struct Usage {
     pub foreign_keys: Option<bool>,
     /// It is `PRAGMA roost_self_contained`, which SQLite does not know, and so ignores.
     pub says_self_contained: bool,
+    /// It is `PRAGMA roost_leave_no_off`.
+    pub says_leave_no_off: bool,
+    /// It is `PRAGMA roost_end_deferral`, which does to deferred foreign keys what a COMMIT would.
+    pub ends_deferral: bool,
     pub reads_a_table: bool,
     pub calls_like: bool,
     /// It creates a TEMP object, or inserts into one.
@@ -69,6 +73,8 @@ impl Usage {
             ffi::SQLITE_FUNCTION => self.calls_like |= second == b"like" && !self.alters_a_table,
             ffi::SQLITE_PRAGMA => {
                 self.says_self_contained |= first.eq_ignore_ascii_case(b"roost_self_contained");
+                self.says_leave_no_off |= first.eq_ignore_ascii_case(b"roost_leave_no_off");
+                self.ends_deferral |= first.eq_ignore_ascii_case(b"roost_end_deferral");
             }
             ffi::SQLITE_ALTER_TABLE => self.alters_a_table = true,
             // `CREATE TRIGGER temp.name` is announced as a permanent one.

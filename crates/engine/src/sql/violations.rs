@@ -38,13 +38,15 @@ impl Violations {
 }
 
 /// Fails as SQLite's own check does, if a statement of this kind could commit a violation that was cancelled.
+/// `PRAGMA roost_end_deferral` also fails for one that SQLite has counted.
 pub fn check_violations(connection: &Connection, kind: Kind) -> Result<(), SqliteError> {
     let violations = connection.context().sandbox.violations;
+    let ends_deferral = connection.context().sandbox.latest_usage().ends_deferral;
     let may_commit = kind == Kind::Commit
         || kind == Kind::Savepoint(SavepointOp::Release) && violations.began_with_savepoint;
-    if may_commit
-        && violations.may_be_undercounted
-        && run_own(connection, FIND_VIOLATION)?.is_some()
+    let must_search = (may_commit || ends_deferral) && violations.may_be_undercounted;
+    if ends_deferral && connection.has_deferred_violations()
+        || must_search && run_own(connection, FIND_VIOLATION)?.is_some()
     {
         let message = "FOREIGN KEY constraint failed".to_owned();
         return Err(SqliteError { extended_code: codes::SQLITE_CONSTRAINT_FOREIGNKEY, message });

@@ -9,9 +9,11 @@
 //!   caller says `ON`, a statement of its fails if an action would change a row. Such an `OFF` is
 //!   *unused* until a later request of its stream commits a change, which shows that the client keeps
 //!   its streams. A change in the same request shows nothing: a stock client sends any script so.
+//!   Nor does any change by libSQL's Rust client, which may close its stream after any later statement.
 //!
 //! A request with `PRAGMA roost_self_contained` says that it means its pragmas for no other stream, as
-//! `roost sql --prefix` does. It neither leaves an unused `OFF` nor ends one.
+//! `roost sql --prefix` does. It neither leaves an unused `OFF` nor ends one. One with
+//! `PRAGMA roost_leave_no_off` leaves none, but may end one.
 
 use crate::sql::{KeyActions, KeysPragma, Ran};
 use crate::vfs::Connection;
@@ -35,6 +37,7 @@ pub struct ForeignKeys {
     /// See [`Request::expect_foreign_keys_off`](crate::Request::expect_foreign_keys_off).
     caller_expects_off: bool,
     is_self_contained: bool,
+    leaves_no_off: bool,
     news: KeysNews,
 }
 
@@ -45,7 +48,13 @@ impl ForeignKeys {
             KeysPragma::UnusedOff if !caller_expects_off => KeysPragma::Off,
             other => other,
         };
-        Self { pragma, caller_expects_off, is_self_contained: false, news: KeysNews::default() }
+        Self {
+            pragma,
+            caller_expects_off,
+            is_self_contained: false,
+            leaves_no_off: false,
+            news: KeysNews::default(),
+        }
     }
 
     pub fn pragma(self) -> KeysPragma {
@@ -76,9 +85,10 @@ impl ForeignKeys {
         self.news.used_off = false;
     }
 
-    /// `has_committed` says whether the statement committed a change to the database.
-    pub fn handle_success(&mut self, connection: &Connection, ran: Ran, has_committed: bool) {
+    /// `uses_off` says whether the statement committed a change, for a client that may keep its streams.
+    pub fn handle_success(&mut self, connection: &Connection, ran: Ran, uses_off: bool) {
         self.is_self_contained |= ran.usage.says_self_contained;
+        self.leaves_no_off |= ran.usage.says_leave_no_off;
         match (ran.usage.foreign_keys, self.pragma) {
             (Some(true), _) if connection.is_autocommit() => {
                 (self.pragma, self.caller_expects_off) = (KeysPragma::On, false);
@@ -92,12 +102,13 @@ impl ForeignKeys {
                 self.settle_own_off(KeysPragma::Unsaid);
             }
             (Some(false), KeysPragma::UnusedOff) => {}
+            (Some(false), _) if self.leaves_no_off => self.pragma = KeysPragma::Off,
             (Some(false), _) if connection.is_autocommit() => {
                 (self.pragma, self.news.left_off) = (KeysPragma::UnusedOff, true);
             }
             // SQLite ignores it, so on a local connection the caller's later statements would cascade.
             (Some(false), _) => self.pragma = KeysPragma::Off,
-            (None, KeysPragma::UnusedOff) if has_committed && !self.news.left_off => {
+            (None, KeysPragma::UnusedOff) if uses_off && !self.news.left_off => {
                 self.settle_own_off(KeysPragma::Off);
             }
             _ => {}

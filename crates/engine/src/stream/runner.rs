@@ -163,6 +163,12 @@ impl<'a> Runner<'a> {
         if is_javascript_commit(requests) {
             self.refuse_if_transaction_leaves_state();
         }
+        let is_closing_script =
+            self.is_rust_client && !self.is_autocommit() && is_closing_batch(requests);
+        // The error that stopped such a script short of its COMMIT. In SQLite the transaction would go on,
+        // and a program that mends the script relies on that. So the close fails with the same error, which
+        // makes the client keep its stream.
+        let mut stopped_by = None;
         self.closes = close.is_some();
         if self.is_fresh && !self.closes {
             self.find_out_if_brief(requests, stored);
@@ -178,7 +184,12 @@ impl<'a> Runner<'a> {
                 self.may_have_diverged |= self.may_have_rolled_back;
             }
             match request {
-                StreamRequest::Batch(batch) => self.batch(batch, stored, reply),
+                StreamRequest::Batch(batch) => {
+                    stopped_by = self.batch(batch, stored, reply).filter(|_| {
+                        is_closing_script && !self.is_autocommit() && self.refused.is_none()
+                    });
+                    self.closes &= stopped_by.is_none();
+                }
                 _ if self.trace.status == Status::Closed => reply.plain("", Err(stream_closed())),
                 StreamRequest::Execute(statement) => {
                     reply.execute(|rows| self.execute(statement, stored, rows));
@@ -202,12 +213,15 @@ impl<'a> Runner<'a> {
                 }
                 StreamRequest::GetAutocommit => {
                     // Clients ask just before they close, and keep the answer for their next stream.
-                    let is_closing = close.is_some() && last < Some(index);
+                    let is_closing = self.closes && last < Some(index);
                     if is_closing {
                         self.trace.foreign_keys.handle_next_stream();
                     }
                     reply
                         .autocommit(is_closing || self.refusal().is_some() || self.is_autocommit());
+                }
+                StreamRequest::Close if let Some(error) = stopped_by.take() => {
+                    reply.plain("close", Err(error));
                 }
                 StreamRequest::Close => {
                     self.close();
@@ -329,8 +343,14 @@ impl<'a> Runner<'a> {
         self.trace.status != Status::LostTransaction && self.connection.is_autocommit()
     }
 
-    fn batch(&mut self, batch: &Batch, stored: &BTreeMap<i32, String>, reply: &mut Reply) {
-        let is_last = self.is_last;
+    /// Returns the first error of any step but the last.
+    fn batch(
+        &mut self,
+        batch: &Batch,
+        stored: &BTreeMap<i32, String>,
+        reply: &mut Reply,
+    ) -> Option<Error> {
+        let (is_last, mut early_error) = (self.is_last, None);
         reply.batch(|reply| {
             let mut succeeded = Vec::with_capacity(batch.steps.len());
             for step in &batch.steps {
@@ -338,7 +358,8 @@ impl<'a> Runner<'a> {
                     break;
                 }
                 self.trace.place.step = succeeded.len();
-                self.is_last = is_last && succeeded.len() + 1 == batch.steps.len();
+                let is_last_step = succeeded.len() + 1 == batch.steps.len();
+                self.is_last = is_last && is_last_step;
                 self.is_conditional = step.condition.is_some();
                 let is_guarded = (step.condition.as_ref())
                     .is_some_and(|condition| condition.fails_after_rollback(succeeded.len()));
@@ -346,7 +367,13 @@ impl<'a> Runner<'a> {
                 let wanted = (step.condition.as_ref())
                     .is_none_or(|condition| condition.holds(&succeeded, self.is_autocommit()));
                 succeeded.push(if wanted {
-                    Some(reply.step(|rows| self.execute(&step.statement, stored, rows)))
+                    Some(reply.step(|rows| {
+                        self.execute(&step.statement, stored, rows).inspect_err(|error| {
+                            if !is_last_step {
+                                early_error.get_or_insert_with(|| error.clone());
+                            }
+                        })
+                    }))
                 } else {
                     reply.skip();
                     text(&step.statement.sql, stored).iter().for_each(|sql| self.pass_over(sql));
@@ -354,6 +381,7 @@ impl<'a> Runner<'a> {
                 });
             }
         });
+        early_error
     }
 
     fn execute(
@@ -675,8 +703,11 @@ impl<'a> Runner<'a> {
         let ran = Ran { kind, writes, has_columns, is_in_script, usage };
         if outcome.is_ok() {
             self.leftovers.handle_success(connection, origin, ran);
-            let has_committed = origin.has_committed(connection);
-            self.trace.foreign_keys.handle_success(connection, ran, has_committed);
+            let uses_off = origin.has_committed(connection) && !self.is_rust_client;
+            self.trace.foreign_keys.handle_success(connection, ran, uses_off);
+            if usage.ends_deferral {
+                self.own("PRAGMA defer_foreign_keys = OFF");
+            }
         } else {
             self.leftovers.handle_failure(self.trace.place, ran);
         }
@@ -976,6 +1007,12 @@ fn is_javascript_commit(requests: &[StreamRequest]) -> bool {
     use StreamRequest::{Close, Execute};
     matches!(requests, [Execute(commit)] | [Execute(commit), Close]
         if !commit.want_rows && matches!(&commit.sql, Sql::Text(sql) if sql == "COMMIT"))
+}
+
+/// Whether they are what libSQL's Rust client sends when it expects no transaction to be left open.
+fn is_closing_batch(requests: &[StreamRequest]) -> bool {
+    use StreamRequest::{Batch, Close, GetAutocommit};
+    matches!(requests, [Batch(_), GetAutocommit, Close])
 }
 
 fn has_statements(request: &StreamRequest) -> bool {

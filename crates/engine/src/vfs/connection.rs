@@ -133,6 +133,10 @@ impl Connection {
         is_on != 0
     }
 
+    pub fn has_deferred_violations(&self) -> bool {
+        self.status(ffi::SQLITE_DBSTATUS_DEFERRED_FKS) != 0
+    }
+
     pub fn is_autocommit(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_get_autocommit(self.db) != 0 }
@@ -168,15 +172,15 @@ impl Connection {
 
     /// The memory of its parsed schemas. Counting it takes time in proportion.
     pub fn schema_bytes(&self) -> usize {
-        self.bytes_used(ffi::SQLITE_DBSTATUS_SCHEMA_USED)
+        self.status(ffi::SQLITE_DBSTATUS_SCHEMA_USED)
     }
 
     /// The memory in SQLite's own page caches, which is where TEMP tables are too.
     fn cache_bytes(&self) -> usize {
-        self.bytes_used(ffi::SQLITE_DBSTATUS_CACHE_USED)
+        self.status(ffi::SQLITE_DBSTATUS_CACHE_USED)
     }
 
-    fn bytes_used(&self, op: c_int) -> usize {
+    fn status(&self, op: c_int) -> usize {
         let (mut bytes, mut peak) = (0, 0);
         // SAFETY: the connection is open, and both answers have a place.
         unsafe { ffi::sqlite3_db_status(self.db, op, &mut bytes, &mut peak, 0) };
