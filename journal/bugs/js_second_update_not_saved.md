@@ -7,8 +7,8 @@
 **Cause.** LangGraph.js numbers each `Command`'s writes from zero under one task, and a task's first writes stand. The run, for its part, forgot the first update.
 
 **Fix.** The run keeps the earlier updates, and each save replaces the stored list with the whole. To append alone would count a `Command` twice if it was sent again after an error.
-So a note says how many updates preceded the shown questions, and a channel's update after those is replaced. A `Command` to an earlier checkpoint is as before.
+So a channel's update replaces one that was sent to the same questions. A first way of telling those apart caused [js_resent_update_counts_twice](js_resent_update_counts_twice.md). A `Command` to an earlier checkpoint is as before.
 
 **Test.** `commands.test.ts`.
 
-**Cost.** The first `Command` with an update or a `goto` at each question waits for one more commit.
+**Cost.** One small row for each update.

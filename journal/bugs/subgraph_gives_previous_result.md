@@ -7,7 +7,7 @@
 **Cause.** A run that resumes tells each subgraph of its first step to resume, and LangGraph does not ask which call that subgraph's latest checkpoint is of.
 
 **Fix.** A checkpoint names its parents' checkpoints. If its direct parent's present one is not among them, the subgraph takes its input as a new call does, in both languages.
-It still resumes if that parent's checkpoint comes from an update or a fork, which change the id in the middle of a call. So a thread that is edited between such a death and its resumption behaves as under LangGraph's own savers.
+An update or a fork changes the parent's id in the middle of a call: see [edit_skips_remembering_subgraph](edit_skips_remembering_subgraph.md).
 
 **What failed.** The first fix compared all the parents. After a replay those include stale ones, so a subgraph began again and ran its nodes twice. Random histories, compared with LangGraph's own saver, found that.
 

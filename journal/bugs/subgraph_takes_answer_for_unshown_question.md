@@ -10,10 +10,10 @@
 - A plain answer stays stored for the whole step. So with no fault at all, `invoke(None)` gave the first question's "yes" to the second.
 - LangGraph.js gave one "yes" both to a task and to its caller's own question.
 
-**Fix.** In both languages, a plain answer is saved with the ids of the questions that the root shows, and only those may take it. A first question's id answers a later one only if that is shown. Any other question is asked.
+**Fix.** In both languages, a plain answer is saved with the ids of the questions that the root shows, and only those may take it. An id answers [only its own question](repeated_id_answers_next_question.md). Any other question is asked.
 
 An answer to a thread that shows no question still goes to the next one, as programs with breakpoints expect. Nor is a subgraph checked that was just edited, is replayed or has no saver, since its question has a new id.
-In Python that goes for a subgraph on a new thread of its own too, unless the shown question has been answered before.
+In Python that goes for a subgraph on a new thread of its own too, unless the shown question has been answered before. That exception also covers [a subgraph with no saver](unsaved_subgraph_takes_old_yes.md).
 
 **Not built.** Turning each plain answer into one by id would lose it in just those cases. Hiding an answered question would not stop a repeat of its answer.
 

@@ -100,3 +100,30 @@ async def test_an_answer_that_langgraph_refuses_is_not_kept(
         await run(graph, call, Command(resume="refused"), thread(name))
     await run(graph, call, Command(resume={first.id: "yes"}), thread(name))
     assert heard == ["yes"]
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_an_answer_that_is_sent_twice_by_id_is_not_given_to_the_next_question(
+    client: roost.Client, name: str, is_nested: bool
+) -> None:
+    asker = chain(lambda _: {"log": [interrupt("pay 5?"), interrupt("pay 9000?")]})
+    graph = (chain(asker.compile()) if is_nested else asker).compile(RoostSaver(client))
+    [first] = graph.invoke({"log": []}, thread(name))["__interrupt__"]
+    for _ in range(2):
+        [second] = graph.invoke(Command(resume={first.id: "yes"}), thread(name))["__interrupt__"]
+    assert graph.invoke(Command(resume={second.id: "no"}), thread(name)) == {"log": ["yes", "no"]}
+
+
+def test_a_subgraph_that_is_never_saved_takes_no_earlier_answer(
+    client: roost.Client, name: str
+) -> None:
+    asker = chain(lambda _: {"log": [interrupt("pay?")]})
+
+    def both(state: Any) -> Any:
+        return asker.compile(False).invoke(asker.compile().invoke(state))
+
+    graph = chain(both).compile(RoostSaver(client))
+    inputs: list[Any] = [{"log": []}, Command(resume="yes"), None]
+    for given in inputs:
+        assert "__interrupt__" in graph.invoke(given, thread(name))
+    assert graph.invoke(Command(resume="no"), thread(name)) == {"log": ["yes", "no"]}

@@ -11,16 +11,37 @@ from conversation import thread
 from disturbed import Disturbed
 from graphs import Turns, turns
 from langchain_core.tools import StructuredTool
+from langgraph.config import get_config
 from langgraph.func import task
 from langgraph.graph import START, StateGraph
+from langgraph.pregel import _retry
 from langgraph.types import RetryPolicy, TimeoutPolicy
 from test_langgraph_durability import chain
 
 import roost
-from roost.langgraph import RoostSaver
+from roost.langgraph import RoostSaver, _timeouts
 
 RETRY = RetryPolicy(initial_interval=0, jitter=False)
 Step = Callable[[], None]
+
+
+class HeldTime:
+    """The time that timeouts see. Only a test moves it, so a busy machine times nothing out."""
+
+    now = 0.0
+
+    def monotonic(self) -> float:
+        return self.now
+
+    time = monotonic
+
+
+@pytest.fixture
+def held(monkeypatch: pytest.MonkeyPatch) -> HeldTime:
+    held = HeldTime()
+    for module in (_retry, _timeouts):
+        monkeypatch.setattr(module, "time", held)
+    return held
 
 
 def in_tasks(plan: Step, pay: Step) -> None:
@@ -32,9 +53,19 @@ def in_a_subgraph(plan: Step, pay: Step) -> None:
     chain(lambda _: plan(), lambda _: pay()).compile().invoke({"log": []})
 
 
+def in_a_subagent(plan: Step, pay: Step) -> None:
+    inherited = get_config()["configurable"]
+    own = {**inherited, "thread_id": inherited["thread_id"] + "-own"}
+    chain(lambda _: plan(), lambda _: pay()).compile().invoke({"log": []}, {"configurable": own})
+
+
+def tool_of(pay: Step) -> StructuredTool:
+    return StructuredTool.from_function(pay, name="pay", description="Pays.")
+
+
 def in_a_tool(plan: Step, pay: Step) -> None:
     plan()
-    StructuredTool.from_function(pay, name="pay", description="Pays.").invoke({})
+    tool_of(pay).invoke({})
 
 
 def of(node: Any, saver: RoostSaver, **options: Any) -> Any:
@@ -45,27 +76,34 @@ def of(node: Any, saver: RoostSaver, **options: Any) -> Any:
 @pytest.mark.parametrize("work", [in_tasks, in_a_subgraph])
 @pytest.mark.parametrize("timeout", [1, TimeoutPolicy(idle_timeout=1)])
 async def test_a_stalled_save_does_not_time_out_the_node_that_waits_for_it(
-    client: roost.Client, name: str, work: Any, timeout: Any
+    client: roost.Client, name: str, held: HeldTime, work: Any, timeout: Any
 ) -> None:
     acts, stalls = list[str](), [1.5]
 
     async def node(_: Any) -> None:
         await asyncio.to_thread(work, lambda: acts.append("plan"), lambda: acts.append("pay"))
 
-    saver = Disturbed(client, lambda _: time.sleep(stalls.pop() if acts and stalls else 0))
+    def stall(_: int) -> None:
+        if acts and stalls:
+            held.now += stalls[0]
+            time.sleep(stalls.pop())
+
+    saver = Disturbed(client, stall)
     await of(node, saver, timeout=timeout).ainvoke({"log": []}, thread(name))
     assert acts == ["plan", "pay"]
 
 
-@pytest.mark.parametrize("work", [in_tasks, in_a_subgraph, in_a_tool])
+@pytest.mark.parametrize("work", [in_tasks, in_a_subgraph, in_a_subagent, in_a_tool])
+@pytest.mark.parametrize("unwinds_slowly", [False, True])
 async def test_nothing_starts_for_an_attempt_that_has_timed_out(
-    client: roost.Client, name: str, work: Any
+    client: roost.Client, name: str, held: HeldTime, work: Any, unwinds_slowly: bool
 ) -> None:
     acts, is_retried, has_ended = list[str](), threading.Event(), threading.Event()
 
     def plan() -> None:
         acts.append("plan")
-        is_retried.wait(30)
+        held.now += 1
+        is_retried.wait(60)
 
     def steps() -> None:
         try:
@@ -75,12 +113,92 @@ async def test_nothing_starts_for_an_attempt_that_has_timed_out(
 
     async def node(_: Any) -> Any:
         if not acts:
-            await task(steps)()
+            try:
+                await task(steps)()
+            finally:
+                await asyncio.to_thread(has_ended.wait, 60 if unwinds_slowly else 0)
         is_retried.set()
-        return {"log": [await asyncio.to_thread(has_ended.wait, 30)]}
+        return {"log": [await asyncio.to_thread(has_ended.wait, 60)]}
 
     state = await of(node, RoostSaver(client), timeout=1).ainvoke({"log": []}, thread(name))
     assert (state, acts) == ({"log": [True]}, ["plan"])
+
+
+async def cancel(graph: Any, name: str, once: threading.Event) -> None:
+    run = asyncio.create_task(graph.ainvoke({"log": []}, thread(name)))
+    assert await asyncio.to_thread(once.wait, 60)
+    run.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await run
+
+
+@pytest.mark.parametrize("work", [in_a_subgraph, in_a_subagent, in_a_tool])
+async def test_nothing_starts_after_a_cancelled_run_has_ended(
+    client: roost.Client, name: str, work: Any
+) -> None:
+    has_begun, is_over, has_paid, has_ended = (threading.Event() for _ in range(4))
+
+    def plan() -> None:
+        has_begun.set()
+        is_over.wait(60)
+
+    def node(_: Any) -> None:
+        try:
+            work(plan, lambda: has_paid.set())
+        finally:
+            has_ended.set()
+
+    await cancel(of(node, RoostSaver(client)), name, has_begun)
+    is_over.set()
+    assert await asyncio.to_thread(has_ended.wait, 60)
+    assert not has_paid.is_set()
+
+
+async def test_a_cancelled_node_starts_no_tool_but_its_own_timeout_is_no_cancellation(
+    client: roost.Client, name: str
+) -> None:
+    acts, has_begun = list[str](), threading.Event()
+
+    async def wait_and(act: str) -> None:
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await tool_of(lambda: acts.append(act)).ainvoke({})
+
+    async def node(_: Any) -> None:
+        with pytest.raises(TimeoutError):
+            async with asyncio.timeout(0):
+                await wait_and("plan")
+        has_begun.set()
+        await wait_and("pay")
+
+    await cancel(of(node, RoostSaver(client)), name, has_begun)
+    assert acts == ["plan"]
+
+
+@pytest.mark.parametrize("passes_config", [False, True])
+async def test_a_queue_that_a_cancelled_node_began_serves_other_runs(
+    client: roost.Client, name: str, passes_config: bool
+) -> None:
+    jobs, workers, has_begun = asyncio.Queue[Any](), list[Any](), threading.Event()
+    acts = list[str]()
+    pay = tool_of(lambda: acts.append("pay"))
+
+    async def serve() -> None:
+        config = await jobs.get()
+        await pay.ainvoke({}, config) if passes_config else pay.invoke({})
+
+    async def node(_: Any) -> None:
+        if not workers:
+            workers.append(asyncio.create_task(serve()))
+            has_begun.set()
+            await asyncio.Event().wait()
+        jobs.put_nowait(get_config())
+        await workers[0]
+
+    await cancel(graph := of(node, RoostSaver(client)), name, has_begun)
+    await graph.ainvoke({"log": []}, thread(f"{name}-other"))
+    assert acts == ["pay"]
 
 
 @pytest.mark.parametrize("is_async", [False, True])

@@ -19,7 +19,7 @@ from langgraph.runtime import get_runtime
 from langgraph.types import Command, Send, interrupt
 from proxy import FORBIDDEN, Proxy
 from shapes import build, take
-from test_langgraph_durability import chain
+from test_langgraph_durability import chain, run
 
 import roost
 from roost.langgraph import RoostSaver
@@ -239,3 +239,28 @@ async def test_a_subgraph_that_was_replayed_does_not_begin_again(
     acts.clear()
     graph.invoke(None, thread(name))
     assert acts == []
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke"])
+@pytest.mark.parametrize("edits", [1, 2])
+async def test_after_edits_a_subgraph_that_remembers_runs_once_for_each_call(
+    client: roost.Client, name: str, call: str, edits: int
+) -> None:
+    paid = list[str]()
+    cashier = chain(lambda state: paid.append(state["log"][-1])).compile(True)
+
+    def pay(state: Any) -> None:
+        interrupt(cashier.invoke(state))
+
+    async def apay(state: Any) -> None:
+        interrupt(await cashier.ainvoke(state))
+
+    builder = chain(pay if call == "invoke" else apay)
+    graph = builder.compile(RoostSaver(client), interrupt_before="*")
+    for amount in ("9000", "5"):
+        await run(graph, call, {"log": ["7"]}, thread(name))
+        for answer in (None, "thanks"):
+            for _ in range(edits):
+                graph.update_state(thread(name), {"log": [amount]}, "__start__")
+            await run(graph, call, answer and Command(resume=answer), thread(name))
+    assert paid == ["9000", "5"]

@@ -2,12 +2,16 @@
 
 import { AsyncResource } from "node:async_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+import { DynamicStructuredTool } from "@langchain/core/tools";
 import { getConfig, NodeTimeoutError, START, StateGraph, task } from "@langchain/langgraph";
 import { tool } from "langchain";
-import { beforeEach, expect, inject, test, vi } from "vitest";
+import { beforeEach, expect, inject, onTestFinished, test, vi } from "vitest";
 import { z } from "zod";
 import { Client } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
+import { graphOf } from "../src/langgraph/runs.js";
 import { Disturbed } from "./disturbed.js";
 import { newThread, planner, State } from "./graphs.js";
 
@@ -18,40 +22,61 @@ const retryPolicy = { initialInterval: 0, jitter: false, logWarning: false };
 beforeEach(() => vi.spyOn(console, "error").mockImplementation(() => {}).mockRestore);
 
 type Step = () => Promise<object>;
+const both = (plan: Step, pay: Step) =>
+  new StateGraph(State).addSequence({ plan, pay }).addEdge(START, "plan").compile();
+const deafTool = (func: Step) =>
+  new DynamicStructuredTool({ func, name: "pay", description: "Pays.", schema: z.object({}) });
 const WORK = {
   tasks: (plan: Step, pay: Step) => task("plan", plan)().then(task("pay", pay)),
-  "a subgraph": (plan: Step, pay: Step) =>
-    new StateGraph(State).addSequence({ plan, pay }).addEdge(START, "plan").compile().invoke({}),
+  "a subgraph": (plan: Step, pay: Step) => both(plan, pay).invoke({}),
+  "a subagent": (plan: Step, pay: Step) => both(plan, pay).invoke({}, newThread()),
+  "a tool that ignores signals": (plan: Step, pay: Step) =>
+    plan().then(() => deafTool(pay).invoke({})),
   "a tool": (plan: Step, pay: Step) =>
     plan().then(() => tool(pay, { name: "pay", schema: z.object({}) }).invoke({})),
 };
 
-function run(node: Step, options: object, checkpointer = new RoostSaver(client)) {
+function run(node: Step, options: object, checkpointer = new RoostSaver(client), config = {}) {
   const builder = new StateGraph(State).addNode("node", node, options).addEdge(START, "node");
-  return builder.compile({ checkpointer }).invoke({}, newThread());
+  return builder.compile({ checkpointer }).invoke({}, { ...newThread(), ...config });
 }
 
 const step = () => vi.fn(async () => ({}));
 
-test.concurrent.for([
+const TIMEOUT_MS = 200;
+
+/** Holds the time that timeouts see, so a busy machine times nothing out. The result lets some pass. */
+function holdTime() {
+  let now = Date.now();
+  const held = vi.spyOn(Date, "now").mockImplementation(() => now);
+  onTestFinished(() => held.mockRestore());
+  return async (ms: number) => {
+    for (const end = now + ms; now < end; now += 10) await sleep(10);
+  };
+}
+
+test.for([
   ["tasks", "runTimeout"],
   ["tasks", "idleTimeout"],
   ["a subgraph", "runTimeout"],
   ["a subgraph", "idleTimeout"],
 ] as const)("a stalled save in %s does not count in its caller's %s", async ([kind, limit]) => {
-  const [saver, plan, pay, stalls] = [new Disturbed(client), step(), step(), [1500]];
-  saver.before = () => sleep(plan.mock.calls.length && stalls.pop());
+  const [saver, plan, pay, stalls] = [new Disturbed(client), step(), step(), [1.5 * TIMEOUT_MS]];
+  const pass = holdTime();
+  saver.before = () => pass((plan.mock.calls.length && stalls.pop()) ?? 0);
   const node = vi.fn(() => WORK[kind](plan, pay));
-  await run(node, { timeout: { [limit]: 1000 }, retryPolicy }, saver);
+  await run(node, { timeout: { [limit]: TIMEOUT_MS }, retryPolicy }, saver);
   for (const each of [node, plan, pay]) expect(each).toHaveBeenCalledOnce();
 });
 
 test.for(Object.entries(WORK))(
   "nothing starts for an attempt that has timed out: %s",
   async ([, work]) => {
-    const pay = step();
+    const [pay, pass] = [step(), holdTime()];
     let [isRetried, hasEnded] = [false, false];
-    const plan = vi.fn(() => vi.waitUntil(() => isRetried && {}, 60_000));
+    const plan = vi.fn(() =>
+      pass(TIMEOUT_MS).then(() => vi.waitUntil(() => isRetried && {}, 60_000)),
+    );
     const steps = task("steps", () =>
       work(plan, pay).finally(() => {
         hasEnded = true;
@@ -62,10 +87,68 @@ test.for(Object.entries(WORK))(
       isRetried = true;
       return vi.waitUntil(() => hasEnded && { log: ["retried"] }, 60_000);
     };
-    expect(await run(node, { timeout: 1000, retryPolicy })).toEqual({ log: ["retried"] });
+    expect(await run(node, { timeout: TIMEOUT_MS, retryPolicy })).toEqual({ log: ["retried"] });
     expect(pay).not.toHaveBeenCalled();
   },
 );
+
+/** Aborts a run in its node's `plan`, which returns once that run has ended. */
+async function abortIn(node: (plan: Step) => Promise<object>) {
+  const stop = new AbortController();
+  const plan = () => {
+    const { run } = Object(graphOf(getConfig()));
+    stop.abort();
+    return vi.waitUntil(() => run.isOver && {}, 60_000);
+  };
+  await expect(run(() => node(plan), {}, undefined, { signal: stop.signal })).rejects.toThrow(
+    /abort/i,
+  );
+}
+
+test.for(["a subgraph", "a subagent", "a tool that ignores signals"] as const)(
+  "nothing starts after an aborted run has ended: %s",
+  async (kind) => {
+    const [pay, ends] = [step(), [] as Promise<object>[]];
+    await abortIn((plan) => {
+      const work = WORK[kind](plan, pay);
+      ends.push(work);
+      return work;
+    });
+    await expect(ends[0]).rejects.toThrow(/abort/i);
+    expect(pay).not.toHaveBeenCalled();
+  },
+);
+
+test("a queue that outlives an aborted node can call a tool", async () => {
+  const [pay, jobs] = [step(), [] as Promise<object>[]];
+  await abortIn(async (plan) => {
+    jobs.push(WORK["a tool that ignores signals"](plan, pay));
+    return {};
+  });
+  await jobs[0];
+  expect(pay).toHaveBeenCalledOnce();
+});
+
+test("a signal does not keep a run that has ended in memory", async () => {
+  setFlagsFromString("--expose-gc");
+  const [collect, shutdown, runs] = [
+    runInNewContext("gc"),
+    new AbortController(),
+    [] as WeakRef<object>[],
+  ];
+  const node = async () => {
+    runs.push(new WeakRef(Object(graphOf(getConfig())).run));
+    return {};
+  };
+  for (let i = 0; i < 10; i++) await run(node, {}, undefined, { signal: shutdown.signal });
+  const kept = () => {
+    collect();
+    return runs.filter((it) => it.deref()).length;
+  };
+  // A connection or a timer keeps the context of the run that began it.
+  await expect.poll(kept, { timeout: 30_000 }).toBeLessThan(runs.length);
+  shutdown.abort();
+});
 
 test.for(["runTimeout", "idleTimeout"])("a node that hangs still meets its %s", async (limit) => {
   const node = () => task("plan", step())().then(() => new Promise<object>(() => {}));

@@ -64,3 +64,23 @@ test("an answer that LangGraph refuses is not kept", async () => {
   await graph.invoke(null, thread);
   expect(pay).not.toHaveBeenCalled();
 });
+
+test.for(["plainly", "by id"])("a command that is sent again %s counts once", async (how) => {
+  const order = vi.fn(async (..._: string[][]) => ({})).mockRejectedValueOnce(new Error("closed"));
+  const graph = new StateGraph(Annotation.Root({ ...State.spec, last: Annotation<string> }))
+    .addNode("order", ({ log }) => order(log, [interrupt("food?"), interrupt("drink?")]))
+    .addEdge(START, "order")
+    .compile({ checkpointer });
+  const [thread, log] = [newThread(), ["soup", "wine"]];
+  await graph.invoke({}, thread);
+  for (const last of log) {
+    const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+    const resume = how === "by id" ? { [id]: last } : last;
+    const send = () => graph.invoke(new Command({ resume, update: { log: [last], last } }), thread);
+    if (last === "wine") await expect(send()).rejects.toThrow("closed");
+    else if (how === "by id") await send();
+    await send();
+  }
+  expect(order).toHaveBeenLastCalledWith(log, log);
+  expect((await graph.getState(thread)).values).toEqual({ log, last: "wine" });
+});

@@ -257,3 +257,24 @@ test("a subgraph that was replayed does not begin again", async () => {
   await graph.invoke(null, thread);
   expect(act).not.toHaveBeenCalled();
 });
+
+test.for([1, 2])(
+  "after %i edits, a subgraph that remembers runs once for each call",
+  async (edits) => {
+    const [paid, thread] = [[] as unknown[], newThread()];
+    const cashier = of(({ log }) => {
+      paid.push(log.at(-1));
+      return { log: [] };
+    }).compile({ checkpointer: true });
+    const builder = of(async (state) => ({ log: [interrupt(await cashier.invoke(state))] }));
+    const graph = builder.compile({ checkpointer, interruptBefore: "*" });
+    for (const amount of ["9000", "5"]) {
+      await graph.invoke({ log: ["7"] }, thread);
+      for (const resume of [undefined, "thanks"]) {
+        for (let i = 0; i < edits; i++) await graph.updateState(thread, { log: [amount] }, START);
+        await graph.invoke(resume ? new Command({ resume }) : null, thread);
+      }
+    }
+    expect(paid).toEqual(["9000", "5"]);
+  },
+);

@@ -10,16 +10,20 @@ import type { Run } from "./runs.js";
 
 /** Those that have not ended yet, each with the signal's reason. */
 const aborted = new Map<Run, unknown>();
+/** A signal may outlive many runs, and its listeners would keep them all in memory. */
+const unlisteners = new WeakMap<Run, () => void>();
 
 export function watchAbort(run: Run, signal: AbortSignal | undefined): void {
   const note = (): unknown => run.isOver || aborted.set(run, signal?.reason);
   if (signal?.aborted) note();
   else signal?.addEventListener("abort", note, { once: true });
+  unlisteners.set(run, () => signal?.removeEventListener("abort", note));
 }
 
 export function noteEnd(run: Run): void {
   run.isOver = true;
   aborted.delete(run);
+  unlisteners.get(run)?.();
 }
 
 export async function endAbortedRuns(threadId: string, reader: Run): Promise<void> {

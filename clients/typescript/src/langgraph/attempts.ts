@@ -6,7 +6,7 @@
  */
 
 import type { RunnableConfig } from "@langchain/core/runnables";
-import type { StepSignals } from "./private-types.js";
+import type { Proc, StepSignals } from "./private-types.js";
 import { Clock } from "./timeouts.js";
 
 // In a config: the attempt that it was made for.
@@ -18,6 +18,9 @@ export function attemptOf(config: RunnableConfig | undefined): Attempt | undefin
 
 export class Attempt {
   readonly clock = new Clock();
+  /** Once its own code has ended, what calls in its context is a queue or a timer that it began. */
+  isAtWork = true;
+  #endedInTime = false;
   readonly #outer: Attempt | undefined;
   readonly #signal: AbortSignal | undefined;
   readonly #step: StepSignals;
@@ -34,12 +37,23 @@ export class Attempt {
     // Another task's error aborts the step too, but LangGraph then waits for this one to finish.
     const own = this.#signal?.reason;
     const timeout = own === composedAbortSignal?.reason ? undefined : own;
-    return (
-      timeout ??
-      externalAbortSignal?.reason ??
-      timeoutAbortSignal?.reason ??
-      this.#outer?.givenUpFor
-    );
+    const abort = externalAbortSignal?.reason ?? timeoutAbortSignal?.reason;
+    return timeout ?? (this.#endedInTime ? undefined : abort) ?? this.#outer?.givenUpFor;
+  }
+
+  /** A sequence rejects as soon as it is aborted, so this watches the node's code inside it. */
+  watching(proc: Proc): Proc {
+    const code = proc.first ?? proc;
+    const invoke: Proc["invoke"] = async (input, config) => {
+      try {
+        return await code.invoke(input, config);
+      } finally {
+        this.isAtWork = false;
+        this.#endedInTime = this.givenUpFor === undefined;
+      }
+    };
+    const first = Object.assign(Object.create(code), { invoke });
+    return proc.first ? Object.assign(Object.create(proc), { first }) : first;
   }
 
   stopIfGivenUp(): void {

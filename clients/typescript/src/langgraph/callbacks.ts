@@ -1,5 +1,6 @@
 /** Guards what an attempt does through LangChain's callbacks: its tools, and its whole messages. */
 
+import { setImmediate } from "node:timers/promises";
 import { BaseCallbackHandler } from "@langchain/core/callbacks/base";
 import type { Callbacks } from "@langchain/core/callbacks/manager";
 import type { RunnableConfig } from "@langchain/core/runnables";
@@ -52,13 +53,19 @@ export class ToolGate extends BaseCallbackHandler {
     this.#attempt = attempt;
   }
 
-  override handleToolStart(
+  override async handleToolStart(
     ...[, , , , , metadata]: Parameters<NonNullable<BaseCallbackHandler["handleToolStart"]>>
-  ): void {
+  ): Promise<void> {
     // A queue that a node began keeps that node's context, and may serve other runs in it.
     const threadId = String(metadata?.thread_id ?? this.#run.threadId);
-    if (this.#run.isOver || threadId !== this.#run.threadId) return;
-    this.#run.stopIfFailed();
+    if (threadId !== this.#run.threadId) return;
+    if (this.#run.isOver) {
+      // A node that waited for the queue's previous job must get to end first.
+      await setImmediate();
+      if (!this.#attempt.isAtWork) return;
+    } else {
+      this.#run.stopIfFailed();
+    }
     this.#attempt.stopIfGivenUp();
   }
 

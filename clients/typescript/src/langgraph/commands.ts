@@ -5,51 +5,59 @@
  * while a saver keeps a task's first writes and ignores the rest. Here both have all of them.
  *
  * A `Command` that is sent again, after an error or a crash, must not count twice. So a channel's
- * new update replaces one that came while the thread showed the same questions. An update that
- * sets a whole value replaces all that came before, since a step takes only one of those.
+ * new update replaces one that was sent to the same questions. An update that sets a whole value
+ * replaces all that came before, since a step takes only one of those.
  */
 
-import { isCommand } from "@langchain/langgraph";
 import type { PendingWrite } from "@langchain/langgraph-checkpoint";
-import type { Save } from "./answers.js";
 import { type Loop, NULL_TASK_ID, RESUME } from "./private-types.js";
+import { addressedIds } from "./questions.js";
 import type { Caller } from "./runs.js";
 
-// The id of the write that has some questions' ids, and the number of updates that preceded them.
-const EARLIER_UPDATES = "earlier-updates";
+// A write to this precedes each update, and names its questions. LangGraph ignores unknown channels.
+const SENT_TO = "__roost_sent_to__";
 const ADDING_CHANNELS = ["BinaryOperatorAggregate", "DeltaChannel", "Topic"];
 const OVERWRITE = "__overwrite__";
 
-/** Call it before the loop takes its input. If it returns true, wait for the save that it began. */
-export function keepUpdates(loop: Loop, graph: Caller, save: Save): boolean {
-  // The updates at an earlier checkpoint belong to another branch.
-  if (!loop._hasPersistedParent || loop.addressedCheckpointSuperseded) return false;
-  const updates = (): PendingWrite[] =>
-    loop.checkpointPendingWrites
-      .filter(([key, channel]) => key === NULL_TASK_ID && channel !== RESUME)
-      .map(([, channel, value]) => [channel, value]);
-  const shown = [...loop._pendingInterruptIds()].sort().join();
-  const noted = loop.checkpointPendingWrites.find(([key]) => key === EARLIER_UPDATES)?.[2];
-  const [notedFor, count] = (noted ?? []) as [string?, number?];
-  const earlier = notedFor === shown ? Number(count) : updates().length;
+interface Update {
+  write: PendingWrite;
+  /** The ids of its questions, joined. Null if an earlier release stored it. */
+  sentTo: unknown;
+}
 
+/** Call it before the loop takes its input. */
+export function keepUpdates(loop: Loop, graph: Caller): void {
+  // The updates at an earlier checkpoint belong to another branch.
+  if (!loop._hasPersistedParent || loop.addressedCheckpointSuperseded) return;
+  const sentTo = addressedIds(loop).sort().join();
   const put = loop.putWrites.bind(loop);
   graph.sendsAllUpdatesAt = loop.checkpoint.id;
   loop.putWrites = (taskId, writes, isCached) => {
     if (taskId !== NULL_TASK_ID || loop.checkpoint.id !== graph.sendsAllUpdatesAt) {
       return put(taskId, writes, isCached);
     }
-    const replaced = new Set(writes.map(([channel]) => channel));
-    const overwritten = new Set(writes.filter((it) => !addsUp(loop, it)).map(([it]) => it));
-    const kept = updates().filter(([it], at) => !(at < earlier ? overwritten : replaced).has(it));
-    put(taskId, [...kept, ...writes]);
+    const stored = storedUpdates(loop);
+    const isKept = (old: Update): boolean =>
+      !writes.some((it) => it[0] === old.write[0] && (old.sentTo === sentTo || !addsUp(loop, it)));
+    // A repeat keeps the place of its first copy.
+    const first = stored.findIndex((it) => it.sentTo === sentTo);
+    const later = first < 0 ? [] : stored.splice(first);
+    const added = writes.filter(([it]) => it !== RESUME).map((write) => ({ write, sentTo }));
+    const updates = [...stored.filter(isKept), ...added, ...later.filter(isKept)];
+    const marked = updates.flatMap((it): PendingWrite[] => [[SENT_TO, it.sentTo], it.write]);
+    put(taskId, [...writes.filter(([it]) => it === RESUME), ...marked]);
   };
+}
 
-  const { input } = loop;
-  const hasUpdates = isCommand(input) && (input.update || [input.goto ?? []].flat().length > 0);
-  if (!hasUpdates || notedFor === shown) return false;
-  save(EARLIER_UPDATES, [[RESUME, [shown, earlier]]]);
-  return true;
+function storedUpdates(loop: Loop): Update[] {
+  const updates: Update[] = [];
+  let sentTo: unknown = null;
+  for (const [taskId, channel, value] of loop.checkpointPendingWrites) {
+    if (taskId !== NULL_TASK_ID || channel === RESUME) continue;
+    if (channel === SENT_TO) sentTo = value;
+    else updates.push({ write: [channel, value], sentTo });
+  }
+  return updates;
 }
 
 function addsUp(loop: Loop, [channel, value]: PendingWrite): boolean {

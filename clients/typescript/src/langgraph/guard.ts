@@ -95,8 +95,11 @@ class Guard {
 
   async beforeInput(graph: Caller): Promise<void> {
     const save = this.#saveWrites.bind(this);
-    resumeOnlyThisCall(this.#loop);
-    if (keepUpdates(this.#loop, graph, save)) await this.#settled;
+    const resuming = resumeOnlyThisCall(this.#loop).catch((error: unknown) => {
+      this.#run.failure ??= { error };
+    });
+    await (this.#calledBy?.untimed(resuming) ?? resuming);
+    keepUpdates(this.#loop, graph);
     Questions.bind(this.#loop, save);
   }
 
@@ -198,7 +201,7 @@ class Guard {
         this.#run.stopIfFailed();
         try {
           attempt.stopIfGivenUp();
-          return await proc.invoke(input, this.#guarded(task, attempt, config));
+          return await attempt.watching(proc).invoke(input, this.#guarded(task, attempt, config));
         } catch (error) {
           answers.afterError(task, error);
           const isCalledTask = outer !== this.#calledBy;

@@ -19,7 +19,13 @@ export interface Task {
   config: RunnableConfig;
   timeout?: { runTimeout?: number; idleTimeout?: number } | undefined;
   /** Each attempt is one call of `invoke`. */
-  proc: { invoke(input: unknown, config: RunnableConfig): Promise<unknown> };
+  proc: Proc;
+}
+
+export interface Proc {
+  invoke(input: unknown, config: RunnableConfig): Promise<unknown>;
+  /** In a sequence: the node's own code, which the writing of its result follows. */
+  first?: Proc;
 }
 
 /** One call of a graph or a subgraph, after its read. */

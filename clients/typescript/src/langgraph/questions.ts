@@ -40,6 +40,7 @@ export class Questions {
   }
 
   static withholdStrayAnswers(task: Task): void {
+    dropAnswerToEarlierId(task);
     const questions: Questions | null | undefined = Object(task.config.configurable)[QUESTIONS];
     if (questions) questions.#withholdFrom(task);
   }
@@ -64,12 +65,7 @@ export class Questions {
 
   #withholdFrom({ config: { configurable = {} } }: Task): void {
     const { __pregel_scratchpad: scratchpad, checkpoint_ns: ns } = configurable;
-    const [byId, { resume: answers, nullResume }] = [configurable.__pregel_resume_map, scratchpad];
-    // LangGraph takes the id of a task's first question for that of any later one.
-    if (byId && answers.length > 1 && questionId(ns, 0) in byId) {
-      const last = questionId(ns, answers.length - 1);
-      if (!(last in byId || this.#shown.has(last))) answers.pop();
-    }
+    const { resume: answers, nullResume } = scratchpad;
     if (nullResume === undefined) return;
     const get = (): unknown => {
       // Otherwise a subgraph is reading it, to pass it on to tasks of its own.
@@ -79,6 +75,20 @@ export class Questions {
     };
     Object.defineProperty(scratchpad, "nullResume", { get });
   }
+}
+
+/** LangGraph takes the id of a task's first question for that of any later one. */
+function dropAnswerToEarlierId({ config: { configurable = {} } }: Task): void {
+  const { __pregel_resume_map: byId, checkpoint_ns: ns } = configurable;
+  const answers: unknown[] = configurable.__pregel_scratchpad.resume;
+  if (!byId || answers.length < 2 || !(questionId(ns, 0) in byId)) return;
+  if (!(questionId(ns, answers.length - 1) in byId)) answers.pop();
+}
+
+/** The ids that the loop's input names, or else those of the questions that the thread shows. */
+export function addressedIds(loop: Loop): string[] {
+  const answer = answerOf(loop);
+  return answer != null && isById(answer) ? Object.keys(answer) : [...loop._pendingInterruptIds()];
 }
 
 /** LangGraph may refuse an answer, which a later run must then not find. It saves one that it takes. */

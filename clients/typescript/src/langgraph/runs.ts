@@ -70,7 +70,7 @@ export class Caller {
   /** Until then its reads are the graph's own, and afterwards those of its nodes. */
   hasBegun = false;
   isOver = false;
-  /** For a subgraph: the attempt that has called it. */
+  /** The attempt that has called it, which may be another thread's. */
   calledBy: Attempt | undefined;
   /** The checkpoint at which each save of a `Command` has the earlier ones' updates too. */
   sendsAllUpdatesAt: string | undefined;

@@ -41,7 +41,8 @@ function watch(graphs: Graph): void {
     const threadId = configs.map((it) => it?.configurable?.thread_id).find((it) => it != null);
     const graph = new Caller("graph", String(threadId), graphOf(options) ?? graphOf(ambient));
     if (graph.isRoot) watchAbort(graph.run, options?.signal);
-    else graph.calledBy = attemptOf(options) ?? attemptOf(ambient);
+    const attempt = attemptOf(options) ?? attemptOf(ambient);
+    if (!graph.isRoot || attempt?.isAtWork) graph.calledBy = attempt;
     try {
       yield* stream.call(this, input, withGraph(options, graph));
     } catch (error) {

@@ -7,7 +7,8 @@ the attempt has called. So each attempt knows the one that it runs inside.
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+import threading
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
@@ -30,17 +31,37 @@ class GivenUp(GraphBubbleUp):
     """Ends what an attempt has left running. It is neither retried nor saved as an error."""
 
 
+def _watch_cancellation() -> Callable[[], bool]:
+    """LangGraph retries as soon as it has cancelled an attempt, which may take long to unwind."""
+    try:
+        task = asyncio.current_task()
+    except RuntimeError:
+        task = None
+    earlier = task.cancelling() if task else 0
+    return lambda: task is not None and task.cancelling() > earlier
+
+
 @dataclass
 class Attempt:
     task_ns: str
     clock: Clock
     outer: "Attempt | None"
-    is_given_up: bool = False
+    run: Run
+    has_ended: bool = False
+    is_cancelled: Callable[[], bool] = field(default_factory=_watch_cancellation)
+    thread: threading.Thread = field(default_factory=threading.current_thread)
     messages: list[tuple[Any, Any]] = field(default_factory=list)
     """The chunks of those that it has returned, each after the handler that would stream it."""
 
     def and_outer(self) -> list["Attempt"]:
         return [self, *(self.outer.and_outer() if self.outer else ())]
+
+    def end(self, was_cancelled: bool) -> None:
+        self.has_ended, self.is_cancelled = True, lambda: was_cancelled
+
+    def may_be_calling(self) -> bool:
+        """After its end, its own code can go on only in threads, outside its event loop."""
+        return not self.has_ended or threading.current_thread() is not self.thread
 
 
 current_attempt: ContextVar[Attempt | None] = ContextVar("attempt", default=None)
@@ -59,9 +80,8 @@ def untimed(attempt: Attempt | None) -> contextlib.ExitStack:
     return stops
 
 
-def _stop_if_over(run: Run, attempt: Attempt | None) -> None:
-    run.stop_if_failed()
-    if attempt and any(it.is_given_up for it in attempt.and_outer()):
+def _stop_if_given_up(attempt: Attempt | None) -> None:
+    if attempt and any(it.is_cancelled() for it in attempt.and_outer()):
         raise GivenUp("the attempt that called this has timed out or was cancelled")
 
 
@@ -90,15 +110,22 @@ class GuardedProc:
 
     @contextlib.contextmanager
     def _attempt(self, config: RunnableConfig) -> Iterator[RunnableConfig]:
-        _stop_if_over(self._run, self.outer)
-        self.latest = attempt = Attempt(self._task_ns, self.roost_clock, self.outer)
-        token = current_attempt.set(attempt)
+        self._run.stop_if_failed()
+        _stop_if_given_up(self.outer)
+        self.latest = attempt = Attempt(self._task_ns, self.roost_clock, self.outer, self._run)
+        token, was_cancelled = current_attempt.set(attempt), False
         try:
             yield patch_configurable(config, {_ATTEMPT_KEY: attempt})
         except asyncio.CancelledError:
-            attempt.is_given_up = True
+            was_cancelled = True
+            raise
+        except GivenUp as refusal:
+            # A tool that is refused in a node's clean-up must not hide the cancellation.
+            if attempt.is_cancelled():
+                raise asyncio.CancelledError from refusal
             raise
         finally:
+            attempt.end(was_cancelled or attempt.is_cancelled())
             current_attempt.reset(token)
 
 
@@ -119,5 +146,10 @@ class ToolGate(BaseCallbackHandler):
     def on_tool_start(self, *_: Any, metadata: dict[str, Any] | None = None, **__: Any) -> None:
         # A queue that a node began keeps that node's context, and may serve other runs in it.
         thread_id = str((metadata or {}).get("thread_id", self._run.thread_id))
-        if not self._run.is_over and thread_id == self._run.thread_id:
-            _stop_if_over(self._run, attempt_of(var_child_runnable_config.get()))
+        if thread_id != self._run.thread_id:
+            return
+        run, attempt = self._run, attempt_of(var_child_runnable_config.get())
+        if not run.is_over:
+            run.stop_if_failed()
+        if attempt and attempt.run is run and (not run.is_over or attempt.may_be_calling()):
+            _stop_if_given_up(attempt)

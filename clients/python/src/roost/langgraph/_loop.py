@@ -42,7 +42,7 @@ from ._answers import Answers
 from ._attempts import Attempt, GuardedProc, ToolGate, attempt_of, latest_attempt, untimed
 from ._chunks import HeldChunks
 from ._questions import bind_questions, withhold_stray_answers
-from ._resuming import resume_only_this_call
+from ._resuming import alast_step_before_edits, last_step_before_edits, resume_only_this_call
 from ._run import RUN_KEY, Run, run_of
 
 FAILURE_NOTE = "The LangGraph run has stopped, because its checkpointer failed."
@@ -53,6 +53,7 @@ class _Loop(PregelLoop):
 
     _start_save: Callable[..., Any]
     _run_and_save: Callable[..., Any]
+    _parents_last_step: str
 
     def __init__(self, *args: Any, **options: Any) -> None:
         super().__init__(*args, **options)
@@ -68,8 +69,8 @@ class _Loop(PregelLoop):
         self._is_root = self._run is not inherited
         for config in (self.config, self.checkpoint_config):
             config["configurable"][RUN_KEY] = self._run
-        # The attempt that has called this subgraph.
-        self._caller = None if self._is_root else attempt_of(self.config)
+        # The attempt that has called this subgraph, which may be another thread's.
+        self._caller = attempt_of(self.config)
         self._has_saved = False
         self._prepared: set[str] = set()
         self._answers: Answers | None = None
@@ -149,8 +150,9 @@ class _Loop(PregelLoop):
             stopped_clocks.close()
             settled.set_result(None)
 
-        save = self._start_save(work, *args)
-        stopped_clocks = untimed(self._caller)
+        with untimed(self._caller) as stops:
+            save = self._start_save(work, *args)
+            stopped_clocks = stops.pop_all()
         self._has_saved = True
         self._run.saves[settled] = self.checkpoint_ns
         self._saves[settled] = waiter
@@ -210,7 +212,7 @@ class _Loop(PregelLoop):
                 it for it in manager.inheritable_handlers if getattr(it, "parent_ns", ()) is None
             ]
             manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
-        resume_only_this_call(self)
+        resume_only_this_call(self, self._parents_last_step)
         # LangGraph may yet refuse the answer, which a later run must then not find.
         saves: list[tuple[str, Sequence[tuple[str, Any]]]] = []
         self._holds_plain_answer = bind_questions(self, self._is_root, lambda *it: saves.append(it))
@@ -267,6 +269,7 @@ class _SyncLoop(_Loop, SyncPregelLoop):
         try:
             with untimed(self._caller):
                 concurrent.futures.wait(self._saves_of_earlier_attempts())
+                self._parents_last_step = last_step_before_edits(self)
                 return super().__enter__()
         except BaseException as error:
             self._finish(error)
@@ -331,6 +334,7 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
         try:
             with untimed(self._caller):
                 await _settled(self._saves_of_earlier_attempts())
+                self._parents_last_step = await alast_step_before_edits(self)
                 return await super().__aenter__()
         except BaseException as error:
             with _past_anyios_cancellation():

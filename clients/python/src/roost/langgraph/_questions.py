@@ -35,8 +35,6 @@ PLAIN_ANSWER = "plain-answer"
 
 @dataclass(frozen=True)
 class Questions:
-    shown: set[str]
-    """The ids of those that the root showed as the run began."""
     answered: set[str]
     """The ids of those that the plain answer, new or stored, was given to."""
     is_first_answer: bool
@@ -61,7 +59,7 @@ def bind_questions(
         answered = _load_plain_answer(loop.checkpoint_pending_writes, *kept) if kept else shown
     elif loop._has_persisted_parent:
         save(PLAIN_ANSWER, [(RESUME, [sorted(shown), answer])])
-    questions = Questions(shown, answered, is_first_answer=answered == shown and not is_repeat)
+    questions = Questions(answered, is_first_answer=answered == shown and not is_repeat)
     configurable[QUESTIONS_KEY] = questions if shown or answered else None
     return True
 
@@ -69,12 +67,10 @@ def bind_questions(
 def _asks_under_new_ids(loop: PregelLoop, has_own_thread: bool) -> bool:
     """True of a subgraph that is edited, replayed, never saved, or given a new thread each time."""
     questions: Questions | None = loop.config["configurable"].get(QUESTIONS_KEY)
-    if (
-        has_own_thread
-        and not loop._has_persisted_parent
-        and questions
-        and questions.is_first_answer
-    ):
+    is_first_answer = questions is not None and questions.is_first_answer
+    if not loop.checkpointer:
+        return is_first_answer
+    if has_own_thread and not loop._has_persisted_parent and is_first_answer:
         return True
     return not loop._loaded_latest or (was_edited(loop) and not loop._pending_interrupts())
 
@@ -91,14 +87,11 @@ def _load_plain_answer(writes: list[PendingWrite], ids: list[str], answer: Any) 
 
 def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool) -> None:
     configurable = task.config["configurable"]
-    questions: Questions | None = configurable.get(QUESTIONS_KEY)
-    if questions is None:
-        return
     scratchpad, ns = configurable[CONFIG_KEY_SCRATCHPAD], configurable["checkpoint_ns"]
     by_id, answers = configurable.get(CONFIG_KEY_RESUME_MAP) or {}, scratchpad.resume
     # LangGraph takes the id of a task's first question for that of any later one.
     is_by_first_id = len(answers) > 1 and _interrupt_id(ns, 0) in by_id
-    if is_by_first_id and _interrupt_id(ns, len(answers) - 1) not in {*by_id, *questions.shown}:
+    if is_by_first_id and _interrupt_id(ns, len(answers) - 1) not in by_id:
         answers.pop()
 
     get_plain_answer = scratchpad.get_null_resume
@@ -107,7 +100,7 @@ def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool)
         return get_plain_answer(consume) if _may_take_plain_answer() else None
 
     # A subgraph's task asks through its parent's scratchpad, which is a frozen dataclass.
-    if holds_plain_answer:
+    if holds_plain_answer and configurable.get(QUESTIONS_KEY):
         object.__setattr__(scratchpad, "get_null_resume", get_if_answered)
 
 

@@ -4,25 +4,56 @@ A run that resumes tells each subgraph of its first step to resume too. If the w
 such a subgraph's first save, its latest checkpoint is still that of its previous call. It would
 drop its input, and give that call's result. Each checkpoint names those of its parents, which
 tells the two calls apart.
+
+An edit gives the parent a new checkpoint, even in the middle of a call. So after an edit, a call
+counts as an earlier one only if the parent has finished a step since.
 """
 
-from langgraph._internal._constants import CONFIG_KEY_RESUMING
+from typing import Any
+
+from langgraph._internal._config import patch_configurable
+from langgraph._internal._constants import CONFIG_KEY_RESUMING, NS_END
 from langgraph.pregel._loop import PregelLoop
 
 # In a config: the loop of the graph that it was made for.
 _LOOP_KEY = "__pregel_roost_loop"
 
 
-def resume_only_this_call(loop: PregelLoop) -> None:
+def last_step_before_edits(loop: PregelLoop) -> str:
+    """The id of the checkpoint that ended an edited parent's last step, or else nothing."""
+    saver, search = _search_for_last_step(loop)
+    found = [*saver.list(**search)] if saver else []
+    return found[0].checkpoint["id"] if found else ""
+
+
+async def alast_step_before_edits(loop: PregelLoop) -> str:
+    saver, search = _search_for_last_step(loop)
+    found = [it async for it in saver.alist(**search)] if saver else []
+    return found[0].checkpoint["id"] if found else ""
+
+
+def _search_for_last_step(loop: PregelLoop) -> tuple[Any, dict[str, Any]]:
+    parent: PregelLoop | None = loop.config["configurable"].get(_LOOP_KEY)
+    # The namespace of any other subgraph ends in the id of the task that calls it.
+    remembers = loop.checkpoint_ns and NS_END not in loop.checkpoint_ns[-1]
+    if not (parent and remembers and was_edited(parent)):
+        return None, {}
+    config = patch_configurable(parent.checkpoint_config, {"checkpoint_id": None})
+    return parent.checkpointer, {"config": config, "filter": {"source": "loop"}, "limit": 1}
+
+
+def resume_only_this_call(loop: PregelLoop, parents_last_step: str) -> None:
     """Call it before the loop takes its input."""
     configurable = loop.config["configurable"]
     parent: PregelLoop | None = configurable.get(_LOOP_KEY)
     configurable[_LOOP_KEY] = loop
-    # A parent that is edited, or never saved, has a new checkpoint in the middle of a call.
-    if parent is None or not parent.checkpointer or was_edited(parent) or not loop._loaded_latest:
+    # A parent that is never saved has a new checkpoint in the middle of a call.
+    if parent is None or not parent.checkpointer or not loop._loaded_latest:
         return
     saved_under = (loop.checkpoint_metadata.get("parents") or {}).values()
-    if saved_under and parent.checkpoint["id"] not in saved_under:
+    if not saved_under or parent.checkpoint["id"] in saved_under:
+        return
+    if not was_edited(parent) or max(saved_under) < parents_last_step:
         configurable.pop(CONFIG_KEY_RESUMING, None)
 
 

@@ -1,0 +1,13 @@
+# tool_starts_after_cancel: a tool started after its run had been cancelled
+
+**Status:** fixed. **Kind:** wrong answer. **Found by** an independent tester.
+
+**How it showed.** `ainvoke` was cancelled while a plain `def` node was at work. The node then invoked a tool, which ran. JavaScript did the same after an abort.
+
+**Cause.** The gate let every tool through once the run was over, for the sake of queues, which keep the context of the node that began them.
+
+**Fix.** After its run, an attempt that was given up still stops the tools that its own code may be calling. In TypeScript that is until the node's function has ended. In Python it is until the coroutine has, and always in threads. To stop all of them would let one cancellation break a shared queue for good.
+
+**Test.** `test_langgraph_attempts.py` and `attempts.test.ts`, for the tool and for the queue.
+
+**Cost.** A queue's job that passes no config is refused if it cannot be told from that code. In Python that is a tool which runs in a thread, for a queue that the cancelled attempt began. It gets `GivenUp`; passing its own node's config mends that. Work that a node detached on the event loop can still start a tool once the node and its run have ended.
