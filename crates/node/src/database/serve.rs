@@ -88,7 +88,7 @@ pub(super) async fn run(
         // A failover outlasts several attempts of each request, and only the last is worth running.
         let entered = term.enter(&account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
-        let recalled = recall(term, &in_use, call, sql, &request, held_bytes);
+        let recalled = Box::pin(recall(term, &in_use, call, sql, &request, held_bytes));
         let recalled = unless(&mut hang_up, recalled).await;
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
