@@ -22,5 +22,5 @@ Earlier releases are built from the history, at `opt-level` 1, in about 70 s eac
 - `faults` and `history` run only when named. A failure by chance costs all the work that waits on a run, and each has had too few runs to rule that out. `faults` passed its one run, on `56692669`, in 642 s. On that commit all of `history`'s checks held but the one above.
 - The four cases of `fault_workload` need 24 cores, and the step has 16. Two of them are open, so two expected failures are still not run.
 - `too_many_small` held 16 times of 16 on four cores, and failed twice of twice on one.
-- A tester judged some scenarios weaker than before, since they had come to ask for quick reads, or to allow more requests. They have the default read and exact counts again. A default read is allowed one round trip more, also after a wake.
+- A tester judged some scenarios weaker than before, since they had come to ask for quick reads, or to allow more requests. They have the default read and exact counts again. A default read is allowed one round trip more, also after a wake. [One case](bugs/witnessed_overload_ends_late.md) then failed.
 - The list of promises follows three changes that narrow it: N6 and N21, since a default read waits for the bucket, and N68, since the LangGraph.js saver now wraps three of LangGraph's methods. D80 no longer says that a malformed file keeps its keys.

@@ -24,3 +24,5 @@ No full merge that a write sets off now reads over 8 MiB. `a_search_table_takes_
 and `differential_search.rs` compares searches with scans through flushes within statements, savepoints and incremental merges.
 
 A search of a large index reads more segments. An `optimize`, `merge` or `rebuild` that passes a limit is refused like any statement that does. By reading, so is a write that sets off eight large merges at once, or an `automerge` that meets too long a list.
+
+**The test of what is left.** `a_search_table_takes_writes_whose_automerge_meets_too_long_a_list`, in the engine's `sqlite.rs`, is expected to fail.

@@ -1098,6 +1098,26 @@ async fn a_list_that_is_too_long_to_store_takes_no_row_out_of_a_search_index() {
     }
 }
 
+/// See journal/bugs/long_list_erases_index.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write is refused")]
+async fn a_search_table_takes_writes_whose_automerge_meets_too_long_a_list() {
+    let limits = Limits { value_bytes: 64 << 10, ..Limits::default() };
+    let mut client = TestDatabase::with_limits(limits).client();
+    let automerge = "INSERT INTO f(f) VALUES ('automerge=2')";
+    client.all_ok(&["CREATE VIRTUAL TABLE f USING fts4(x)", automerge]).await;
+    let row = |number| {
+        // An automerge begins only after a write of many leaves, so each row has many terms.
+        let others = Vec::from_iter((0..3000).map(|term| format!("t{term}r{number}x{term}")));
+        format!("('{} {}')", others.join(" "), "0 ".repeat(1000))
+    };
+    for first in (0..400).step_by(10) {
+        let rows = Vec::from_iter((first..first + 10).map(row)).join(", ");
+        let told = client.sql(&format!("INSERT INTO f VALUES {rows}")).await;
+        assert_ne!(told, "SQLITE_TOOBIG", "a write is refused at row {first}");
+    }
+}
+
 /// Its table `f` has sixteen rows, and the next needs a merge that passes one of `limits`.
 async fn with_a_merge_due(module: &str, words: usize, limits: Limits) -> Client {
     let mut client = TestDatabase::new().fail_over_to(limits).client();

@@ -16,7 +16,8 @@ use roost_sim::{CpuCost, Process, Unanswered};
 use serde_json::json;
 
 use crate::stage::{
-    ROUND_TRIP, ROW, Stage, name, pipeline, play, play_seeds, seconds, with_quick_reads,
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, play_with_each_read, seconds,
+    with_quick_reads,
 };
 
 /// Several times a real machine's, so that a few hundred requests a second are too many.
@@ -30,11 +31,6 @@ const QUICK: u64 = 1_000;
 const SLOW: u64 = 100_000;
 const ENDLESS: u64 = 1 << 60;
 pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// These stories measure an owner's CPU by the time that its reads take, so those must not wait for the bucket.
-fn config() -> Config {
-    with_quick_reads(crate::stage::config())
-}
 
 /// Databases stay where they are, however busy.
 pub fn fixed() -> Config {
@@ -122,11 +118,6 @@ async fn capacity_per_s(stage: &Stage, databases: &[usize]) -> u32 {
 
 /// Offers the owner three times what it can do, over `count` databases that are each a tenant.
 async fn overload(stage: &Stage, count: usize) {
-    let wait = neighbours_wait_in_an_overload(stage, count).await;
-    assert!(wait < ROUND_TRIP * 2, "{wait:?}");
-}
-
-async fn neighbours_wait_in_an_overload(stage: &Stage, count: usize) -> Duration {
     let (owned, time) = (prepare(stage, count + 1).await, seconds(8));
     let (&neighbour, crowd) = owned.split_first().unwrap();
     let capacity = capacity_per_s(stage, crowd).await;
@@ -138,14 +129,14 @@ async fn neighbours_wait_in_an_overload(stage: &Stage, count: usize) -> Duration
 
     let work = seconds(answered.len() as u64) / capacity;
     let last = *answered.last().unwrap();
-    assert!(last < work * 11 / 10, "{work:?} of work took {last:?}");
+    assert!(wait < ROUND_TRIP * 2, "{wait:?}");
     assert_eq!(stage.times(Moment::SealBegun), 0);
-    wait
+    assert!(last < work * 11 / 10, "{work:?} of work took {last:?}");
 }
 
 #[test]
 fn databases_that_together_overload_their_node_are_spread_and_then_keep_up() {
-    play(4, config(), async |stage| {
+    play_with_each_read(4, config(), async |stage| {
         let busy = prepare(&stage, 4).await;
         let (capacity, time) = (capacity_per_s(&stage, &busy).await, seconds(20));
         let answered = flood(&stage, &busy, capacity * 3 / 2, time).await;
@@ -175,22 +166,19 @@ fn a_runaway_tenant_causes_no_move_of_its_neighbours() {
 
 #[test]
 fn an_overloaded_database_keeps_its_owner_at_useful_work_and_spares_its_neighbour() {
-    play(4, fixed(), async |stage| overload(&stage, 1).await);
+    play(4, with_quick_reads(fixed()), async |stage| overload(&stage, 1).await);
+}
+
+/// Only some seeds miss the bound. See journal/bugs/witnessed_overload_ends_late.md.
+#[test]
+#[should_panic(expected = "of work took")]
+fn so_does_one_whose_reads_wait_for_a_witness() {
+    play_seeds(20, 4, fixed(), async |stage| overload(&stage, 1).await);
 }
 
 #[test]
 fn an_overload_of_many_databases_ends_when_its_work_is_done_and_spares_their_neighbour() {
-    play(4, fixed(), async |stage| overload(&stage, 60).await);
-}
-
-#[test]
-fn so_does_an_overload_of_reads_that_wait_for_a_witness() {
-    let config = Config { reads: ReadMode::Witnessed, ..fixed() };
-    play(4, config, async |stage| {
-        // The reads keep the log busy, so the neighbour's commit also waits for its beat.
-        let wait = neighbours_wait_in_an_overload(&stage, 60).await;
-        assert!(wait < ROUND_TRIP * 3, "{wait:?}");
-    });
+    play_with_each_read(4, fixed(), async |stage| overload(&stage, 60).await);
 }
 
 /// Sends queries of so many `rows` at twice the rate that the owner can answer, and each is another
@@ -243,7 +231,7 @@ async fn crowd_for<F: Future>(
 
 #[test]
 fn a_crowd_of_small_tenants_keeps_its_owner_at_useful_work() {
-    play(4, fixed(), async |stage| crowd(&stage, 100).await);
+    play_with_each_read(4, fixed(), async |stage| crowd(&stage, 100).await);
 }
 
 /// A few places at each node would together be more calls than the owner can take.
@@ -255,13 +243,13 @@ fn so_does_a_crowd_that_comes_through_many_nodes() {
 /// A request that has had its burst waits behind every newcomer, while first turns come at once.
 #[test]
 fn a_crowd_of_tenants_whose_requests_outlast_a_burst_keeps_its_owner_at_useful_work() {
-    play(4, fixed(), async |stage| crowd(&stage, 500).await);
+    play_with_each_read(4, fixed(), async |stage| crowd(&stage, 500).await);
 }
 
 /// Most leave before the owner can say that their calls have waited.
 #[test]
 fn a_crowd_whose_clients_give_up_within_a_second_keeps_its_owner_at_useful_work() {
-    play(4, fixed(), async |stage| {
+    play_with_each_read(4, fixed(), async |stage| {
         crowd_for(&stage, 100, seconds(15), Duration::from_millis(600), |_| async {}).await;
     });
 }
@@ -274,7 +262,7 @@ async fn stall_soon(stage: &Stage, time: Duration) {
 
 #[test]
 fn a_crowd_is_not_let_loose_on_its_owner_by_a_stall_of_the_bucket() {
-    play(4, fixed(), async |stage| {
+    play_with_each_read(4, fixed(), async |stage| {
         crowd_for(&stage, 100, seconds(25), ATTEMPT_TIMEOUT, |_| stall_soon(&stage, seconds(8)))
             .await;
     });
@@ -306,7 +294,7 @@ async fn pings_during(stage: &Stage, work: impl Future) -> u64 {
 
 #[test]
 fn an_owner_that_says_it_is_busy_is_not_pinged_for_each_call_that_is_overdue() {
-    play(2, fixed(), async |stage| {
+    play_with_each_read(2, fixed(), async |stage| {
         let (owned, via) = (prepare(&stage, 2).await, stage.all_but(OWNER)[0]);
         let (locked, time) = (name(owned[0]), seconds(4));
         let usual = pings_during(&stage, stage.sim.sleep(time)).await;
@@ -566,7 +554,7 @@ fn a_guests_runaway_queries_do_not_stop_another_tenant_of_their_database() {
 
 #[test]
 fn copies_of_a_waiting_write_join_it_and_take_no_turns_from_their_database() {
-    play(2, fixed(), async |stage| {
+    play_with_each_read(2, fixed(), async |stage| {
         let database = prepare(&stage, 1).await[0];
         let sql = "CREATE TABLE once AS WITH RECURSIVE n(i) AS \
             (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100000) SELECT count(*) FROM n";
@@ -580,7 +568,7 @@ fn copies_of_a_waiting_write_join_it_and_take_no_turns_from_their_database() {
         };
         let (replies, read_took) = join(copies, read).await;
         assert!(replies.iter().all(|reply| reply.is_ok() && *reply == replies[0]));
-        assert!(read_took < ROUND_TRIP / 2, "{read_took:?}");
+        assert!(read_took < stage.witness_wait() + ROUND_TRIP / 2, "{read_took:?}");
     });
 }
 

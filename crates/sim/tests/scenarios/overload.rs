@@ -348,3 +348,23 @@ fn a_retry_that_is_read_over_a_second_late_makes_a_flood_however_few_clients_lea
         assert_eq!(rulings.await, [Ruling::Wait, Ruling::Wait, Ruling::Surplus, Ruling::Surplus]);
     });
 }
+
+/// See journal/bugs/recovery_needs_cpu.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_fleet_with_little_cpu_to_spare_has_served_a_stalls_backlog_within_20_s() {
+    play_seeds(1, 2, fixed(), async |stage| {
+        let agents = Agents::at_cost(&stage, ATTEMPT_TIMEOUT, DEAR_SQL).await;
+        // Clients that wait for their answers leave these two nodes some CPU, so they can carry more.
+        let load = 1.2 * agents.capacity_per_s().await;
+        agents.offer(load, seconds(5)).await;
+        assert!(agents.longest_recent_wait(seconds(2)) < seconds(1), "it cannot carry the load");
+        let stall = stage.bucket.inject(None, BucketFault::Stall);
+        agents.offer(load, seconds(15)).await;
+        drop(stall);
+        let healed = stage.sim.now();
+        agents.offer(load, seconds(20)).await;
+        let is_late = |it: &&Commit| it.sent < healed && it.acknowledged.is_none();
+        assert_eq!(agents.commits.lock().iter().filter(is_late).count(), 0, "too late for P5");
+    });
+}
