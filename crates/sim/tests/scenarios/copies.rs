@@ -136,7 +136,11 @@ fn a_copys_node_that_keeps_calling_costs_each_node_two_reads_a_minute() {
         reads.retain(|read| !ours.contains(&read.key));
         for node in stage.running() {
             assert_eq!(stage.metric(node, "roost_strangers_total"), 2.0, "look-ups");
-            assert_eq!(reads.iter().filter(|read| read.from == node).count(), 2, "{reads:?}");
+            let sent = Vec::from_iter(reads.iter().filter(|it| it.from == node).map(|it| it.sent));
+            // A read that takes a moment over the usual round trip gets one hedged copy.
+            let with_copies = Vec::from_iter(sent.chunk_by(|&a, &b| b - a < ROUND_TRIP * 11 / 10));
+            assert_eq!(with_copies.len(), 2, "{sent:?}");
+            assert!(with_copies.iter().all(|it| it.len() <= 2), "{sent:?}");
         }
     });
 }

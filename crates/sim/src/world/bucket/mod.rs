@@ -83,6 +83,7 @@ pub enum Verb {
 
 #[derive(Clone, Debug)]
 pub struct BucketRequest {
+    pub sent: Duration,
     pub from: Machine,
     pub verb: Verb,
     /// Of a batch of deletes, the first.
@@ -425,7 +426,7 @@ impl Shared {
         effect: impl FnOnce(&Self) -> Result<(T, usize), Mishap> + Send + 'static,
     ) -> Result<T, Mishap> {
         let (sim, dice, climate) = (&self.sim, self.sim.dice(), *self.climate.lock());
-        let BucketRequest { from, verb, ref key, bytes } = request;
+        let BucketRequest { from, verb, ref key, bytes, .. } = request;
         let swallows = |fault| match fault {
             BucketFault::Hang(on) => on.include(&request),
             BucketFault::Swallows(on, percent) => {

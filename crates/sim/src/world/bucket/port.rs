@@ -84,7 +84,8 @@ impl Port {
     ) -> BoxFuture<'static, Result<T, Mishap>> {
         let Shared { sim, recording, .. } = &*self.bucket;
         sim.log(Logs::Everything, format_args!("{verb:?} {key} ({bytes} bytes)"));
-        let request = BucketRequest { from: self.machine, verb, key: key.to_owned(), bytes };
+        let request =
+            BucketRequest { sent: sim.now(), from: self.machine, verb, key: key.to_owned(), bytes };
         if let Some(recording) = &mut *recording.lock() {
             recording.push(request.clone());
         }
