@@ -7,7 +7,7 @@
 **Cause.** A record is the root of its database. Nothing else names its version, and nodes kept nothing of a sleeper.
 
 **Fix.** A node remembers the last `txid` that it has written into each record, for one name in each 32 KiB of its memory, up to 262,144. No swap lowers a `txid`, so a read that is sent later and finds less proves damage, and the answer is `DAMAGED`.
-A database wakes at its home, which is usually where it went to sleep. A deletion or an import there treats the record as lost: it asks every term whether it owns the database, and `epoch` and `txid` jump.
+A database wakes at its home, which is usually where it went to sleep. A deletion or an import there treats the record as lost: it asks every term whether it owns the database, and `epoch` and `txid` jump. Without that, [other nodes called the repair older](repaired_record_called_older.md), and [it forgot keys](older_repair_forgets_keys.md).
 
 An older copy of a dead *term's* record was tried too, 5 to 200 s old, after a crash and after a drain. It lost nothing unnoticed, before this change or after. Its older watermark makes the sealer read the segments again, and a cell that has been used since is a loss.
 
