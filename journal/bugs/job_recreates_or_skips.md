@@ -19,7 +19,7 @@
 **Cause.** A job is named for its words, and nothing recorded whether it had finished. So every later run passed for a resumption.
 
 **Fix.** The first databases that such a job writes also get a row `NAME unfinished`, in the job's own transaction. The run that finishes the job deletes those rows.
-A run that skips databases and meets no such row exits 1, and names the flag for each thing that its user may have meant. It still applies the script to databases that lack it, which is right for both.
+A run that skips databases and finds no such row in [the first of them](resumed_job_keeps_flags.md) exits 1, and names the flag for each thing that its user may have meant. It still applies the script to databases that lack it, which is right for both.
 
 | design | why, or why not |
 |---|---|

@@ -6,7 +6,10 @@
 //!
 //! A job that is named for its words may be meant to run again, as a nightly `DELETE` is. To skip the marked
 //! databases is then right only if an earlier run has not finished. So the first databases that such a job
-//! writes also get a *flag*, in the same transaction, and the run that finishes it takes the flags away.
+//! begins also get a *flag*, in the same transaction, and the run that finishes it takes the flags away.
+//!
+//! Databases are begun in the listing's order, so while a job is unfinished, the first listed database that has
+//! its mark has its flag too. Only that flag counts: a run with `--after` may leave others that it never saw.
 
 use std::cell::{Cell, RefCell};
 
@@ -24,6 +27,8 @@ use crate::error::{Error, Exit, Result};
 
 const MARKS: &str = "_roost_jobs";
 const BEGIN_WRITING: &str = "BEGIN IMMEDIATE";
+/// The length of the name of a job that is named for its words.
+const NAME_DIGITS: usize = 16;
 
 pub struct Job<'a> {
     pub name: DatabaseName,
@@ -98,8 +103,16 @@ impl<'a> Job<'a> {
         Ok(Self { name, steps, prelude, args, is_dry_run, may_write, writes, sets_flags, flagged })
     }
 
+    /// Whether it is named for its words, or `--job` may have given it the name of a job that was.
+    pub fn may_have_flags(&self) -> bool {
+        let name = self.name.as_str();
+        self.leaves_marks()
+            && name.len() == NAME_DIGITS
+            && name.bytes().all(|byte| byte.is_ascii_hexdigit())
+    }
+
     /// False for a lone `VACUUM`.
-    pub fn leaves_marks(&self) -> bool {
+    fn leaves_marks(&self) -> bool {
         !self.steps.iter().all(|step| is_vacuum(&step.sql))
     }
 
@@ -107,6 +120,8 @@ impl<'a> Job<'a> {
         if !self.leaves_marks() {
             return self.vacuum(client, database).await;
         }
+        // This is settled before the first request, during which a later database may get its mark.
+        let sets_flag = self.sets_flags.get();
         if !self.writes.get() {
             match self
                 .within(Stream::new(client, database), &[BEGIN_READ_ONLY], &["COMMIT"])
@@ -129,8 +144,8 @@ impl<'a> Job<'a> {
                 ran => return self.own_results(ran, 1).map(Done::Read),
             }
         }
-        match self.write(Stream::new(client, database), database).await? {
-            Done::Gone => self.write_if_it_exists(client, database).await,
+        match self.write(Stream::new(client, database), database, sets_flag).await? {
+            Done::Gone => self.write_if_it_exists(client, database, sets_flag).await,
             done => Ok(done),
         }
     }
@@ -139,7 +154,12 @@ impl<'a> Job<'a> {
     ///
     /// The transaction is open before the question is asked. So a deletion either comes in time for the
     /// answer, or ends the transaction, and the write cannot bring the database back.
-    async fn write_if_it_exists(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
+    async fn write_if_it_exists(
+        &self,
+        client: &Client,
+        database: &DatabaseName,
+        sets_flag: bool,
+    ) -> Result<Done> {
         let mut stream = Stream::new(client, database);
         let opening = [&self.prelude[..], &[BEGIN_WRITING]].concat();
         stream.run(&opening, &[]).await?.error.map_or(Ok(()), Err)?;
@@ -148,7 +168,7 @@ impl<'a> Job<'a> {
             stream.close().await;
             return found.map(|_| Done::Gone);
         }
-        match self.write(stream, database).await {
+        match self.write(stream, database, sets_flag).await {
             Err(error) if error.code == "TRANSACTION_LOST" && !exists(client, database).await? => {
                 Ok(Done::Gone)
             }
@@ -208,7 +228,12 @@ impl<'a> Job<'a> {
 
     /// A write would create a database that has been deleted. So one with nothing in its schema is
     /// taken to be gone, unless `stream` has a transaction open in which it was found to exist.
-    async fn write(&self, stream: Stream<'_>, database: &DatabaseName) -> Result<Done> {
+    async fn write(
+        &self,
+        stream: Stream<'_>,
+        database: &DatabaseName,
+        sets_flag: bool,
+    ) -> Result<Done> {
         let may_be_empty = stream.is_in_transaction();
         let create = format!(
             "CREATE TABLE IF NOT EXISTS {MARKS} (name TEXT PRIMARY KEY, at TEXT NOT NULL) WITHOUT ROWID"
@@ -224,7 +249,7 @@ impl<'a> Job<'a> {
         // The mark is tried first, and made last. It can then take a page that the script has freed,
         // which a tenant at its quota depends on.
         let (trial, mut mark) = (mark(may_be_empty), mark(true));
-        let (sets_flag, find_flag) = (self.sets_flags.get(), select(&self.flag()));
+        let find_flag = select(&self.flag());
         if sets_flag {
             mark = format!("{mark}, ('{}', datetime())", self.flag());
         }
@@ -297,7 +322,7 @@ fn is_vacuum(sql: &&str) -> bool {
 fn name_for(statements: &[&str], args: &[String]) -> DatabaseName {
     let words: Vec<Vec<_>> = statements.iter().map(|sql| split::words(sql).collect()).collect();
     let hash = blake3::hash(&serde_json::to_vec(&(words, args)).expect("these are strings"));
-    format!("{:.16}", hash.to_hex()).parse().expect("hexadecimal digits make a name")
+    format!("{:.NAME_DIGITS$}", hash.to_hex()).parse().expect("hexadecimal digits make a name")
 }
 
 async fn exists(client: &Client, database: &DatabaseName) -> Result<bool> {

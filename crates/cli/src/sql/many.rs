@@ -60,7 +60,7 @@ struct Totals {
     changed_rows: u64,
     /// Every database up to this one has succeeded.
     complete_to: Option<DatabaseName>,
-    /// A database had the flag of an earlier run that has not finished.
+    /// The first database that had the mark also had the flag of a run that has not finished.
     #[serde(skip)]
     is_resumed: bool,
 }
@@ -81,7 +81,7 @@ pub async fn run(
     let mut totals = Totals { complete_to: args.after.clone(), ..Totals::default() };
     let work = async {
         run_on_each(client, &job, args, output, &mut totals).await?;
-        if totals.setbacks.total() == 0 && !args.dry_run && args.job.is_none() {
+        if totals.setbacks.total() == 0 && !args.dry_run {
             remove_flags(client, &job, args, output, &totals).await?;
         }
         Ok(())
@@ -122,13 +122,13 @@ async fn remove_flags(
     output: Output,
     totals: &Totals,
 ) -> Result<()> {
-    if let Some(after) = args.after.as_ref().filter(|_| totals.read == 0 && job.leaves_marks()) {
+    if let Some(after) = args.after.as_ref().filter(|_| totals.read == 0 && job.may_have_flags()) {
         // The flags are in the first databases that have the mark, which this run has passed over.
         let mut names = pin!(names(client, args, None, output).take(MOST_AT_ONCE.into()));
-        while let Some(name) = names.try_next().await?.filter(|name| name <= after) {
-            if let Some(Done::Before { is_flagged: false }) =
-                job.look_for_mark(client, &name).await?
-            {
+        while let Some(name) = names.try_next().await? {
+            let found = job.look_for_mark(client, &name).await?;
+            // Some fleets list by hash, so only equality says that the listing has come to `after`.
+            if name == *after || matches!(found, Some(Done::Before { is_flagged: false })) {
                 break;
             }
         }
@@ -181,7 +181,7 @@ async fn run_on_each(
                 results
             }
             Ok(Done::Before { is_flagged }) => {
-                totals.is_resumed |= is_flagged;
+                totals.is_resumed |= is_flagged && totals.done_before == 0;
                 totals.done_before += 1;
                 Vec::new()
             }

@@ -68,6 +68,33 @@ async fn a_job_that_has_finished_is_not_taken_for_one_to_resume() {
 }
 
 #[tokio::test]
+async fn a_job_has_finished_however_it_was_resumed() {
+    for is_named in [false, true] {
+        let fleet = Fleet::start(1).await;
+        let names = create(&fleet, 6).await;
+        let job = async |flags: &[&str]| {
+            fleet.roost(&[&["sql", "-p", "a-", ADD, "--parallel=1"], flags].concat()).await
+        };
+        for broken in ["a-2", "a-4"] {
+            fleet.db(0, broken).run(&["ALTER TABLE notes RENAME TO other"]).await;
+        }
+        job(&[]).await.fails(1, "--after a-1");
+        fleet.db(0, "a-2").run(&["ALTER TABLE other RENAME TO notes"]).await;
+        // This run flags a-2, which the last one passes over.
+        job(&["--after", "a-1"]).await.fails(1, "--after a-3");
+        fleet.db(0, "a-4").run(&["ALTER TABLE other RENAME TO notes"]).await;
+        let marks = fleet.db(0, "a-1").run(&["SELECT name FROM _roost_jobs"]).await;
+        let mut last = vec!["--after", "a-3"];
+        if is_named {
+            last.extend(["--job", marks[0].as_str()]);
+        }
+        job(&last).await.fails(0, "applied to 1 database");
+        job(&[]).await.fails(1, "has finished");
+        assert_eq!(counts(&fleet, &names).await, [1; 6]);
+    }
+}
+
+#[tokio::test]
 async fn a_script_that_fails_on_one_database_leaves_it_as_it_was_and_can_be_finished() {
     let fleet = Fleet::start(1).await;
     let names = create(&fleet, 3).await;
