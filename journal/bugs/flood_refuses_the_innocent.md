@@ -1,9 +1,10 @@
-# flood_refuses_the_innocent: in a flood, a calm client is shed with those that share its database and tenant
+# flood_refuses_the_innocent: in a flood, a calm tenant's requests can be shed
 
-**Status:** open. **Kind:** one tenant harms another. **Found by** someone who worked on Roost; it is not recorded who.
+**Status:** open for calm tenants. It does not befall a step of a transaction. **Kind:** broken promise (D70). **Found by** a review of the shedding.
 
-**How it showed.** In a lasting flood, any request whose path and token have mostly had no answer may be shed.
+**Steps.** The report dates from when a request was shed before its body was read. Today only a known retry is, and no step is remembered as one. `a_step_of_a_transaction_is_never_shed_however_late_it_is_read` pins that, and needed no change to the code.
 
-**Cause.** A node that is far behind sheds by account, since it has no time to tell that account's clients apart. A step of an open stream is exempt.
+**What is left,** by reading. If more tenants wait than a lane has room for, each one's part is nothing, so a calm newcomer is surplus too. And a node that is 300 ms behind sheds all that comes for an account with one unanswered request.
+Since nodes [share what went unanswered](../ending-an-overload.md), every node that is behind knows such an account.
 
-**Test.** `a_host_that_is_behind_sheds_retries_then_their_accounts_new_requests_and_nobody_elses`, in the simulator's `overload.rs`, pins that such a new request is shed. So it fails once that ends, as an expected failure would.
+**Fix.** None was tried. Among tenants that each have one request waiting, a node has nothing to tell the calm one by. There is no test of this part.

@@ -34,6 +34,7 @@ With [a lane for retries](../holding-at-the-door.md#with-all-the-changes), commi
   and a calm tenant on the same connection then waits behind it.
 
 **Test.** `tests/repro/flood_surplus.py`, which fails at `6eb8f3a`, and the tests in `shedding.rs` and `refusals.rs`, which read no real clock. The fault test is expected to fail, for its mark on recovery.
+So is the simulator's `a_read_with_no_key_is_new_again_once_it_has_been_answered`, which shows why the scans wait. Forgetting a read once it is answered was weighed and not built: all its waiting copies would then pass for new, ahead of commits.
 
 **Cost.** A lock and two more allocations for each request. In a flood, a patient client of a throttled database may be refused where it would have waited, and over HTTP/2 gets a reset in place of a 429.
 

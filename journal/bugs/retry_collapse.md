@@ -1,6 +1,6 @@
 # retry_collapse: after a short overload, retries kept a busy fleet from getting anything done
 
-**Status:** fixed for a backlog of up to about ten seconds of load, and open beyond that, and for clients that give an attempt about a second. **Kind:** broken promise ("An overload ends when its work is done", and through it P5). **Found by** [a run of the lab's fault tests](../fault-tests-after-the-fixes.md).
+**Status:** fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s. **Kind:** broken promise ("An overload ends when its work is done", and through it P5). **Found by** [a run of the lab's fault tests](../fault-tests-after-the-fixes.md).
 
 **How it showed.** [`peak-kill` at full size](../fault-tests-after-the-fixes.md#at-79fc3cf) fell to a quarter of its commits, and stayed there. It is no regression, and the kill did not cause it.
 At `79fc3cf` commits fell five seconds before the kill, and three before any attempt failed. `b536d18` collapsed on the same machine during its warm-up, with 16,652 violations. Just then the kernel took 22 of the 32 cores
@@ -101,3 +101,5 @@ Giving some places to the oldest in the one queue served only tenants that had h
 **Since then,** a node [catches up with a flooded connection first](../own-http2.md#the-steps). With attempts of 1 s it works off 20 s at twice its capacity. After three times it still answers next to nothing for a minute.
 
 [Two more causes](../holding-at-the-door.md#what-changed) were then found in fleets of many nodes. Calls that were sent back went round the windows, which is fixed. The windows' floor is lower, but 24 nodes that were far short of CPU still collapsed.
+
+[Ending an overload](../ending-an-overload.md) has the latest changes, their runs and their tests. What is left shows in `tests/faults/overload-small.toml`, by hand.

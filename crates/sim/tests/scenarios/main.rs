@@ -35,6 +35,7 @@ mod merges;
 mod newer;
 mod overlaps;
 mod overload;
+mod overload_limits;
 mod pace;
 mod packs;
 mod partitions;
