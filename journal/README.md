@@ -93,6 +93,7 @@ When you add a file, add its line here.
 - [scheduler](scheduler.md): One principle in place of many limiters: what that removed, what it cost, and the regression that it hid.
 - [cpu-queue](cpu-queue.md): Every slice of SQL takes its turn in one fair queue, and a backlog waits where it entered the fleet.
 - [holding-at-the-door](holding-at-the-door.md): A backlog waits as bytes, retries take what new requests leave, and a large fleet narrows its windows further.
+- [cost-of-admission-and-checks](cost-of-admission-and-checks.md): Under a steady load, the fixes on a commit's path show no cost to commits or CPU, and creates took 13 ms longer.
 - [overload](overload.md): An overloaded node makes work wait before it refuses it.
 - [one-way-in](one-way-in.md): Every point at which a commit can wait, three lanes in place of two windows and a shedder, and a sieve for hopeless retries.
 - [own-http2](own-http2.md): HTTP/2 on the `h2` library alone, and a server of our own that was measured and not taken.
