@@ -10,7 +10,7 @@
 //!
 //! Entries are in page order. The object that carries them has the checksum and the version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
@@ -71,6 +71,18 @@ impl Changes {
             Ok(())
         });
         count
+    }
+
+    /// The pages that it changes in part, other than those that have been `seen`. All of its pages are then seen.
+    pub fn edits_of_unseen_pages(&self, seen: &mut BTreeSet<PageNo>) -> Vec<PageNo> {
+        let mut edited = Vec::new();
+        _ = self.walk(|number, edit| {
+            if seen.insert(number) && !matches!(edit, Edit::Whole(_)) {
+                edited.push(number);
+            }
+            Ok(())
+        });
+        edited
     }
 
     /// Replays the commit on the pages changed since a cut, drops those past the database's new

@@ -1,5 +1,6 @@
 //! Releasing a database that nobody has asked for since its owner died, so that the dead log can go.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_breaks::broken;
@@ -7,14 +8,17 @@ use roost_format::{DatabaseName, DatabaseRecord, TermId, keys};
 use roost_protocol::custody::{Custody, Logged};
 use roost_protocol::scheduler::Account;
 
-use super::Service;
+use super::{Service, Term};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::unless;
 use crate::storage::record::read_record;
 use crate::tenants::hoarding;
-use crate::timeline::{Spill, inherit, keeps_returned_pages, release_unowned};
+use crate::timeline::{
+    NotReplayed, Spill, inherit_if_it_fits, inherit_in_slices, keeps_returned_pages,
+    release_unowned,
+};
 use crate::wal::recovery::Unreadable;
 use crate::world::Condition;
 
@@ -72,20 +76,19 @@ pub(super) async fn release(
     when: Condition,
 ) -> Result<bool, Damaged> {
     let mut steps = Steps::begin(&service.tasks);
-    let inherited = inherit(&service.backend, Purpose::Cleanup, record.owner, record, &mut steps);
+    let (backend, why) = (&service.backend, Purpose::Cleanup);
+    let inherited = inherit_if_it_fits(backend, why, record.owner, record, &mut steps, |_, _| ());
     let _memory = match inherited.await {
         Ok(replayed) => replayed,
-        Err(Unreadable::Stale) => return Ok(false),
-        Err(Unreadable::Damaged(damaged)) => return Err(damaged),
+        Err(NotReplayed::Unreadable(unreadable)) => return not_released(unreadable),
+        Err(NotReplayed::TooLarge(dead)) => {
+            return Box::pin(release_in_slices(service, why, dead, record, when)).await;
+        }
     };
     if !Spill::is_needed(record, &service.config) {
         return Ok(swap_to_released(service, record, when).await);
     }
-    // Only a term can publish a GC intent for the database, and only while it lasts.
-    let Some(term) = service.term().filter(|term| !term.tasks.has_ended()) else {
-        service.tasks.sleep(NEXT_TERM_EXPECTED).await;
-        return Ok(false);
-    };
+    let Some(term) = term_to_spill_in(service).await else { return Ok(false) };
     let spill_and_swap = async {
         let spill = Spill::write(&term.writer, Purpose::Cleanup, record).await;
         let has_won = swap_to_released(service, record, when).await;
@@ -93,6 +96,43 @@ pub(super) async fn release(
         has_won
     };
     Ok(unless(term.tasks.ended(), Box::pin(spill_and_swap)).await == Some(true))
+}
+
+/// The same for a database whose `dead` owner left more commits than fit in memory together.
+pub(super) async fn release_in_slices(
+    service: &Service,
+    why: Purpose<'_>,
+    dead: TermId,
+    record: &mut DatabaseRecord,
+    when: Condition,
+) -> Result<bool, Damaged> {
+    let Some(term) = term_to_spill_in(service).await else { return Ok(false) };
+    let replay_and_swap = async {
+        let _gc_intent;
+        (*record, _gc_intent) = match inherit_in_slices(&term.writer, why, dead, record).await {
+            Ok(replayed) => replayed,
+            Err(unreadable) => return not_released(unreadable),
+        };
+        Ok(swap_to_released(service, record, when).await)
+    };
+    unless(term.tasks.ended(), replay_and_swap).await.unwrap_or(Ok(false))
+}
+
+fn not_released(unreadable: Unreadable) -> Result<bool, Damaged> {
+    match unreadable {
+        Unreadable::Stale => Ok(false),
+        Unreadable::Damaged(damaged) => Err(damaged),
+    }
+}
+
+/// Only a term can publish a GC intent for a database, and only while it lasts. If there is none, this
+/// pauses, since the caller will try again.
+async fn term_to_spill_in(service: &Service) -> Option<Arc<Term>> {
+    let term = service.term().filter(|term| !term.tasks.has_ended());
+    if term.is_none() {
+        service.tasks.sleep(NEXT_TERM_EXPECTED).await;
+    }
+    term
 }
 
 async fn swap_to_released(service: &Service, record: &mut DatabaseRecord, when: Condition) -> bool {

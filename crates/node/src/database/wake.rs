@@ -16,6 +16,7 @@ use roost_protocol::scheduler::tuning::bucket::LONGEST_WAIT_OF_PATIENCE;
 use roost_protocol::scheduler::tuning::memory::OWED_PATIENCE;
 use tokio_util::sync::CancellationToken;
 
+use super::abandoned::release_in_slices;
 use super::home::Home;
 use super::open::OpenDatabase;
 use super::table::Absent;
@@ -29,7 +30,7 @@ use crate::runtime::tasks::{unless, until};
 use crate::storage::record::read_record;
 use crate::tenants::DatabaseQuota;
 use crate::tenants::memory::WakeCharge;
-use crate::timeline::{Claim, Claimed, marker};
+use crate::timeline::{Claim, Claimed, NotReplayed, marker};
 use crate::wal::recovery::Unreadable;
 use crate::world::{Condition, Instant, Version};
 
@@ -100,6 +101,7 @@ async fn find_and_claim(
             Ok(database) => return Ok(database),
             Err(Again::Changed) => {}
             Err(Again::NoRoom(refusal)) => wake.until_room(refusal).await?,
+            Err(Again::TooLarge(dead)) => Box::pin(wake.release_from(dead)).await?,
         }
     }
 }
@@ -109,6 +111,8 @@ enum Again {
     /// The record has changed since it was read, or may have.
     Changed,
     NoRoom(OverShare),
+    /// The commits that this dead owner left do not fit in memory together.
+    TooLarge(TermId),
 }
 
 struct Wake<'a> {
@@ -249,8 +253,11 @@ impl<'a> Wake<'a> {
         };
         match replayed.ok_or(Absent::HomeMoved)? {
             Ok(()) => {}
-            Err(Unreadable::Stale) => return Ok(Err(Again::Changed)),
-            Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),
+            Err(NotReplayed::TooLarge(dead)) => return Ok(Err(Again::TooLarge(dead))),
+            Err(NotReplayed::Unreadable(Unreadable::Stale)) => return Ok(Err(Again::Changed)),
+            Err(NotReplayed::Unreadable(Unreadable::Damaged(damaged))) => {
+                return Err(damaged.into());
+            }
         }
         if let Err(refusal) = must_spill {
             return Ok(Err(Again::NoRoom(refusal)));
@@ -275,6 +282,16 @@ impl<'a> Wake<'a> {
         let claimed = claim.swap().await;
         steps.end("swap");
         Ok(claimed.ok_or(Again::Changed))
+    }
+
+    /// Does what a sweep would, so that the next claim finds a sleeper and has nothing to replay.
+    async fn release_from(&self, dead: TermId) -> Result<(), Damaged> {
+        let (service, why) = (&self.term.service, Purpose::Recovery(self.account));
+        let (mut record, when) = read_record(&service.store, why, &self.account.database).await?;
+        if record.owner == Some(dead) {
+            release_in_slices(service, why, dead, &mut record, when).await?;
+        }
+        Ok(())
     }
 
     /// Waits some seconds for checkpoints and sleeps to free the memory that was refused. The wake has let go

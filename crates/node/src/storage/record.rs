@@ -19,7 +19,7 @@ use crate::runtime::tasks::Tasks;
 use crate::world::{Condition, Version};
 
 /// Replaying this many commits takes about a millisecond.
-pub(super) const COMMITS_PER_TURN: usize = 128;
+pub(crate) const COMMITS_PER_TURN: usize = 128;
 
 /// Compressing this many pages takes about a millisecond.
 const PAGES_PER_TURN: usize = 64;
@@ -93,7 +93,17 @@ pub(crate) async fn replay(
     record: &mut DatabaseRecord,
     log: impl IntoIterator<Item = impl Borrow<LogRecord>>,
 ) -> Result<(), Damage> {
-    let (mut pages, mut idempotency_records) = (BTreeMap::new(), IdempotencyIndex::default());
+    replay_over(tasks, record, BTreeMap::new(), log).await
+}
+
+/// The same for a later part of a log. `pages` are those that it changes without having them whole.
+pub(crate) async fn replay_over(
+    tasks: &Tasks,
+    record: &mut DatabaseRecord,
+    mut pages: BTreeMap<PageNo, Page>,
+    log: impl IntoIterator<Item = impl Borrow<LogRecord>>,
+) -> Result<(), Damage> {
+    let mut idempotency_records = IdempotencyIndex::default();
     let (mut stamped, mut last) = (Vec::new(), (record.page_count, record.txid, record.age));
     for (count, logged) in (1..).zip(log) {
         let (txid, packed) =

@@ -24,7 +24,7 @@ use super::backend::Backend;
 use super::existence::settle_creation;
 use super::history::MAX_INLINE_HISTORY_BYTES;
 use super::marker;
-use super::replay::{Replayed, inherit_and};
+use super::replay::{NotReplayed, Replayed, inherit_if_it_fits};
 use super::spill::Spill;
 use super::state::Timeline;
 use super::writer::Writer;
@@ -35,7 +35,6 @@ use crate::runtime::steps::Steps;
 use crate::storage::layer::Layer;
 use crate::storage::store::Written;
 use crate::storage::warm::Opened;
-use crate::wal::recovery::Unreadable;
 use crate::world::{Condition, Version};
 
 /// If more owners than this die in a row before a checkpoint, the next writes all their commits.
@@ -112,7 +111,7 @@ impl<'a> Claim<'a> {
         &mut self,
         steps: &mut Steps<'_>,
         must_spill: impl FnOnce(&DatabaseRecord) -> bool,
-    ) -> Result<(), Unreadable> {
+    ) -> Result<(), NotReplayed> {
         let (dead, backend) =
             (ownership::predecessor(&self.record, self.writer.term), &self.writer.backend);
         let settle_memory = |record: &DatabaseRecord, replayed: &mut Replayed| {
@@ -122,7 +121,8 @@ impl<'a> Claim<'a> {
             }
         };
         self.replayed =
-            inherit_and(backend, self.why, dead, &mut self.record, steps, settle_memory).await?;
+            inherit_if_it_fits(backend, self.why, dead, &mut self.record, steps, settle_memory)
+                .await?;
         if self.is_busy() {
             self.writer.backend.storage.prefetcher.hurry(&self.record.name);
         }

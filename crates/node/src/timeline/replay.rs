@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Damage, DatabaseRecord, LogRecord, TermId, TermRecord, TermState, keys};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Use};
+use roost_protocol::scheduler::memory::{Charge, Holder, Use};
 
 use super::backend::Backend;
 use crate::request::Damaged;
@@ -42,8 +42,25 @@ pub(crate) struct Replayed {
     pub(super) memory: Option<Charge>,
 }
 
+pub(crate) enum NotReplayed {
+    Unreadable(Unreadable),
+    /// The record is unchanged. What this dead owner left must be replayed in [slices](super::slices).
+    TooLarge(TermId),
+}
+
+impl From<Unreadable> for NotReplayed {
+    fn from(unreadable: Unreadable) -> Self {
+        Self::Unreadable(unreadable)
+    }
+}
+
+/// The most memory that one replay may take. A node with no more memory than this one leaves less than that behind.
+pub(super) fn most_bytes_at_once(backend: &Backend, holder: &Holder) -> usize {
+    holder.ledger_bytes().max(COPIES_IN_A_REPLAY * backend.config.part_bytes as usize)
+}
+
 /// Takes into `record` what it has borrowed, brings it up to the end of the log of `dead`, and waits for
-/// that to be sealed.
+/// that to be sealed. It does so however large the commits are.
 pub(crate) async fn inherit(
     backend: &Backend,
     why: Purpose<'_>,
@@ -51,32 +68,49 @@ pub(crate) async fn inherit(
     record: &mut DatabaseRecord,
     steps: &mut Steps<'_>,
 ) -> Result<Replayed, Unreadable> {
-    inherit_and(backend, why, dead, record, steps, |_, _| ()).await
+    replay_whole(backend, why, dead, record, steps, false, |_, _| ()).await.map_err(|it| match it {
+        NotReplayed::Unreadable(unreadable) => unreadable,
+        NotReplayed::TooLarge(_) => unreachable!("it had no limit"),
+    })
 }
 
-/// The same, and calls `before_the_seal` with the result.
+/// The same, unless the commits are too large. It calls `before_the_seal` with the result.
 ///
 /// All the work is done while the sealer waits out the last read lease, so only the swap is left after that.
-pub(super) async fn inherit_and(
+pub(crate) async fn inherit_if_it_fits(
     backend: &Backend,
     why: Purpose<'_>,
     dead: Option<TermId>,
     record: &mut DatabaseRecord,
     steps: &mut Steps<'_>,
     before_the_seal: impl FnOnce(&DatabaseRecord, &mut Replayed),
-) -> Result<Replayed, Unreadable> {
+) -> Result<Replayed, NotReplayed> {
+    // What an earlier claim of this term's has borrowed has fitted once.
+    replay_whole(backend, why, dead, record, steps, dead.is_some(), before_the_seal).await
+}
+
+async fn replay_whole(
+    backend: &Backend,
+    why: Purpose<'_>,
+    dead: Option<TermId>,
+    record: &mut DatabaseRecord,
+    steps: &mut Steps<'_>,
+    is_limited: bool,
+    before_the_seal: impl FnOnce(&DatabaseRecord, &mut Replayed),
+) -> Result<Replayed, NotReplayed> {
     let Some(owner) = dead.or(record.owner.filter(|_| !record.borrowed.is_empty())) else {
         return Ok(Replayed::default());
     };
     let Backend { recovery_logs, store, tasks, .. } = backend;
     let payer = why.account().cloned().unwrap_or_else(|| Account::own(&record.name));
     let (holder, mut needed_bytes) = (backend.memory.holder(&payer), 0);
+    let most_bytes = if is_limited { most_bytes_at_once(backend, &holder) } else { usize::MAX };
     // A sweep wants a few databases from all over the pack, and no client should queue behind it.
     let pieces = matches!(why, Purpose::Recovery(_)).then_some(&backend.pieces);
     let ((commits, reading), foresight, memory) = loop {
         let charge = Box::pin(recovery_logs.line.admit(tasks, &holder, why, needed_bytes)).await;
-        let (memory, foresight) =
-            (ReplayMemory::new(charge, COPIES_IN_A_REPLAY), Foresight::default());
+        let memory = ReplayMemory::new(charge, COPIES_IN_A_REPLAY).up_to(most_bytes);
+        let foresight = Foresight::default();
         let how = Reading { store, why, pieces, memory: Some(&memory) };
         let read = async {
             if dead.is_some() {
@@ -89,6 +123,9 @@ pub(super) async fn inherit_and(
         if let Some(read) = unless(memory.until_refused(), read).await {
             break (read?, foresight, memory.into_charge());
         }
+        if memory.needed_bytes() > most_bytes {
+            return Err(NotReplayed::TooLarge(owner));
+        }
         needed_bytes = memory.needed_bytes().max(2 * needed_bytes);
     };
     steps.end("packs");
@@ -97,6 +134,8 @@ pub(super) async fn inherit_and(
     if let Some(copy) = OptionFuture::from(foreseen.map(|(_, copy)| copy)).await.flatten() {
         *record = copy;
         drop(commits);
+    } else if count > 1 && bytes_to_replay(&commits) > most_bytes {
+        return Err(NotReplayed::TooLarge(owner));
     } else {
         // Only commits that were compressed well need more.
         let more_bytes = bytes_to_replay(&commits).saturating_sub(memory.bytes());
@@ -165,22 +204,33 @@ async fn read_log(
         std::future::pending::<()>().await;
     };
     let read = async {
-        let mut fenced = reached(backend, dead, TermState::Fenced).await?;
-        if fenced.loss_of(&record.name).is_some() {
-            reached(backend, dead, TermState::Sealed).await?;
-            backend.mend(dead).await;
-            fenced = reached(backend, dead, TermState::Sealed).await?;
-        }
+        let fenced = fenced_log(backend, why, dead, record).await?;
         steps.end("fence");
-        if fenced.superseded.includes(record) {
-            return Err(Box::pin(why_superseded(&backend.store, why, record)).await);
-        }
         let Backend { recovery_logs, cluster, tasks, .. } = backend;
         let began = tasks.now();
         let commits = recovery_logs.commits(cluster, how, &fenced, record).await?;
         Ok((commits, tasks.now() - began))
     };
     unless(read_ahead, read).await.expect("reading ahead never ends")
+}
+
+/// The record of `dead`, once its log is fixed. Fails unless that log continues `record`.
+pub(super) async fn fenced_log(
+    backend: &Backend,
+    why: Purpose<'_>,
+    dead: TermId,
+    record: &DatabaseRecord,
+) -> Result<Arc<TermRecord>, Unreadable> {
+    let mut fenced = reached(backend, dead, TermState::Fenced).await?;
+    if fenced.loss_of(&record.name).is_some() {
+        reached(backend, dead, TermState::Sealed).await?;
+        backend.mend(dead).await;
+        fenced = reached(backend, dead, TermState::Sealed).await?;
+    }
+    if fenced.superseded.includes(record) {
+        return Err(Box::pin(why_superseded(&backend.store, why, record)).await);
+    }
+    Ok(fenced)
 }
 
 /// Usually the record was replaced just after it was read. If it is still there, it has been put
@@ -194,7 +244,7 @@ async fn why_superseded(store: &Store, why: Purpose<'_>, record: &DatabaseRecord
 }
 
 /// The term's record, once it is in `state` or a later one.
-async fn reached(
+pub(super) async fn reached(
     backend: &Backend,
     term: TermId,
     state: TermState,

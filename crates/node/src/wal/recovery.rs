@@ -201,16 +201,36 @@ impl RecoveryLogs {
         let own = self.run_after(how, term, database.last_txid(), records);
         match try_join(borrowed, own).await {
             Ok((borrowed, own)) => Ok(borrowed.into_iter().chain(own).collect()),
-            // Commits are erased or deleted only after a swap of the database's record.
-            Err(damaged) => {
-                let key = keys::database(&database.name);
-                let now = how.store.read::<DatabaseRecord>(how.why, &key).await.ok().flatten();
-                let is_stale = now.is_some_and(|(now, _)| {
-                    (now.epoch, now.revision) > (database.epoch, database.revision)
-                });
-                Err(if is_stale { Unreadable::Stale } else { Unreadable::Damaged(damaged) })
-            }
+            Err(damaged) => Err(stale_or(how.store, how.why, database, damaged).await),
         }
+    }
+
+    /// The first of the commits that follow `database` in `term`'s packs, up to `last`. It reads about
+    /// `most_bytes`, and gives no commit only if the next is not there.
+    pub async fn first_commits(
+        &self,
+        how: Reading<'_>,
+        term: &TermRecord,
+        database: &DatabaseRecord,
+        last: TxId,
+        most_bytes: usize,
+    ) -> Result<Vec<LogRecord>, Damaged> {
+        let indexes = term.packs.iter().map(|pack| self.index(how.store, how.why, pack));
+        let mut runs = Vec::new();
+        for index in try_join_all(indexes).await? {
+            let needed = index.of(&database.name).filter(|it| is_needed_by(database, it.run));
+            runs.extend(needed.map(|it| (it.run.first, it.place.end - it.place.start)));
+        }
+        let next = database.txid.next();
+        let mut records =
+            self.packed_up_to(how, term, database, last_to_fit(runs, next, most_bytes)).await?;
+        records.retain(|record| (next..=last).contains(&record.txid));
+        let bytes =
+            |it: &LogRecord| it.overflow().map_or(it.stored_bytes() as u64, Overflow::bytes);
+        let sizes = Vec::from_iter(records.iter().map(|it| (it.txid, bytes(it))));
+        let last = last_to_fit(sizes, next, most_bytes);
+        records.retain(|record| record.txid <= last);
+        self.run_after(how, term.member.term, database.txid, records).await
     }
 
     /// The record says where each run ends, so one that ends sooner is damage.
@@ -293,10 +313,21 @@ impl RecoveryLogs {
         term: &TermRecord,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
+        self.packed_up_to(how, term, database, TxId(u64::MAX)).await
+    }
+
+    /// Those that begin no later than `last`.
+    async fn packed_up_to(
+        &self,
+        how: Reading<'_>,
+        term: &TermRecord,
+        database: &DatabaseRecord,
+        last: TxId,
+    ) -> Result<Vec<LogRecord>, Damaged> {
         if let Some(loss) = term.loss_of(&database.name) {
             return Err(Damaged::at(&term.key_of(loss.slot))(Damage::Checksum));
         }
-        let reads = term.packs.iter().map(|pack| self.records(how, pack, database));
+        let reads = term.packs.iter().map(|pack| self.records_up_to(how, pack, database, last));
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
@@ -313,15 +344,24 @@ impl RecoveryLogs {
     /// Those of one pack.
     pub async fn records(
         &self,
-        how @ Reading { store, why, pieces, .. }: Reading<'_>,
+        how: Reading<'_>,
         pack: &PackRef,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
+        self.records_up_to(how, pack, database, TxId(u64::MAX)).await
+    }
+
+    async fn records_up_to(
+        &self,
+        how @ Reading { store, why, pieces, .. }: Reading<'_>,
+        pack: &PackRef,
+        database: &DatabaseRecord,
+        last: TxId,
+    ) -> Result<Vec<LogRecord>, Damaged> {
         let index = self.index(store, why, pack).await?;
-        let is_needed = |run: &Run| run.epoch == database.epoch && run.last > database.txid;
         let mut records = Vec::new();
         for share @ Share { run, place, .. } in index.of(&database.name) {
-            if !is_needed(run) {
+            if !is_needed_by(database, run) || run.first > last {
                 continue;
             }
             how.charge(place.end - place.start).await;
@@ -337,6 +377,34 @@ impl RecoveryLogs {
         }
         Ok(records)
     }
+}
+
+fn is_needed_by(database: &DatabaseRecord, run: &Run) -> bool {
+    run.epoch == database.epoch && run.last > database.txid
+}
+
+/// The last transaction, and at least the `first`, up to which the `sizes` add up to `most_bytes` or less.
+fn last_to_fit(mut sizes: Vec<(TxId, u64)>, first: TxId, most_bytes: usize) -> TxId {
+    sizes.sort_unstable();
+    let mut left = most_bytes as u64;
+    let fitting = sizes.into_iter().map_while(|(txid, bytes)| {
+        left = left.checked_sub(bytes)?;
+        Some(txid)
+    });
+    fitting.fold(first, TxId::max)
+}
+
+/// Commits are erased or deleted only after a swap of the database's record, so after one their lack is no damage.
+pub(crate) async fn stale_or(
+    store: &Store,
+    why: Purpose<'_>,
+    database: &DatabaseRecord,
+    damaged: Damaged,
+) -> Unreadable {
+    let now = store.read::<DatabaseRecord>(why, &keys::database(&database.name)).await;
+    let is_stale = (now.ok().flatten())
+        .is_some_and(|(now, _)| (now.epoch, now.revision) > (database.epoch, database.revision));
+    if is_stale { Unreadable::Stale } else { Unreadable::Damaged(damaged) }
 }
 
 /// A term's record is written before anything names the term, and is never deleted.

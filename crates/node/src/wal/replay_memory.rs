@@ -34,6 +34,8 @@ pub(crate) fn bytes_to_replay(commits: &[LogRecord]) -> usize {
 pub(crate) struct ReplayMemory {
     /// How many times over it will hold each byte that it reads.
     copies: usize,
+    /// It is refused more than this, even if its charge is oversized.
+    most_bytes: usize,
     state: parking_lot::Mutex<State>,
     refused: CancellationToken,
 }
@@ -46,7 +48,11 @@ struct State {
 impl ReplayMemory {
     pub fn new(charge: Charge, copies: usize) -> Self {
         let state = State { charge, needed_bytes: 0 }.into();
-        Self { copies, state, refused: CancellationToken::new() }
+        Self { copies, most_bytes: usize::MAX, state, refused: CancellationToken::new() }
+    }
+
+    pub fn up_to(self, most_bytes: usize) -> Self {
+        Self { most_bytes, ..self }
     }
 
     /// For reads that only save time.
@@ -56,7 +62,7 @@ impl ReplayMemory {
 
     /// Charges for `bytes` that are about to be read. If there is no room for them, it never returns.
     pub async fn add(&self, bytes: u64) {
-        if self.try_add(bytes).is_err() {
+        if self.try_add(bytes).is_err() || self.needed_bytes() > self.most_bytes {
             self.refused.cancel();
             pending::<()>().await;
         }

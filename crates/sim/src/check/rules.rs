@@ -182,10 +182,10 @@ fn tidiness(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let is_listed = if new.epoch == old.epoch {
         lists_it(&ledger.terms[&owner])
     } else {
-        // A claim only adds a layer, of the epoch that it ends. One that releases does not say whose it is.
+        // A claim only adds layers, of the epoch that it ends. One that releases does not say whose it is.
         let mut others = ledger.terms.values().filter(|term| term.member.term != owner);
-        new.layers.get(1..) == Some(&old.layers)
-            && new.layers[0].id.epoch == old.epoch
+        let added = new.layers.strip_suffix(&old.layers[..]);
+        added.is_some_and(|added| added.iter().all(|layer| layer.id.epoch == old.epoch))
             && others.any(|it| {
                 lists_it(it) && new.owner.is_none_or(|successor| successor == it.member.term)
             })

@@ -9,7 +9,7 @@ use roost_node::{Account, Caller, Config, Edit, Failure, Node, Request};
 use roost_protocol::scheduler::memory::{Charge, Use};
 use roost_sim::Unanswered;
 use roost_sim::clients::Manner;
-use roost_sim::world::{Climate, Cut, Machine};
+use roost_sim::world::{BucketFault, Climate, Cut, Machine, Requests};
 use serde_json::{Value, json};
 
 use crate::stage::{
@@ -224,6 +224,45 @@ fn a_successor_that_inherits_more_commits_than_its_memory_holds_refuses_no_read_
                 stage.unless_refused(SMALLER, write).await.expect("a write is not refused");
             };
             join_all((0..INHERITED).map(read_and_write)).await;
+        });
+    }
+}
+
+/// Every round changes rows in the pages of all earlier rounds, so a slice needs pages from those before it.
+#[test]
+fn commits_that_are_too_large_for_a_successor_or_a_sweep_are_replayed_in_slices() {
+    const ROUNDS: usize = 8;
+    let create = "CREATE TABLE IF NOT EXISTS t(n, x)";
+    let insert = "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r LIMIT 1000) \
+                  INSERT INTO t SELECT 10, randomblob(3000) FROM r";
+    for is_swept in [false, true] {
+        play_seeds(1, 1, config(), move |stage| async move {
+            let no_layers = BucketFault::Hang(Requests::Under("layers/"));
+            let _no_layers = stage.bucket.inject(Some(NODE), no_layers);
+            let raise = |round: usize| Request {
+                idempotency_key: Some(round.to_string()),
+                ..begin("t", 0, &["UPDATE t SET n = n + 1 WHERE rowid % 50 = 0"])
+            };
+            for round in 0..ROUNDS {
+                stage.request(NODE, begin("t", 0, &[create, insert])).await.unwrap();
+                stage.request(NODE, raise(round)).await.unwrap();
+            }
+            stage.crash(NODE);
+            stage.start_with(SMALLER, cramped());
+            stage.until(|| stage.node(SMALLER).is_some_and(|node| node.is_ready())).await;
+            if is_swept {
+                stage.until_asleep(OTHERS).await;
+            }
+            stage.request(SMALLER, raise(0)).await.unwrap();
+            let sliced = "node: a slice of commits that do not fit in memory was replayed";
+            assert!(stage.sim.times_reached(sliced) >= 4);
+            for pause in [0, 900] {
+                stage.sim.sleep(seconds(pause)).await;
+                let sum = begin("t", 0, &["SELECT sum(n) FROM t"]);
+                let reply = stage.unless_refused(SMALLER, sum).await.unwrap();
+                let sum = &reply["results"][0]["response"]["result"]["rows"][0][0]["value"];
+                assert_eq!(*sum, (10_000 * ROUNDS + 20 * (1..=ROUNDS).sum::<usize>()).to_string());
+            }
         });
     }
 }
