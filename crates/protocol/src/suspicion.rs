@@ -37,11 +37,11 @@ const ISOLATION_IF_HEARD: Duration = Duration::from_secs(8);
 const ISOLATION_COUNTS: u32 = 3;
 /// Time for a node to find that it has been sealed, before its own turn in a [`Tiebreak`] comes.
 const TIEBREAK_STEP: Duration = Duration::from_millis(3500);
-/// One of three nodes that reaches neither of the others leaves them this long to seal it. With the
+/// A node that reaches under half of the fleet leaves the others this long to seal it. With the
 /// counts that must follow, that outlasts [`ISOLATION_IF_HEARD`].
 pub const MAJORITY_GOES_FIRST: Duration = Duration::from_secs(7);
-/// Between the turns that follow. It can be short, since each node reads its own record when its turn comes.
-const THREE_WAY_STEP: Duration = Duration::from_secs(2);
+/// The turns that follow are spread over this. It can be short, since each node reads its own record when its turn comes.
+const MINORITIES_TURNS: Duration = Duration::from_secs(4);
 
 /// What came of asking a peer how it is, directly and through others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -282,7 +282,7 @@ pub fn is_beyond_doubt(ours: usize, theirs: usize, unasked: usize) -> bool {
 /// with clients come first. The bucket is the witness: a node that is still unsealed when its turn comes knows
 /// that the other had no earlier one. Should both seal, that is as safe as any seal.
 ///
-/// Three nodes that are all cut from each other have no majority either, and [take turns too](Self::is_our_turn_of_three).
+/// A fleet that is split into three or more sides may have no majority either. Those [take turns too](Self::is_our_minoritys_turn).
 #[derive(Debug)]
 pub struct Tiebreak {
     began: Instant,
@@ -321,12 +321,19 @@ impl Tiebreak {
         by_new_request.is_some_and(|turn| now >= turn) || has_clients && now >= by_old_request
     }
 
-    /// For one of three nodes that reaches neither of the others, of which `lower_terms` have a lower term.
+    /// For a node whose side, `ours`, is no majority. Sides with lower terms go first.
     ///
-    /// It cannot tell whether those two reach each other. If they do they will seal it, so it waits for that.
-    pub fn is_our_turn_of_three(&mut self, lower_terms: u32, demand: Demand, now: Instant) -> bool {
+    /// It cannot tell whether `theirs` reach each other. If they do they will seal it, so it waits for that.
+    pub fn is_our_minoritys_turn(
+        &mut self,
+        (ours, theirs): (&[TermId], &[TermId]),
+        demand: Demand,
+        now: Instant,
+    ) -> bool {
         self.note(demand);
-        let turn = self.began + MAJORITY_GOES_FIRST + THREE_WAY_STEP * lower_terms;
+        let lower = theirs.iter().filter(|&it| Some(it) < ours.iter().min()).count();
+        let delay = MINORITIES_TURNS * lower as u32 / theirs.len().max(1) as u32;
+        let turn = self.began + MAJORITY_GOES_FIRST + delay;
         now >= turn && (demand.under_way > 0 || self.reached_at.is_some())
     }
 

@@ -48,6 +48,9 @@ const JUDGE_EVERY: Duration = Duration::from_millis(50);
 pub(super) const READ_EVERY: Duration = Duration::from_secs(1);
 /// With more terms in doubt each is read less often, or a fleet that restarts would do little else.
 const READS_PER_ROUND: usize = 4;
+/// In a fleet of up to so many nodes, a minority that nobody has sealed may carry on. In a larger one it
+/// could not bear the load, so each side is left to serve its own databases.
+pub(super) const MOST_FOR_A_MINORITY: usize = 7;
 
 /// This node, for as long as its term lasts.
 struct Watcher {
@@ -484,7 +487,8 @@ async fn is_outnumbered(
     if ours.len() == 1 && *theirs == [term] {
         return tiebreak.lock().is_our_turn(*cluster.demand.lock(), watcher.tasks.now());
     }
-    if ours.len() == 1 && theirs.len() == 2 && theirs.contains(&term) {
+    let is_small = ours.len() + theirs.len() <= MOST_FOR_A_MINORITY;
+    if is_small && theirs.contains(&term) && !suspicion::is_majority(ours, theirs) {
         let now = watcher.tasks.now();
         // Peers that reach this node have no reason to seal it, and neither can they while the bucket stalls.
         let is_heard = |&it: &TermId| {
@@ -492,9 +496,8 @@ async fn is_outnumbered(
         };
         let could_be_sealed = !theirs.iter().any(is_heard)
             && watcher.wal.log.progress().progress_since(start) >= MAJORITY_GOES_FIRST;
-        let lower_terms = theirs.iter().filter(|&&it| it < watcher.id).count() as u32;
         let demand = *cluster.demand.lock();
-        let is_our_turn = tiebreak.lock().is_our_turn_of_three(lower_terms, demand, now);
+        let is_our_turn = tiebreak.lock().is_our_minoritys_turn((ours, theirs), demand, now);
         return is_our_turn
             && could_be_sealed
             && cluster

@@ -434,6 +434,24 @@ fn of_eight_nodes_that_are_all_cut_from_each_other_one_carries_on() {
     });
 }
 
+#[test]
+fn a_minority_that_clients_reach_carries_on_if_a_small_fleet_has_no_majority() {
+    for sides in [&[1, 1, 1, 1][..], &[2, 2, 1]] {
+        play(sides.iter().sum(), config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let mut rest = stage.running();
+            let manner = Manner { via: Some(rest[0]), ..Manner::DOGGED };
+            let cut_off = |&nodes: &usize| {
+                let side = Vec::from_iter(rest.drain(..nodes));
+                stage.network.split(&side, &rest, Cut::Silent)
+            };
+            let _cuts = Vec::from_iter(sides.iter().map(cut_off));
+            let written = stage.sim.within(seconds(20), stage.write_all(DATABASES, manner)).await;
+            assert!(written.is_some(), "too late for P5: {sides:?}");
+        });
+    }
+}
+
 fn cut_all_links(stage: &Stage, cut: Cut) -> Vec<InForce> {
     let cut_off = |machine| stage.network.split(&[machine], &stage.all_but(machine), cut);
     stage.running().into_iter().flat_map(cut_off).collect()
