@@ -4,6 +4,7 @@
 mod count;
 mod erase;
 pub(crate) mod health;
+mod last_alive;
 mod last_pack;
 mod rehearsal;
 mod rescue;
@@ -22,6 +23,7 @@ use crate::config::Config;
 use crate::database::Service;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
+pub(crate) use last_alive::until_last_alive;
 pub(crate) use scrub::scrub;
 pub(crate) use seal::{drain, resign, seal_predecessors};
 pub(crate) use searches::make_deferred_searches;

@@ -7,6 +7,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::join;
 use roost_format::Reason;
+use tokio_util::sync::CancellationToken;
 
 use super::Server;
 use crate::cluster::joining::Joiner;
@@ -61,9 +62,18 @@ impl Server {
             let (code, reason) = (reason.map(Reason::label), reason.map(tracing::field::display));
             tracing::warn!(term = %id, reason, code, by, "this term was sealed; starting afresh");
             self.tasks.spawn(Runtime::Background, failover::sweep_own(self.service.clone(), id));
+            let is_last_alive = CancellationToken::new();
+            if joiner == Joiner::GaveUp {
+                let (failover, found) = (self.failover.clone(), is_last_alive.clone());
+                between_terms.spawn(Runtime::Log, async move {
+                    failover::until_last_alive(&failover, id).await;
+                    found.cancel();
+                });
+            }
             (_, next) =
                 join(membership::refresh(&self.cluster), Reserved::new(&self.cluster)).await;
-            health::until_fit_to_join(&self.failover, next.member(), joiner).await;
+            let is_fit = health::until_fit_to_join(&self.failover, next.member(), joiner);
+            unless(is_last_alive.cancelled(), is_fit).await;
             between_terms.end();
         }
     }

@@ -213,22 +213,40 @@ fn a_node_that_has_just_given_up_takes_over_in_time_when_its_peers_die() {
     lose_the_peers_of_a_node_that_gave_up(None);
 }
 
-/// A known issue: peers that answer nothing count as dead only once their records have stood still for seconds.
 #[test]
-#[should_panic(expected = "too late for P5")]
 fn a_node_that_has_just_given_up_takes_over_in_time_when_its_peers_machines_vanish() {
     lose_the_peers_of_a_node_that_gave_up(Some(Cut::Silent));
 }
 
+#[test]
+fn a_node_that_has_given_up_and_is_then_cut_off_seals_nobody_though_the_bucket_stalls() {
+    play(3, config(), async |stage| {
+        let _slow = slow_until_it_gives_up(&stage).await;
+        let _cuts = stage.network.split(&[SICK], &stage.all_but(SICK), Cut::Silent);
+        for fault in [BucketFault::Stall, BucketFault::StallWritesUnder("log/")].repeat(4) {
+            stage.sim.sleep(stage.sim.dice().seconds(1.0..6.0)).await;
+            let _stall = stage.bucket.inject(None, fault);
+            stage.sim.sleep(seconds(8)).await;
+        }
+        stage.sim.sleep(seconds(10)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 1);
+    });
+}
+
+async fn slow_until_it_gives_up(stage: &Stage) -> InForce {
+    stage.write_all(DATABASES, Manner::DOGGED).await;
+    let slow = BucketFault::SlowRoute { by: Duration::from_millis(1300), over: seconds(1) };
+    let slow = stage.bucket.inject(Some(SICK), slow);
+    while stage.metric(SICK, "roost_unwell") == 0.0 {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+    }
+    stage.write_all(DATABASES, Manner::DOGGED).await;
+    slow
+}
+
 fn lose_the_peers_of_a_node_that_gave_up(cut: Option<Cut>) {
     play(3, config(), move |stage| async move {
-        stage.write_all(DATABASES, Manner::DOGGED).await;
-        let slow = BucketFault::SlowRoute { by: Duration::from_millis(1300), over: seconds(1) };
-        let _slow = stage.bucket.inject(Some(SICK), slow);
-        while stage.metric(SICK, "roost_unwell") == 0.0 {
-            stage.write_all(DATABASES, Manner::DOGGED).await;
-        }
-        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let _slow = slow_until_it_gives_up(&stage).await;
         stage.all_but(SICK).into_iter().for_each(|peer| stage.crash(peer));
         let _cuts = cut.map(|cut| stage.network.split(&[SICK], &[Machine(1), Machine(2)], cut));
         let took = stage.write_all(DATABASES, Manner { via: Some(SICK), ..Manner::DOGGED }).await;
