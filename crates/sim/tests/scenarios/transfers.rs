@@ -273,9 +273,7 @@ fn a_search_table_is_exported_without_its_deleted_words_whatever_the_disk_does()
     });
 }
 
-/// See journal/bugs/transfer_steps_have_own_deadlines.md.
 #[test]
-#[should_panic(expected = "it outlasts its 20 s")]
 fn a_small_fork_whose_steps_are_each_slow_ends_in_time() {
     play(2, small(), async |stage| {
         stage.write(0, Effect::Blob { bytes: 100_000 }).await;

@@ -23,7 +23,7 @@ use super::download::Download;
 use super::limits::size_buffer;
 use super::past::{record_that_covers, state_at};
 use super::stalls::stalled;
-use super::{ask, in_background, refused, stay};
+use super::{ask_as_of, in_background, refused, stay};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
 use crate::frontend::Frontend;
 use crate::request::{Damaged, Failure};
@@ -145,18 +145,19 @@ impl Snapshot {
         arrived: Instant,
     ) -> Result<Self, Failure> {
         let name = &account.database;
-        let (mut record, history, is_owned) = match ask(frontend, account, AdminOp::Snapshot).await
-        {
-            Ok(Answer::Snapshot(record, history)) => (*record, *history, true),
-            Ok(other) => return Err(refused(name, &other)),
-            Err(damage @ Failure::Damaged(_)) => {
-                let sound = Box::pin(record_that_covers(frontend, account, point, arrived)).await?;
-                let record = sound.ok_or(damage)?;
-                let history = record.history().clone();
-                (record, history, false)
-            }
-            Err(failure) => return Err(failure),
-        };
+        let (mut record, history, is_owned) =
+            match ask_as_of(frontend, account, AdminOp::Snapshot, arrived).await {
+                Ok(Answer::Snapshot(record, history)) => (*record, *history, true),
+                Ok(other) => return Err(refused(name, &other)),
+                Err(damage @ Failure::Damaged(_)) => {
+                    let sound =
+                        Box::pin(record_that_covers(frontend, account, point, arrived)).await?;
+                    let record = sound.ok_or(damage)?;
+                    let history = record.history().clone();
+                    (record, history, false)
+                }
+                Err(failure) => return Err(failure),
+            };
         // Only an owner can lend a layer, or keep one for a restore.
         let present = Vec::from_iter(record.layers.iter().filter(|_| is_owned).map(|it| it.id));
         let latest = record.txid;

@@ -22,7 +22,7 @@ use tokio::sync::OnceCell;
 use super::export::Snapshot;
 use super::import::pack;
 use super::stage::{Source, Stretches, replace};
-use super::{ask, confirm, in_background, refused};
+use super::{ask_as_of, confirm, in_background, refused};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
@@ -100,7 +100,7 @@ async fn share(
             return Ok(None);
         }
         let fork = ForkId { parent: from.database.clone(), child: to.database.clone(), epoch };
-        match ask(frontend, from, AdminOp::Lend(fork)).await? {
+        match ask_as_of(frontend, from, AdminOp::Lend(fork), arrived).await? {
             Answer::Lent(contents) => Ok(contents.map(|it| *it)),
             other => Err(refused(&from.database, &other)),
         }

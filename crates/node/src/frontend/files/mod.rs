@@ -32,7 +32,7 @@ use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::cluster::messages::{Outcome, Work};
 use crate::request::{Failure, ReadMode};
 use crate::tenants::Ledgers;
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
 /// A dated copy arrives with two minutes of its key left.
 const PROBE_EVERY: Duration = Duration::from_secs(60);
@@ -91,8 +91,18 @@ async fn ask(
     account: &Account,
     what: AdminOp,
 ) -> Result<Answer, Failure> {
+    ask_as_of(frontend, account, what, frontend.tasks.now()).await
+}
+
+/// For a step of a transfer that has moved no data since it `arrived`, and so still has its first deadline.
+async fn ask_as_of(
+    frontend: &Arc<Frontend>,
+    account: &Account,
+    what: AdminOp,
+    arrived: Instant,
+) -> Result<Answer, Failure> {
     let changes = matches!(what, AdminOp::Replace(..));
-    let now = frontend.tasks.now();
+    let arrived = frontend.deadline_runs_from(arrived);
     // An import or a fork may have been under way for a long time.
     if let Some(caller) = what.caller() {
         frontend.check_not_paused(caller)?;
@@ -104,7 +114,7 @@ async fn ask(
         account.clone(),
         (work, ReadMode::Strict),
         former_key,
-        super::Arrival::at(now),
+        super::Arrival::at(arrived),
     )
     .await;
     if changes {

@@ -21,7 +21,7 @@ use roost_protocol::scheduler::tuning::transfers::SLICE_HALVINGS;
 
 use super::export::Snapshot;
 use super::limits::size_buffer;
-use super::{MAX_UNWATCHED, ask, conclude, stay, watch_key};
+use super::{MAX_UNWATCHED, ask, ask_as_of, conclude, stay, watch_key};
 use crate::cluster::admin::{AdminOp, Answer, Contents, Origin, Pin, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
@@ -89,6 +89,7 @@ pub(super) async fn replace<S: Into<Source>, F: Future<Output = Result<S, Failur
 ) -> Result<Option<TxId>, Failure> {
     let name = &account.database;
     for _ in 0..MAX_TRIES {
+        let began = frontend.tasks.now();
         let pin = match ask(frontend, account, AdminOp::Prepare(replacement)).await? {
             Answer::Ready(pin) => pin,
             ended => return conclude(name, &ended),
@@ -111,7 +112,9 @@ pub(super) async fn replace<S: Into<Source>, F: Future<Output = Result<S, Failur
         };
         // From here on the layers may be named, and are not this node's to delete.
         let written = std::mem::take(&mut stage.unoffered);
-        let answer = ask(frontend, account, AdminOp::Replace(replacement, contents.into())).await;
+        let moved_at = if written.is_empty() { began } else { frontend.tasks.now() };
+        let swap = AdminOp::Replace(replacement, contents.into());
+        let answer = ask_as_of(frontend, account, swap, moved_at).await;
         // Any other ending says that no attempt has been applied, or ever can be.
         if !matches!(
             answer,

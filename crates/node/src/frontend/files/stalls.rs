@@ -27,8 +27,12 @@ impl Frontend {
     /// By when the bucket must first answer a transfer. A transfer that is past its request's deadline
     /// has come so far by making progress, and gets a new one.
     pub(super) fn first_answer_due(&self, arrived: Instant) -> Instant {
-        let (now, patience) = (self.tasks.now(), self.config.patience);
-        if now < arrived + patience { arrived + patience } else { now + patience }
+        self.deadline_runs_from(arrived) + self.config.patience
+    }
+
+    pub(super) fn deadline_runs_from(&self, arrived: Instant) -> Instant {
+        let now = self.tasks.now();
+        if now < arrived + self.config.patience { arrived } else { now }
     }
 
     /// Fails if no background read for `account` has moved by the time `due`, or later for as long
