@@ -4,7 +4,7 @@
 use std::future::pending;
 use std::time::Duration;
 
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join, join_all, select};
 use parking_lot::Mutex;
 use roost_node::world::Runtime;
 use roost_sim::check::Moment;
@@ -249,6 +249,91 @@ fn machines_that_keep_pausing_for_two_seconds_are_seldom_sealed() {
     play(NODES, config(), async |stage| {
         let seals = seals_of_healthy_nodes(&stage, Weather::Pauses(2.5), seconds(120)).await;
         assert!(seals <= 1, "{seals} seals");
+    });
+}
+
+/// The longest wait of a database of 48 MB that takes 800 commits a second, whose owner has a `failure` for 15 s
+/// or else is killed. Each request to the bucket takes 150 to 600 ms, and suffers `trouble` for some seconds in each cycle.
+async fn wait_of_a_hot_database(
+    stage: &Stage,
+    failure: Option<Failure>,
+    (trouble, on_s, off_s): (BucketFault, u64, u64),
+) -> Duration {
+    for _ in 0..6 {
+        stage.write(0, Effect::Blob { bytes: 4_000_000 }).await;
+    }
+    let (sim, victim) = (&stage.sim, stage.owner(0));
+    stage.bucket.set_climate(Climate {
+        spread: 2.0,
+        stalls: 0.002,
+        ..Climate::steady(ROUND_TRIP * 3)
+    });
+    let others = stage.all_but(victim);
+    let fail = async {
+        sim.sleep(seconds(3)).await;
+        match failure.map(|it| it.inflict(stage, victim)) {
+            Some(_in_force) => sim.sleep(seconds(15)).await,
+            None => stage.crash(victim),
+        }
+    };
+    let blow = async {
+        sim.sleep(sim.dice().seconds(3.0..8.0)).await;
+        loop {
+            let in_force = stage.bucket.inject(None, trouble);
+            sim.sleep(seconds(on_s)).await;
+            drop(in_force);
+            sim.sleep(seconds(off_s)).await;
+        }
+    };
+    let write = async |number| {
+        sim.sleep(seconds(1) * number / 800).await;
+        let via = Some(others[number as usize % others.len()]);
+        let manner = Manner { via, timeout: seconds(3), ..Manner::DOGGED };
+        stage.timed(stage.clients.write(&name(0), ROW, manner)).await.1
+    };
+    let writes = join_all((0..800 * 30).map(&write));
+    match select(Box::pin(join(fail, blow)), writes).await {
+        Either::Left(_) => unreachable!("the trouble never ends"),
+        Either::Right((waits, _)) => waits.into_iter().max().unwrap(),
+    }
+}
+
+fn fail_a_hot_databases_owner_among_stalls(seeds: u64, failure: Option<Failure>) {
+    play_seeds(seeds, 3, config(), move |stage| async move {
+        let wait = wait_of_a_hot_database(&stage, failure, (BucketFault::Stall, 3, 4)).await;
+        assert!(wait < seconds(20), "too late for P5: {wait:?}");
+    });
+}
+
+#[test]
+fn a_hot_databases_backlog_is_served_in_time_after_a_kill_among_stalls() {
+    fail_a_hot_databases_owner_among_stalls(1, None);
+}
+
+/// See journal/bugs/failover_on_a_troubled_bucket.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn so_is_that_of_one_whose_owner_is_cut_off_from_the_bucket() {
+    fail_a_hot_databases_owner_among_stalls(1, Some(Failure::Route(BucketFault::Unreachable)));
+}
+
+#[test]
+#[ignore = "a measurement, for journal/hot-failover-on-a-troubled-bucket.md"]
+fn measure_how_long_a_hot_database_waits() {
+    use BucketFault::{Limited, Stall, Unreachable};
+    std::thread::scope(|scope| {
+        for trouble in [(Stall, 0, 60), (Stall, 5, 60), (Stall, 3, 4), (Limited, 60, 0)] {
+            scope.spawn(move || {
+                for failure in
+                    [None, Some(Failure::Frozen(None)), Some(Failure::Route(Unreachable))]
+                {
+                    play(3, config(), move |stage| async move {
+                        let wait = wait_of_a_hot_database(&stage, failure, trouble).await;
+                        eprintln!("{trouble:?}, {failure:?}: {wait:.1?}");
+                    });
+                }
+            });
+        }
     });
 }
 

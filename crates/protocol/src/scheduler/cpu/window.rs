@@ -36,8 +36,9 @@ use crate::scheduler::Account;
 use crate::scheduler::backlog::{Backlog, End, Waiter};
 use crate::scheduler::shedding::PerSecond;
 use crate::scheduler::tuning::cpu::{
-    FEWEST_FROM_FLEET, FIRST_WINDOW, LARGEST_CUT, LONGEST_REST, LONGEST_WAIT, NARROWED_AFTER,
-    PATIENT_PLACE_EVERY, SLICE, SMALLEST_SLICE, STALLED_PER_PLACE, TARGET_WAIT,
+    CHEAPEST_CALL, FEWEST_FROM_FLEET, FIRST_WINDOW, LARGEST_CUT, LONGEST_REST, LONGEST_WAIT,
+    NARROWED_AFTER, OVERLOAD_MEMORY, PATIENT_PLACE_EVERY, QUICK_GROWTH, SLICE, SMALLEST_SLICE,
+    STALLED_PER_PLACE, TARGET_WAIT,
 };
 
 /// What a call met at the owner.
@@ -69,6 +70,8 @@ pub struct Windows<W> {
     last_swept: Instant,
     last_answer: Instant,
     last_long_wait: Option<Instant>,
+    /// When an answer last told of a long wait. Hang-ups and stalls narrow a lane too, but prove no lack of CPU.
+    last_short_of_cpu: Option<Instant>,
     /// The calls that a stall of the bucket has turned away.
     stalled: PerSecond,
     /// This node's part of what the whole fleet may always send.
@@ -127,6 +130,7 @@ impl<W> Default for Windows<W> {
             last_swept,
             last_answer,
             last_long_wait,
+            last_short_of_cpu: None,
             stalled: PerSecond::default(),
             fewest_places,
             lanes,
@@ -259,8 +263,14 @@ impl<W: Waiter> Windows<W> {
         (self.last_answer, self.last_long_wait) = (now, Some(now));
         let are_many = self.stalled.add(now) as f64 > STALLED_PER_PLACE * self.fewest_places + 1.0;
         if are_many || place.is_some() {
+            // A window that the owner has borne with ease is kept, or repeated stalls would never let it grow.
+            let keeps_windows = !self.was_short_of_cpu(now);
             for lane in &mut self.lanes {
-                lane.width = Width::Narrowed { places: self.fewest_places.max(1.0), needed: now };
+                let places = match lane.width {
+                    Width::Narrowed { places, .. } if keeps_windows => places,
+                    _ => self.fewest_places.max(1.0),
+                };
+                lane.width = Width::Narrowed { places, needed: now };
             }
         }
     }
@@ -280,9 +290,29 @@ impl<W: Waiter> Windows<W> {
     ) {
         self.last_answer = now;
         if feedback.waited > TARGET_WAIT {
-            self.last_long_wait = Some(now);
+            (self.last_long_wait, self.last_short_of_cpu) = (Some(now), Some(now));
         }
         self.handle_wait(account, feedback, place, now);
+    }
+
+    /// A place is held until its commit has landed, so on a slow bucket a window that only doubled would keep a
+    /// failover's backlog waiting for many seconds beside an idle owner. It grows faster while the owner has shown no
+    /// lack of CPU, and could run a whole fleet's windows of such calls without sending any back.
+    fn may_grow_quickly(
+        &self,
+        lane: Lane,
+        Feedback { waited, used }: Feedback,
+        now: Instant,
+    ) -> bool {
+        let Width::Narrowed { places, .. } = self.lanes[lane as usize].width else { return false };
+        let from_fleet = places * FEWEST_FROM_FLEET / self.fewest_places;
+        waited < TARGET_WAIT
+            && !self.was_short_of_cpu(now)
+            && from_fleet < LONGEST_WAIT.div_duration_f64(used.max(CHEAPEST_CALL))
+    }
+
+    fn was_short_of_cpu(&self, now: Instant) -> bool {
+        self.last_short_of_cpu.is_some_and(|at| now - at < OVERLOAD_MEMORY)
     }
 
     fn handle_wait(
@@ -294,12 +324,15 @@ impl<W: Waiter> Windows<W> {
     ) {
         // So only the first of an account's long waits counts against the calls of others.
         let lane = place.unwrap_or_else(|| self.lane_for_arrival(account, now));
-        // In one round trip a window at most doubles. A very long wait takes away more than a short one
+        // In one round trip a window usually at most doubles. A very long wait takes away more than a short one
         // adds, or the accounts that the owner serves first would keep it wide while all others were sent back.
         let step_for = |target| (1.0 - feedback.waited.div_duration_f64(target)).max(-LARGEST_CUT);
         let change = match lane {
             Lane::Retry if self.is_holding_before(lane) => (-1.0, self.fewest_places / 2.0),
             Lane::Retry => (step_for(TARGET_WAIT / 2), self.fewest_places / 2.0),
+            _ if place.is_some() && self.may_grow_quickly(lane, feedback, now) => {
+                (step_for(TARGET_WAIT) * QUICK_GROWTH, self.fewest_places)
+            }
             _ => (step_for(TARGET_WAIT), self.fewest_places),
         };
         self.lanes[lane as usize].handle_feedback(account, feedback, place.is_some(), change, now);

@@ -61,6 +61,10 @@ pub const PATIENT_PLACE_EVERY: u64 = 8;
 pub const FIRST_WINDOW: f64 = 4.0;
 /// The fleet's windows for one lane of an owner shrink until they add up to this, or each has one place.
 pub const FEWEST_FROM_FLEET: f64 = 16.0;
+/// The most places that one short wait adds to a window whose owner has CPU to spare.
+pub const QUICK_GROWTH: f64 = 15.0;
+/// About what a call costs its owner, however little of that is SQL.
+pub const CHEAPEST_CALL: Duration = Duration::from_micros(200);
 /// The most places that one long wait takes from a window.
 pub const LARGEST_CUT: f64 = 2.0;
 /// A stall narrows the lanes once it turns away this many calls a second for each place of the smallest window.
