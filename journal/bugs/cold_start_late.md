@@ -4,6 +4,6 @@
 
 **How it showed.** At S3's limits for 60,000 databases, 379 of 3,000 were late in the best run.
 
-**Cause.** Each needs a claim and [about two reads](../takeover-in-format-4.md).
+**Cause.** Each needs a claim and [about two reads](../takeover-in-format-4.md). [A count of the requests](../whole-restart.md) shows that 20 s takes a new format, and has a design.
 
 **Test.** `databases_with_layers_are_back_in_time_after_a_restart_with_empty_disks`, in the simulator's `cold_pages.rs`, is expected to fail. It has 300 databases and their part of the reads, and the last waits 24 s.

@@ -5,5 +5,6 @@
 **How it showed.** In `workloads/freeze.toml` with `key_writes_per_s = 1`, at 800 commits a second. It did not repeat on eight pinned cores.
 
 **Cause.** Not known. A handover writes one record twice, and the backlog may then have overloaded the home's one thread.
+A [window that grew too slowly](../hot-failover-on-a-troubled-bucket.md) gave such waits in the simulator, but nothing ties it to that run.
 
 **Test.** None, since the trigger is not known.

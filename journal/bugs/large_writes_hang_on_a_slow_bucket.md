@@ -7,6 +7,7 @@
 **Cause.** The owner needs about 8 s to lose enough races to a peer, since each race is a second slower too. Its seal then takes 7 to 9 s, and the claim and the commit take the rest.
 The round trips are those of [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md).
 
-**Fix.** None was tried.
+**Tried.** Counting double every race in which the node lands nothing changed none of 20 seeds (17.7 to 21.3 s), since on so slow a bucket they count double already. It was not kept.
+On a bucket of 150 to 600 ms the same fault takes 8.8 to 9.8 s over 20 seeds, and took 8.0 to 9.3 with that change.
 
 **Test.** `a_node_whose_large_writes_hang_on_a_slow_bucket_is_replaced_in_time`, in the simulator's `progress.rs`, is expected to fail. Its twin keeps the 25 s, so that the wait cannot grow unnoticed.
