@@ -468,9 +468,9 @@ mod tests {
         std::iter::from_fn(|| Some(windows.next_place(now)?.0)).collect()
     }
 
-    /// Every lane has its fewest places.
+    /// Every lane has its fewest places, because the owner was short of CPU.
     fn narrowed<W: Waiter>() -> Windows<W> {
-        let mut windows = Windows::default();
+        let mut windows = Windows { last_short_of_cpu: Some(at(0)), ..Windows::default() };
         for lane in &mut windows.lanes {
             lane.width = Width::Narrowed { places: FIRST_WINDOW, needed: at(0) };
         }
