@@ -10,47 +10,54 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | bug | kind | what went wrong |
 |---|---|---|
 | [admin_key_shared_with_agent](admin_key_shared_with_agent.md) | wrong answer | An agent was given an admin's reply (fixed in part) |
+| [azure_listing_drops_dots](azure_listing_drops_dots.md) | broken promise (D41) | On Azure, a node's listing may show a name without its final dots |
 | [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed in part) |
 | [backup_revives_revoked_tokens](backup_revives_revoked_tokens.md) | security | A restored fleet accepted tokens that had been revoked (fixed in part) |
 | [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) |
 | [binding_takes_the_turn](binding_takes_the_turn.md) | broken promise (D3, D16) | A TEMP table or a failed pragma ended another stream's transaction (fixed for the writer's turn; open for a request that is refused after it has begun to run) |
 | [bucket_reader_becomes_a_node](bucket_reader_becomes_a_node.md) | security | Reading the bucket was enough to pass for a node (fixed in part) |
 | [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes (fixed in part) |
+| [cold_start_late](cold_start_late.md) | broken promise (P5) | After a restart of every node, databases with layers are late |
 | [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost (fixed in part) |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
-| [crowd_refuses_commit](crowd_refuses_commit.md) | hang | Writes that wait for a transaction leave no memory for its COMMIT |
+| [damage_hides_earlier_states](damage_hides_earlier_states.md) | broken promise | While the latest state was damaged, nodes gave no earlier one (fixed for an export and a fork; open for a restore and for the history's extent) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
-| [drop_hides_violation](drop_hides_violation.md) | wrong answer | Dropping two tables let a broken foreign key commit (fixed in part) |
-| [dump_shifts_search_rows](dump_shifts_search_rows.md) | wrong answer | After a dump and an import, a search found rows that did not match (fixed in part) |
-| [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view |
-| [ended_off_blocks_cascades](ended_off_blocks_cascades.md) | other broken promise | A migration that failed once leaves cascades refused |
+| [dump_shifts_unchecked_search](dump_shifts_unchecked_search.md) | wrong answer | An imported dump searched the wrong rows (fixed where the dump shows the link) |
+| [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view (fixed, but for some search tables that have no content) |
+| [edit_skips_remembering_subgraph](edit_skips_remembering_subgraph.md) | wrong answer | After an edit, a subgraph that remembers gave its previous result (fixed in part) |
+| [empty_commit_txid_newer_than_rows](empty_commit_txid_newer_than_rows.md) | wrong answer | A write that changed nothing named a later state than its rows (fixed in part) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
-| [expired_items_hide_removal](expired_items_hide_removal.md) | wrong answer | A compaction brought back a removed turn |
-| [failed_run_starts_queued_nodes](failed_run_starts_queued_nodes.md) | wrong answer | A Python run started queued nodes after its `Conflict` |
+| [expired_seal_lets_owner_back](expired_seal_lets_owner_back.md) | lost data | A replaced owner acknowledged writes once its seals had expired (fixed; open if its clock has not counted its pause either) |
+| [failover_needs_bandwidth](failover_needs_bandwidth.md) | broken promise (P5) | A failover is late if its commits take long to read |
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy |
-| [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed by the last fix, which names what is left. The sections before it describe mechanisms that have been removed) |
-| [forgotten_state](forgotten_state.md) | lost data | A BEGIN, a TEMP table or a setting succeeded although the same pipeline's close dropped it (fixed in part) |
-| [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed for peers that are killed; open for those that fall silent) |
+| [flood_refuses_the_innocent](flood_refuses_the_innocent.md) | broken promise (D70) | In a flood, a calm tenant's requests can be shed (open for calm tenants. It does not befall a step of a transaction) |
+| [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed, but for the two cases that one rule names. The sections before the last fix describe mechanisms that have been removed) |
+| [fork_guest_reads_deleted_words](fork_guest_reads_deleted_words.md) | leak | A fork's guest could read words that were deleted before the fork (fixed, unless SQLite cannot merge the index) |
+| [format_2_is_weaker](format_2_is_weaker.md) | broken promise (P5, N38) | A fleet of format 2 is slower to fail over on a narrow link |
+| [garbage_outlasts_its_times](garbage_outlasts_its_times.md) | broken promise (D60) | A very late write stays for over six minutes |
+| [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) |
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) |
-| [import_after_lost_segment_drops_states](import_after_lost_segment_drops_states.md) | lost data | An import after a lost segment drops sound states |
-| [import_without_its_wal](import_without_its_wal.md) | lost data (the source file keeps it) | An import of a file that is open in WAL mode leaves out its latest commits (open for `PUT` and the TypeScript client, which are given bytes and no path) |
-| [job_recreates_or_skips](job_recreates_or_skips.md) | wrong answer | A job brought a deleted database back (fixed, apart from the skip) |
-| [js_given_up_attempt_goes_on](js_given_up_attempt_goes_on.md) | wrong answer | An attempt that had timed out went on to pay (fixed for a nested entrypoint; open for what a task calls) |
+| [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) |
+| [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
+| [log_is_not_by_epoch](log_is_not_by_epoch.md) | a departure from the requirements | The log's prefix is named for a node's term |
 | [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed, first in the command and later in the node) |
-| [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed for the lost data; open in that such a table refuses writes) |
-| [look_does_not_settle_a_504](look_does_not_settle_a_504.md) | wrong answer | A look missed a change that landed after its 504 (fixed for damaged layers; open for the rest) |
-| [lost_registration_keeps_nodes_out](lost_registration_keeps_nodes_out.md) | hang | A new node cannot serve once the objects under `peers/` are removed |
-| [messages_stream_shows_unsaved](messages_stream_shows_unsaved.md) | wrong answer | A stream of messages showed a result that was never saved |
+| [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed in part) |
+| [look_does_not_settle_a_504](look_does_not_settle_a_504.md) | wrong answer | A look missed a change that landed after its 504 (fixed for damaged layers, and for a deletion in `/record`; open for the rest) |
+| [lost_record_takes_the_key](lost_record_takes_the_key.md) | broken promise | The loss of a record puts the database's other objects out of reach (open; it needs a new format) |
+| [marks_missed](marks_missed.md) | a missed mark of speed | Two workloads miss their marks of 4 s |
+| [mildly_sick_node_stays](mildly_sick_node_stays.md) | broken promise (D48) | A node with a slow route keeps its databases |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) |
-| [new_commits_wait_behind_retries](new_commits_wait_behind_retries.md) | broken promise (D70) | While a fleet works off a backlog, a new commit can wait for seconds |
+| [nested_saves_count_in_timeout](nested_saves_count_in_timeout.md) | wrong answer | A stall timed out the node that called a task or a subgraph (fixed in part) |
+| [new_commits_wait_behind_retries](new_commits_wait_behind_retries.md) | broken promise (D70) | While a fleet works off a backlog, a new commit can wait for seconds (made rarer, and open) |
 | [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens (fixed in part) |
+| [older_record_is_served](older_record_is_served.md) | lost data | An older copy of a database's record was served as its latest state (fixed on a node that has written a later one; open on every other) |
 | [one_keyless_node_opens_the_fleet](one_keyless_node_opens_the_fleet.md) | security | One node without `--keys` made anyone an admin (fixed in part) |
 | [operators_share_one_account](operators_share_one_account.md) | security | A thief's unfinished bodies got its revocation refused (fixed in part) |
 | [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused) |
@@ -59,40 +66,55 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) |
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) |
 | [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance moved busy databases into the bucket's queues (fixed in part) |
+| [recovery_needs_cpu](recovery_needs_cpu.md) | broken promise (P5) | A fleet with little CPU to spare is late to work off a fault's backlog |
 | [refill_from_another_task](refill_from_another_task.md) | lost data | A wrapper that works in tasks of its own let the SDK clear a session and refill it (fixed; the last section has what a store of the application's must still do itself) |
 | [refused_segment_keeps_rows](refused_segment_keeps_rows.md) | deleted data that stays | Deleted rows stayed in a living node's log, after two refused heartbeats (fixed for short refusals; open for those of half a minute in each round, or that a burst of commits follows) |
-| [replay_exceeds_small_node](replay_exceeds_small_node.md) | other | A replay needs three times its size, whatever the node has |
+| [replay_exceeds_small_node](replay_exceeds_small_node.md) | other | A replay needs three times its size, whatever the node has (fixed for memory; such a successor can still be late) |
 | [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed in part) |
 | [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s (made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin) |
-| [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed for a backlog of up to about ten seconds of load, and open beyond that, and for clients that give an attempt about a second) |
+| [restored_epoch_is_lower](restored_epoch_is_lower.md) | wrong answer | A restored fleet's epoch could be below the original's (fixed in part) |
+| [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s) |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) |
 | [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice | A deletion of a damaged database once ended with its outcome unknown |
+| [sealed_in_a_whole_bucket_fault](sealed_in_a_whole_bucket_fault.md) | needless failover | A node was sealed while the whole bucket was at fault (open, and not reproduced) |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) |
 | [shortest_retention_wins](shortest_retention_wins.md) | lost data | One node's `--retain` destroyed the fleet's history (fixed in part) |
+| [sibling_overwrites_backup](sibling_overwrites_backup.md) | lost data | One restored fleet could overwrite another's backup (fixed in part) |
 | [silent_fleet_replaced_late](silent_fleet_replaced_late.md) | broken promise | A fleet that fell silent, and was replaced at new addresses, was back after 21 s (fixed in part) |
-| [sleeper_claimed_without_history](sleeper_claimed_without_history.md) | lost history | A mistake just after `roost upgrade` could not be undone (fixed in part) |
-| [slow_pong_tells_another_task](slow_pong_tells_another_task.md) | lost data | On a slow socket a lone `BEGIN` succeeded, and another task got its refusal (fixed, but for a socket's very first pong) |
-| [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota) |
-| [socket_writes_refuse_commit](socket_writes_refuse_commit.md) | hang | A socket's waiting writes get its COMMIT refused |
+| [slow_bucket_is_down](slow_bucket_is_down.md) | broken promise (D54) | A very slow bucket stops the fleet |
+| [small_disk_leaves_unanswered](small_disk_leaves_unanswered.md) | broken promise (D1, D30) | With a small disk and few reads, requests time out |
+| [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota, and for layers that an earlier build wrote) |
+| [sound_node_is_sealed](sound_node_is_sealed.md) | broken promise (D47) | A short pause can cost a node its term |
+| [sqlite_crash_ends_nodes](sqlite_crash_ends_nodes.md) | crash | Given a bug in SQLite, one statement can end three nodes |
+| [status_says_yes_too_readily](status_says_yes_too_readily.md) | broken promise (N87) | `roost status` promises 20 s that the fleet cannot keep |
+| [stock_clients_are_refused](stock_clients_are_refused.md) | other broken promise | A lone `BEGIN`, savepoint, TEMP table or setting fails with a stock client |
 | [stock_python_drops_errors](stock_python_drops_errors.md) | lost data | Python's `libsql` discards the errors of `Connection.executescript` (open, in the client) |
 | [store_clock_sticks_in_stamps](store_clock_sticks_in_stamps.md) | wrong answer | After the store's clock had been fast, a restore by time undid too much (partly fixed) |
 | [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor (fixed in part) |
-| [subgraph_takes_answer_for_unshown_question](subgraph_takes_answer_for_unshown_question.md) | wrong answer | An answer went to a question that the thread did not show |
 | [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed in part) |
 | [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault |
 | [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation (fixed in part) |
-| [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases (fixed in part) |
+| [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases (fixed for up to seven nodes) |
 | [time_is_inexact](time_is_inexact.md) | wrong answer | A commit's stamp can be wrong by seconds (partly fixed) |
 | [token_ids_foreseen](token_ids_foreseen.md) | security | A thief revoked the operator's tokens before they were made (fixed in part) |
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
 | [tool_runs_twice](tool_runs_twice.md) | wrong answer | A worker that resumes runs the node that another is still in (open; no saver can fix it) |
+| [tool_starts_after_cancel](tool_starts_after_cancel.md) | wrong answer | A tool started after its run had been cancelled (fixed in part) |
+| [transfer_steps_have_own_deadlines](transfer_steps_have_own_deadlines.md) | broken promise (D1) | A small fork can take over 20 s to end (fixed for transfers that write no layer) |
 | [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches (fixed; open for a database whose commits take over about 6 s to read) |
 | [txid_wrong_in_a_deploy](txid_wrong_in_a_deploy.md) | wrong answer | A repeat bore a later txid than its commit's (fixed in part) |
-| [unlisted_owner](unlisted_owner.md) | lost data | An owner whose entry in `members/` was removed acknowledged writes to a deleted database (fixed; open if its term's record is removed too) |
-| [upgrade_of_restored_fleet_refuses_tokens](upgrade_of_restored_fleet_refuses_tokens.md) | broken promise | Upgrading a fleet that an earlier release restored refuses its tokens |
+| [uncounted_sql_holds_a_thread](uncounted_sql_holds_a_thread.md) | broken promise (D29) | Work inside one of SQLite's instructions cannot be stopped |
+| [unexplained_stalls](unexplained_stalls.md) | hang | Three runs stalled for no known reason |
+| [unlisted_owner](unlisted_owner.md) | lost data | An owner whose entry in `members/` was removed acknowledged writes to a deleted database (fixed; open if its term's record and its registration are removed too) |
+| [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (fixed for `doctor`; a node still starts on such a store) |
+| [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
+| [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end |
+| [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
+| [witnessed_overload_ends_late](witnessed_overload_ends_late.md) | a missed bound of a scenario | A backlog of default reads can take over a tenth longer than its work |
+| [wrong_key_pops_all](wrong_key_pops_all.md) | lost data | One pop with the wrong key emptied an encrypted session (fixed in part) |
 
 ## Fixed
 
@@ -103,6 +125,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [alter_leaves_search_stale](alter_leaves_search_stale.md) | wrong answer | `ALTER COLUMN` changed a search table's content behind its index |
 | [alter_real_column](alter_real_column.md) | wrong answer | `ALTER COLUMN` turned 3.0 into 3 |
 | [alter_refuses_qualified_check](alter_refuses_qualified_check.md) | broken promise | `ALTER COLUMN` refused `CHECK (t.age > 0)` |
+| [anyio_cancel_leaves_save](anyio_cancel_leaves_save.md) | a broken promise | A run that anyio cancelled did not wait for its saves |
 | [applied_command_unexecuted](applied_command_unexecuted.md) | wrong answer | `roost upgrade` and a piped script exited 5, "not executed", after they had applied |
 | [applied_import_refused](applied_import_refused.md) | wrong answer | The repeat of an import that had been applied was told that it was not executed |
 | [async_client_takes_all_descriptors](async_client_takes_all_descriptors.md) | broken promise (N61) | `AsyncClient` took all of a process's file descriptors |
@@ -115,6 +138,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [backup_called_unexecuted](backup_called_unexecuted.md) | wrong answer | `roost backup` exited 5, "not executed", after it had changed the backup |
 | [backup_hangs_on_full_vault](backup_hangs_on_full_vault.md) | hang | A backup to a store that had filled up never ended |
 | [backup_keeps_other_timeline](backup_keeps_other_timeline.md) | lost data | A backup exited 0 with abandoned rows in the place of acknowledged ones |
+| [backup_loosens_its_settings](backup_loosens_its_settings.md) | security | A backup took lost settings for ones that demand nothing |
 | [backup_overwrites_sound_layer](backup_overwrites_sound_layer.md) | lost data | A backup replaced its sound copy of a layer with the original's damaged one |
 | [backup_voids_quarantine](backup_voids_quarantine.md) | other broken promise | A restored fleet ran SQL that it showed as held |
 | [bad_keys_file_keeps_old_keys](bad_keys_file_keeps_old_keys.md) | security | A removed key stayed in force |
@@ -130,9 +154,11 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [check_holds_too_much](check_holds_too_much.md) | wrong answer | An import held at once what SQL had needed only one at a time, and ran out of memory |
 | [checkpoint_refuses_writer](checkpoint_refuses_writer.md) | broken promise (P6) | A calm tenant's writes got 429 while its database was checkpointed |
 | [checkpoint_with_holes](checkpoint_with_holes.md) | lost data | A run that went on through a prune or a deletion saved checkpoints that lacked channels |
+| [chosen_durability_runs_ahead](chosen_durability_runs_ahead.md) | wrong answer | Under "async" or "exit", nodes acted on state that was not saved |
 | [clear_finished_twice](clear_finished_twice.md) | lost data | Two callers that both finish one clear of a session could erase a turn between them |
 | [clock_step_ends_keys_lost](clock_step_ends_keys_lost.md) | wrong answer | After a repair by a node with a slow clock, a keyed write applied twice |
 | [closed_events_drop_saves](closed_events_drop_saves.md) | lost data | Closing a stream of LangGraph events neither waited for its last saves nor raised their failure |
+| [cold_start_violations_unread](cold_start_violations_unread.md) | a possible loss, of which none was found | Two runs had violations that nobody read (fixed, as far as it can be: those two runs' records were not kept) |
 | [command_forgets_doubt](command_forgets_doubt.md) | wrong answer | A command said that it was refused, though its first copy had applied |
 | [commit_repeated_late](commit_repeated_late.md) | wrong answer | A COMMIT that was repeated after ten minutes was told that it had not committed |
 | [commit_starves](commit_starves.md) | hang | A commit of just under 256 KB never entered a busy log |
@@ -156,6 +182,8 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [copied_checkpoints_conflict](copied_checkpoints_conflict.md) | broken promise (D92) | Checkpoints could not be copied in newest first |
 | [copied_thread_takes_no_turn](copied_thread_takes_no_turn.md) | wrong answer | A copied thread raised `Conflict` for good |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
+| [crowd_refuses_commit](crowd_refuses_commit.md) | hang | Writes that wait for a transaction leave no memory for its COMMIT |
+| [cut_off_node_ignores_settings](cut_off_node_ignores_settings.md) | security | A keyless node that was cut off from the bucket kept the fleet open |
 | [damage_called_too_busy](damage_called_too_busy.md) | wrong answer | `export --bucket` called a damaged state too busy to read |
 | [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
 | [damaged_fleet_hides_backup](damaged_fleet_hides_backup.md) | wrong answer | One bad bit in a backup's `fleet` made it look empty |
@@ -166,22 +194,35 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [deep_where_overflows](deep_where_overflows.md) | security, crash | A read-only token overflowed a fiber's stack |
 | [deferral_outlives_transaction](deferral_outlives_transaction.md) | wrong answer | Foreign keys stayed deferred after a lost transaction |
 | [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
+| [dev_cannot_open_format_1](dev_cannot_open_format_1.md) | broken promise | `roost dev` could not open the folder that a release of format 1 left |
 | [drizzle_column](drizzle_column.md) | lost data | `drizzle-kit push` deleted every child row, and printed that all was well |
+| [drop_hides_violation](drop_hides_violation.md) | wrong answer | Dropping two tables let a broken foreign key commit |
 | [drop_keeps_violations](drop_keeps_violations.md) | wrong error | The `DROP` of a parent left its own rows' deferred violations counted |
 | [drop_misses_its_row](drop_misses_its_row.md) | security, lost data | An imported file let SQL write any bytes to a search table's inner tables |
 | [dry_run_blocks_cascades](dry_run_blocks_cascades.md) | broken promise | A dry run left an unused `OFF` in every database |
+| [dump_refused_for_sound_ids](dump_refused_for_sound_ids.md) | a needless refusal | A dump was refused although its search ids were a key that it keeps |
+| [dump_shifts_rows_from_zero](dump_shifts_rows_from_zero.md) | wrong answer | An import missed that a dump had moved every row up by one |
+| [dump_shifts_search_rows](dump_shifts_search_rows.md) | wrong answer | After a dump and an import, a search found rows that did not match |
+| [edit_revives_unsaved_question](edit_revives_unsaved_question.md) | wrong answer | After an edit or a prune, an answer went to a dead run's question |
 | [empty_temp_expires](empty_temp_expires.md) | broken promise (D17) | A stream with no TEMP object left was told that it had lost some |
+| [encrypted_compaction_revives_cleared](encrypted_compaction_revives_cleared.md) | lost data (an acknowledged removal) | The runner's summary brought back a cleared conversation |
+| [ended_off_blocks_cascades](ended_off_blocks_cascades.md) | other broken promise | A migration that failed once leaves cascades refused |
 | [epoch_goes_back](epoch_goes_back.md) | wrong answer | A database that was restored twice could get a lower epoch and txid |
 | [error_echo](error_echo.md) | security, crash | Unread errors that quoted their requests filled a node |
 | [escaped_text_memory](escaped_text_memory.md) | security, crash | A reply took six times a text before anyone was asked |
+| [expired_items_hide_removal](expired_items_hide_removal.md) | wrong answer | A compaction brought back a removed turn |
 | [expired_span_called_lost](expired_span_called_lost.md) | false alarm | A node logged that history was lost, of a span that had expired |
 | [expired_token_is_kept](expired_token_is_kept.md) | other broken promise | A node kept credentials that the store refused |
+| [export_from_bucket_gives_up](export_from_bucket_gives_up.md) | other broken promise | A command gave up on a sound bucket after 5 s |
 | [export_never_ends](export_never_ends.md) | hang | Beside a busy node, `export --bucket` and `verify` could read its log for ever |
 | [exports_keep_history](exports_keep_history.md) | broken promise | Exports that followed each other kept deleted rows for an hour |
 | [failed_alter_hides_index](failed_alter_hides_index.md) | wrong answer | A failed `ALTER COLUMN` hid a unique index from its stream (fixed, before any release had it) |
 | [failed_batch_applies](failed_batch_applies.md) | wrong answer | A batch was reported as rolled back, and an earlier copy of it then committed |
+| [failed_command_blocks_cascades](failed_command_blocks_cascades.md) | lasting refusals | A failed `roost sql` left its caller's cascades refused |
 | [failed_query_writes](failed_query_writes.md) | broken promise | A query of an R-tree with a wrong column ended another stream's transaction |
 | [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
+| [failed_run_starts_queued_nodes](failed_run_starts_queued_nodes.md) | wrong answer | A Python run started queued nodes after its `Conflict` |
+| [failed_script_splits_transaction](failed_script_splits_transaction.md) | lost data | Half a transaction committed, with npm's `libsql` |
 | [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
 | [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
 | [fast_clock_drops_revocations](fast_clock_drops_revocations.md) | security | An edit through a node with a fast clock revived tokens |
@@ -192,6 +233,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet got a sender held in another |
 | [foreign_object](foreign_object.md) | hang | A stray key stopped a first start, or made `verify` loop |
 | [forged_internal_tables](forged_internal_tables.md) | wrong answer | An import took any table that had one of SQLite's own names |
+| [forgotten_state](forgotten_state.md) | lost data | A BEGIN, a TEMP table or a setting succeeded although the same pipeline's close dropped it |
 | [fork_inherits_held_lock](fork_inherits_held_lock.md) | hang | A forked child could wait for ever |
 | [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
 | [format_version](format_version.md) | wrong answer | A node on an older build's bucket was ready, and called every database damaged |
@@ -216,6 +258,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [heads_refused_at_once](heads_refused_at_once.md) | wasted work under overload | A request with no memory for its head got 429 without the usual delay |
 | [heap_disclosure](heap_disclosure.md) | security | `concat()` in a UTF-16 database returned other tenants' rows |
 | [history_begins_late](history_begins_late.md) | refusal | After an upgrade, a state within the retention was refused |
+| [history_lags_after_upgrade](history_lags_after_upgrade.md) | wrong answer | Just after `roost upgrade`, a history named an old `txid` as the newest |
 | [history_names_an_expired_state](history_names_an_expired_state.md) | wrong answer | `roost history` could name as the oldest a state that then got 410 |
 | [hoarder_cannot_be_read](hoarder_cannot_be_read.md) | broken promise | A sleeping database with large kept replies was refused even a read |
 | [hot_database_starved](hot_database_starved.md) | hang | A hot database took no write beside its tenant's other databases |
@@ -224,25 +267,33 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [idle_sockets_are_a_backlog](idle_sockets_are_a_backlog.md) | availability, of that tenant alone | A node took more of a tenant's WebSockets than it would run requests for |
 | [idle_sockets_fill_the_node](idle_sockets_fill_the_node.md) | broken promise (P6) | The idle WebSockets of twenty tenants got another refused |
 | [ignored_on_lifts_off](ignored_on_lifts_off.md) | lost data | An `ON` that SQLite ignored ended an earlier `OFF` |
+| [import_after_lost_segment_drops_states](import_after_lost_segment_drops_states.md) | lost data | An import after a lost segment drops sound states |
 | [import_applies_after_its_504](import_applies_after_its_504.md) | lost data | An import that was told 504 applied afterwards, and erased an acknowledged write |
 | [import_drops_objects](import_drops_objects.md) | lost data | An import left out a table, or renumbered its rows, and said nothing |
 | [import_outlasts_key](import_outlasts_key.md) | lost data | A slow copy of an import applied again, and erased later writes |
 | [import_over_damage_drops_history](import_over_damage_drops_history.md) | lost history | An import over a damaged database dropped its sound earlier states |
 | [import_schema_memory](import_schema_memory.md) | crash | An import of 1 MB took a node far past its memory |
 | [import_undecodable_row](import_undecodable_row.md) | wrong answer | A file with a row that cannot be decoded was imported |
+| [import_without_its_wal](import_without_its_wal.md) | lost data (the source file keeps it) | An import of a file that is open in WAL mode leaves out its latest commits |
 | [imports_starve](imports_starve.md) | broken promise (a transfer's buffers "only save time") | Many imports at once took half a minute, and got each other refused |
 | [inner_table_as_parent](inner_table_as_parent.md) | lost data, wrong answer | A foreign key to an inner table corrupted a full-text index, and made exports that were refused |
 | [job_applies_again](job_applies_again.md) | lost data | A second run of a job dropped a table that a later job had made |
 | [job_cannot_free_full_tenant](job_cannot_free_full_tenant.md) | needless refusal | A job could not delete the rows of a tenant at its quota |
 | [job_commits_cut_script](job_commits_cut_script.md) | lost data | `roost sql --prefix` committed a script that was cut short |
+| [job_commits_deferred_violation](job_commits_deferred_violation.md) | lost data | A job committed a broken foreign key that its script's `COMMIT` would have refused |
 | [job_drops_statement](job_drops_statement.md) | lost data | A job dropped the statement behind a `BEGIN` with no semicolon |
 | [job_failed_but_applied](job_failed_but_applied.md) | wrong answer | A job printed FAILED for a database that it had changed |
+| [job_heeds_ignored_on](job_heeds_ignored_on.md) | lost data | A job let an `ON` inside the script's transaction end its `OFF` |
 | [job_ignores_foreign_keys_off](job_ignores_foreign_keys_off.md) | wrong answer | A job ignored its script's `PRAGMA foreign_keys` |
+| [job_lifts_restrict](job_lifts_restrict.md) | lost data | A job replaced a parent that `ON DELETE RESTRICT` protects |
 | [job_marks_for_temp_table](job_marks_for_temp_table.md) | wrong answer | A report with a TEMP view printed rows only once |
+| [job_recreates_or_skips](job_recreates_or_skips.md) | wrong answer | A job brought a deleted database back |
 | [job_refuses_drizzle_migration](job_refuses_drizzle_migration.md) | wrong error, lost data | A job refused a migration that rebuilds two tables (fixed, before any release had it) |
+| [job_refuses_prisma_backfill](job_refuses_prisma_backfill.md) | a needless refusal | A job refused a rebuild that copies rows with no parent yet |
 | [job_vacuum_revives_deleted](job_vacuum_revives_deleted.md) | wrong answer | A `VACUUM` of many databases brought a deleted one back |
 | [joined_retry_hangs](joined_retry_hangs.md) | hang | A repeat that waited for its first copy got 504 in place of a refusal |
 | [joiner_misses_edit](joiner_misses_edit.md) | security | A node that was starting during a revocation admitted the token for 5 s |
+| [js_aborted_run_refuses_next_turn](js_aborted_run_refuses_next_turn.md) | a needless refusal | After an abort, the only worker's next turn got `Conflict` |
 | [js_agent_acts_on_unsaved_result](js_agent_acts_on_unsaved_result.md) | lost data | Task results and streamed state came before their saves |
 | [js_answer_by_id_lost](js_answer_by_id_lost.md) | broken promise (N68) | An approval by interrupt id did not outlive its worker |
 | [js_bulk_update_hides_run](js_bulk_update_hides_run.md) | lost data | A step of `bulkUpdateState` hid another worker's turn |
@@ -250,11 +301,17 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_command_rewrites_past](js_command_rewrites_past.md) | wrong answer | A `Command` to an earlier checkpoint changed a finished run's state |
 | [js_commonjs_has_no_gate](js_commonjs_has_no_gate.md) | wrong answer | In CommonJS, no run waited for its saves |
 | [js_failure_spreads_to_threads](js_failure_spreads_to_threads.md) | wrong answer | One run's `Conflict` failed every later run of the process |
+| [js_given_up_attempt_goes_on](js_given_up_attempt_goes_on.md) | wrong answer | An attempt that had timed out went on to pay |
 | [js_import_cut_while_moving](js_import_cut_while_moving.md) | broken promise | A slow import was cut off while it made progress |
+| [js_minifier_renames_errors](js_minifier_renames_errors.md) | broken promise | In a minified bundle, an error's `name` was wrong |
 | [js_parallel_subgraphs_conflict](js_parallel_subgraphs_conflict.md) | broken promise (N69) | Two subgraphs of one run conflicted |
 | [js_queued_subgraph_conflict](js_queued_subgraph_conflict.md) | wrong answer | A subgraph that waited in a queue conflicted with its parent |
 | [js_refused_update_applies](js_refused_update_applies.md) | wrong answer | A refused `updateState` left its writes |
+| [js_resent_update_counts_twice](js_resent_update_counts_twice.md) | wrong answer | A `Command` that was sent again added its update twice |
 | [js_restore_in_run](js_restore_in_run.md) | lost data | A restore in a LangGraph.js run left its thread unreadable |
+| [js_second_update_not_saved](js_second_update_not_saved.md) | lost data | A node acted on an update that the saver had dropped |
+| [js_second_update_wedges_thread](js_second_update_wedges_thread.md) | broken promise | A second answer that set the same field failed, and was saved (fixed, and never released) |
+| [js_shared_signal_keeps_runs](js_shared_signal_keeps_runs.md) | other | A long-lived `AbortSignal` kept every finished run in memory |
 | [js_slow_clock_branch_hidden](js_slow_clock_branch_hidden.md) | wrong answer | A slow clock's branch was acknowledged and never shown |
 | [js_stall_multiplies_node](js_stall_multiplies_node.md) | wrong answer | A stall made a node with a timeout run three times |
 | [js_streamed_config_joins_run](js_streamed_config_joins_run.md) | wrong answer | Two resumptions from a streamed checkpoint both paid |
@@ -284,11 +341,13 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [long_wait_is_cut](long_wait_is_cut.md) | other broken promise | A wait of five minutes lost its connection after four |
 | [lost_data_folder_stops_transfers](lost_data_folder_stops_transfers.md) | other broken promise | Imports failed for good once `--data` was removed |
 | [lost_policy](lost_policy.md) | security | If `policy` was lost while no node ran, every revoked token worked again |
+| [lost_registration_keeps_nodes_out](lost_registration_keeps_nodes_out.md) | hang | A new node could not serve once the objects under `peers/` were removed |
 | [lost_replies_excuse_an_owner](lost_replies_excuse_an_owner.md) | broken promise (P5) | An owner that was cut off from the bucket was not replaced while the bucket lost replies |
 | [lost_transaction_commits](lost_transaction_commits.md) | wrong answer | The Python client called a transaction lost, and it committed |
 | [manual_compaction](manual_compaction.md) | lost data | `run_compaction` erased a turn that another worker had just added |
 | [many_tenants](many_tenants.md) | broken promise (P6) | Beside 180 greedy tenants, a calm one was refused far within its share |
 | [merge_outgrows_node](merge_outgrows_node.md) | crash | Every checkpoint of a large database rewrote most of it in memory |
+| [messages_stream_shows_unsaved](messages_stream_shows_unsaved.md) | wrong answer | A stream of messages showed a result that was never saved |
 | [misplaced_txid_ignored](misplaced_txid_ignored.md) | lost data | A condition in the wrong place was ignored |
 | [module_overlooks_failure](module_overlooks_failure.md) | wrong answer | A DELETE that was short of memory succeeded, and corrupted a search index |
 | [move_loses_temp](move_loses_temp.md) | broken promise | A handover gave a stream with TEMP tables an error, though moves promise none |
@@ -302,7 +361,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
 | [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
 | [older_build_overwrites](older_build_overwrites.md) | lost data | A node of an older build misread newer records, and wrote over them |
+| [older_node_locked_out](older_node_locked_out.md) | hang | In a deploy, the last node of the earlier release could be shut out for good |
 | [older_policy_undoes_edit](older_policy_undoes_edit.md) | security, lost data | A revocation through a node that had started from an older `policy` was acknowledged and then undone |
+| [older_repair_forgets_keys](older_repair_forgets_keys.md) | wrong answer | A keyed write applied twice after the repair of a record that was set back |
 | [one_slow_begin_marks_all](one_slow_begin_marks_all.md) | false refusal (D12) | On a starved machine, a busy database's transactions get 429 as slow requests |
 | [open_batch_applies](open_batch_applies.md) | wrong answer | A batch left its transaction open and was rolled back, and a late copy of it committed |
 | [open_transaction_called_done](open_transaction_called_done.md) | lost data | A script that an older owner rolled back exited 0 |
@@ -342,8 +403,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [ready_while_draining](ready_while_draining.md) | other broken promise | `/ready` stayed 200 for over a second after SIGTERM |
 | [recount_called_unexecuted](recount_called_unexecuted.md) | wrong answer | `tenant recount` and `doctor` exited 5 after doing some of their work |
 | [recount_share](recount_share.md) | fairness between tenants | A tenant's deletions escaped its share of the bucket |
+| [refused_answer_is_kept](refused_answer_is_kept.md) | wrong answer | A node acted on an answer that LangGraph had refused (fixed, and never released) |
 | [refused_command_applies](refused_command_applies.md) | wrong answer | A LangGraph `Command` that raised `Conflict` was applied, and answered another question |
 | [refused_deletes_stay](refused_deletes_stay.md) | deleted data that stays | Deleted layers stayed for good if deletes were refused until their node ended |
+| [refused_deletion_erases_replies](refused_deletion_erases_replies.md) | wrong answer | A deletion that got 404 erased replies and an unused `OFF` |
 | [refused_fork_applies](refused_fork_applies.md) | wrong answer | A fork that had got 409 or 404 took effect later |
 | [refused_import_stays](refused_import_stays.md) | a quota that leaks | The layers of a refused import stayed in the bucket |
 | [refused_pragma](refused_pragma.md) | wrong answer | A pragma took effect although its request was refused |
@@ -356,10 +419,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [removed_key](removed_key.md) | security, lost data | A token whose key was removed still finished an import and an export |
 | [rename_after_off_orphans](rename_after_off_orphans.md) | wrong answer | A rebuild after a lone `OFF` left every child an orphan |
 | [repair_from_backup_cuts_history](repair_from_backup_cuts_history.md) | lost history | The manual's repair of a layer destroyed sound history |
+| [repaired_record_called_older](repaired_record_called_older.md) | wrong answer | A repaired database answered `DAMAGED` at an earlier owner |
 | [repaired_state_has_no_time](repaired_state_has_no_time.md) | wrong answer | No time named the state that an import over damage left |
 | [repeat_loses_its_place](repeat_loses_its_place.md) | broken promise | A writer that timed out went to the back of the queue each time that it was sent again |
 | [repeat_told_not_executed](repeat_told_not_executed.md) | wrong answer | A repeat of a committed write was told that the request was not executed |
 | [repeated_begin_waits_behind_writers](repeated_begin_waits_behind_writers.md) | broken promise | A repeated BEGIN waited behind the writers that waited for it, and its transaction was lost |
+| [repeated_id_answers_next_question](repeated_id_answers_next_question.md) | wrong answer | A "yes" that was sent twice by id approved the next question too |
 | [repeated_on_applies](repeated_on_applies.md) | lost data | A repeat of a keyed `ON` ended a later `OFF` |
 | [repeats_hold_the_threads](repeats_hold_the_threads.md) | hang | 1,500 small repeats stopped a healthy node, and got it sealed |
 | [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md) | lost data | An owner acknowledged a write to a database that had been deleted |
@@ -370,6 +435,8 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [restore_in_run_cuts_delta](restore_in_run_cuts_delta.md) | lost data | A restore took a run's write, and the run succeeded |
 | [restored_epoch_starts_again](restored_epoch_starts_again.md) | wrong answer | In a restored fleet, a newer database's `roost_epoch()` began again at 1 |
 | [restored_quota_counts_ghosts](restored_quota_counts_ghosts.md) | broken promise | A restored tenant was refused for databases that it did not have |
+| [resumed_job_keeps_flags](resumed_job_keeps_flags.md) | wrong answer | The run after a resumed job was skipped, and exited 0 |
+| [returning_uses_up_off](returning_uses_up_off.md) | lost data | A cascade ran after an `OFF`, with npm's `libsql` |
 | [reused_key_applies](reused_key_applies.md) | wrong answer, lost data | A request was refused for reusing a key, and a copy of it applied a minute later |
 | [revocation_forestalled](revocation_forestalled.md) | security | A thief revoked its own token first, for a time that had passed |
 | [revocation_never_announced](revocation_never_announced.md) | security | A thief with 16,000 changes under way put its revocation off for 99 s |
@@ -400,6 +467,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [seek_never_stops](seek_never_stops.md) | hang | One tenant took all the threads for slow SQL with queries that could not be stopped |
 | [settings_from_backup_lock_out](settings_from_backup_lock_out.md) | broken promise | The advice for a damaged `settings` made the fleet refuse every token |
 | [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |
+| [shared_subagent_loses_turn](shared_subagent_loses_turn.md) | lost data | A subgraph's turn was hidden for good, with no fault |
 | [shell_drops_write_to_view](shell_drops_write_to_view.md) | wrong answer | A piped script exited 0 though its write was rolled back |
 | [shell_fails_open_read](shell_fails_open_read.md) | wrong answer | A piped script that only read exited 1 |
 | [short_lease_flaps_ready](short_lease_flaps_ready.md) | other broken promise | An idle node with `--lease 1s` was often not ready |
@@ -408,9 +476,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [sixteenth_message_wedges_thread](sixteenth_message_wedges_thread.md) | broken promise (D92) | A large thread took no sixteenth message |
 | [sleep_after_use](sleep_after_use.md) | broken promise (D51) | A database that had just been used was put to sleep, with a new TEMP table |
 | [sleep_blocks_large_database](sleep_blocks_large_database.md) | hang | A large database answered nothing for 30 s as it fell asleep |
+| [sleeper_claimed_without_history](sleeper_claimed_without_history.md) | lost history | A mistake just after `roost upgrade` could not be undone |
+| [slow_clock_restore_revives_tokens](slow_clock_restore_revives_tokens.md) | security | A slow clock on a restored fleet's first node revived revoked tokens |
 | [slow_copy_outlasts_refusal](slow_copy_outlasts_refusal.md) | wrong answer; lost data for an import | A fork that was still writing its layers applied after another copy's refusal had expired |
 | [slow_import_repeat](slow_import_repeat.md) | lost data | A slow repeat of `roost import` outlived its key, and was applied again |
 | [slow_pipe_keeps_returns](slow_pipe_keeps_returns.md) | wrong answer | A script from a slow pipe kept its carriage returns |
+| [slow_pong_tells_another_task](slow_pong_tells_another_task.md) | lost data | On a slow socket a lone `BEGIN` succeeded, and another task got its refusal |
 | [slow_requests_livelock](slow_requests_livelock.md) | hang, broken promise ("An overload ends when its work is done", P6) | Too many slow requests at once all miss their deadlines, again and again |
 | [slowed_statement](slowed_statement.md) | wrong answer | A statement that others' SQL had slowed was stopped as a runaway |
 | [small_blocks_memory](small_blocks_memory.md) | crash | Small blocks took eight times what they were charged |
@@ -421,6 +492,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [socket_busy_begin](socket_busy_begin.md) | wrong answer | Statements behind a BEGIN that had failed each committed by themselves |
 | [socket_commit_unread](socket_commit_unread.md) | hang | Writes that waited for a transaction kept its `COMMIT` from being read |
 | [socket_pong_unread](socket_pong_unread.md) | hang | A full socket did not read the pong that a BEGIN waited for |
+| [socket_writes_refuse_commit](socket_writes_refuse_commit.md) | hang | A socket's waiting writes get its COMMIT refused |
 | [sprints_starve_commits](sprints_starve_commits.md) | hang | On a narrow bucket, the tests of health kept large commits from landing |
 | [stacks_keep_memory](stacks_keep_memory.md) | crash | Stacks kept the pages that a deep recursion had touched |
 | [stale_index](stale_index.md) | wrong answer | SQL could leave an index that disagreed with its table |
@@ -439,10 +511,14 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [strict_describe_ignored](strict_describe_ignored.md) | broken promise | `Roost-Read` was ignored on a description |
 | [stuck_interrupt](stuck_interrupt.md) | hang | After a write to an R-tree, one stopped query made every later statement fail |
 | [stuck_predecessor](stuck_predecessor.md) | hang | A process that was stuck in a hung disk kept its successor from starting |
+| [subagent_outlives_timeout](subagent_outlives_timeout.md) | wrong answer | A subgraph under its own thread id went on after its caller had timed out |
+| [subagent_takes_no_for_yes](subagent_takes_no_for_yes.md) | wrong answer | A node was given a dead worker's "yes", though the new answer was "no" |
 | [subclass_compaction](subclass_compaction.md) | lost data | A subclass of `RoostSession` lost every turn if its worker died during a compaction |
+| [subgraph_gives_previous_result](subgraph_gives_previous_result.md) | wrong answer | After a death, a subgraph that remembers dropped its input |
 | [subgraph_memory_hidden](subgraph_memory_hidden.md) | lost data | A refused LangGraph run hid what a subgraph remembered of an acknowledged one |
 | [subgraph_revives_deleted_thread](subgraph_revives_deleted_thread.md) | wrong answer | A subgraph wrote a deleted conversation back |
 | [subgraph_save_dropped](subgraph_save_dropped.md) | lost data | A LangGraph run returned, though its subgraph had failed to save |
+| [subgraph_takes_answer_for_unshown_question](subgraph_takes_answer_for_unshown_question.md) | wrong answer | An answer went to a question that the thread did not show |
 | [summary_of_a_response](summary_of_a_response.md) | lost data | `run_compaction` erased a turn that the summarised response had not seen |
 | [summary_of_a_stale_read](summary_of_a_stale_read.md) | lost data | `run_compaction` erased turns that were added before the reads that the session checked |
 | [summary_of_an_earlier_response](summary_of_an_earlier_response.md) | lost data | `run_compaction` from a response erased what its own worker had added since |
@@ -455,6 +531,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [tenants_share_keys](tenants_share_keys.md) | lost data | Two tenants of one database shared idempotency keys |
 | [text_in_overflow](text_in_overflow.md) | hang | A large commit hung for ever if one of its objects began with text and a reply was lost |
 | [time_after_upgrade](time_after_upgrade.md) | wrong answer | Just after an upgrade, a time could name a later state |
+| [timed_out_attempt_pays_in_cleanup](timed_out_attempt_pays_in_cleanup.md) | wrong answer | An attempt that had timed out started a tool beside its retry |
 | [timeout_drops_approval](timeout_drops_approval.md) | lost data | A timeout erased an approval that had been acted on |
 | [tls_buffers](tls_buffers.md) | security, crash | A stranger filled a node with TLS messages that never ended |
 | [tls_refusal_crashes_async_call](tls_refusal_crashes_async_call.md) | crash | A refusal from a stopping node raised `AttributeError` |
@@ -473,7 +550,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unfinished_heads](unfinished_heads.md) | security, crash | A stranger filled a node with HTTP/2 heads that never ended |
 | [unmarked_record](unmarked_record.md) | lost data | A first write was acknowledged before its creation marker had landed |
 | [unopenable_schema](unopenable_schema.md) | hang | A schema that took over 10 s to parse was committed, and no SQL could run there again |
+| [unsaved_subgraph_takes_old_yes](unsaved_subgraph_takes_old_yes.md) | wrong answer | A subgraph with `checkpointer=False` took the "yes" of an earlier question |
 | [update_hides_a_turn](update_hides_a_turn.md) | lost data | A LangGraph update of several steps, or a copy, hid another worker's turn |
+| [upgrade_of_restored_fleet_refuses_tokens](upgrade_of_restored_fleet_refuses_tokens.md) | broken promise | Upgrading a fleet that an earlier release restored refused its tokens |
+| [upgrade_step_ends_no_off](upgrade_step_ends_no_off.md) | wrong answer | `roost sql --prefix P "PRAGMA foreign_keys = ON"` did nothing |
 | [upgraded_node_expires_archives](upgraded_node_expires_archives.md) | lost data | During an upgrade, a shorter `--retain` destroyed archived history |
 | [uploads_fill_the_disk](uploads_fill_the_disk.md) | broken promise (P6) | One tenant's uploads got another's import refused |
 | [vec_crash](vec_crash.md) | crash, wrong answer | A vector search that compared a text column with NULL ended the node |
