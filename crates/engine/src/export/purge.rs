@@ -61,7 +61,9 @@ pub const PURGE_PLAN: &str = concat!(
 /// A query whose rows are queries. If none of those gives a row, the database has nothing to purge.
 ///
 /// A deletion always begins a new segment, and a merge drops it once no level is above the merge's own.
-/// So an index is clean if it has no segment, or one on its highest level. In FTS3 a lone segment always is.
+/// So an index is clean if it has no segment, or one on its highest level.
+/// In FTS3 a lone segment is clean unless an incremental merge wrote it, which may keep deletions. Such a segment
+/// ends in a block that is NULL.
 /// FTS5 keeps its levels in row 10: four bytes, the counts of levels and of segments, a counter, and then two
 /// zeros for each empty level. With `contentless_delete` the fifth byte is 255, and with `secure-delete` the
 /// version is 5. Both delete without a new segment, so neither counts as clean.
@@ -75,7 +77,9 @@ const SEARCH_FOR_DELETED_DATA: &str = concat!(
         || 'AND NOT instr(substr(block, 8), unhex(hex(zeroblob(2 * levels - 1)) || ''01''))', name, name)
     FROM searches WHERE name || '_idx' IN plain AND name || '_config' IN plain
     UNION ALL
-    SELECT format('SELECT 1 FROM "%w_segdir" GROUP BY level / 1024 HAVING count(*) > 1 LIMIT 1', name)
+    SELECT format('SELECT 1 FROM "%w_segdir" GROUP BY level / 1024 HAVING count(*) > 1 UNION ALL '
+        || 'SELECT 1 FROM "%w_segdir" CROSS JOIN "%w_segments" ON blockid = CAST(end_block AS INTEGER) '
+        || 'WHERE typeof(block) = ''null'' LIMIT 1', name, name, name)
     FROM searches WHERE name || '_segdir' IN plain AND name || '_segments' IN plain
     UNION ALL
     SELECT format('SELECT 1 FROM (SELECT substr(data, 1 + %s) AS spare FROM "%w_node") '

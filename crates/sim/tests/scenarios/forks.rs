@@ -275,6 +275,29 @@ const IN_FTS5: &str = "s_data WHERE instr(block, CAST('rgotten' AS BLOB))";
 const IN_FTS4: &str = "s_segdir WHERE instr(root, CAST('rgotten' AS BLOB))";
 
 #[test]
+fn a_fork_has_no_deleted_words_that_an_incremental_merge_kept() {
+    play(2, sharing(), |stage| async move {
+        let leftovers = "(SELECT block FROM s_segments UNION ALL SELECT root FROM s_segdir) \
+                         WHERE instr(block, CAST('rgotten' AS BLOB))";
+        for sql in [
+            "CREATE VIRTUAL TABLE s USING fts4(x, prefix='2,3')",
+            "INSERT INTO s VALUES ('kept'), ('forgotten')",
+            "DELETE FROM s WHERE x = 'forgotten'",
+            "INSERT INTO s(s) VALUES ('merge=500,2')",
+        ] {
+            stage.run(0, &[sql]).await;
+        }
+        stage.fill_the_parent().await;
+        stage.fork(0, 1).await;
+        stage.fork(1, 2).await;
+        assert_ne!(count(&stage, 0, leftovers).await, 0);
+        assert_eq!(count(&stage, 1, leftovers).await, 0);
+        assert_eq!(count(&stage, 1, "s WHERE s MATCH 'ke*'").await, 1);
+        assert!(stage.audit.record(&name(2)).unwrap().layers.iter().all(|it| it.id.is_on_loan()));
+    });
+}
+
+#[test]
 fn a_fork_has_no_deleted_words_and_its_own_forks_share_again() {
     for (module, leftovers) in [("fts5", IN_FTS5), ("fts4", IN_FTS4)] {
         let config = Config { retain: Retention(seconds(3600)), ..sharing() };
