@@ -10,6 +10,8 @@ use crate::{Damage, Stored};
 
 /// The object has a version of its own, because builds that do not know it never read it.
 const VERSION: u8 = 1;
+/// The same body as version 1, with [`SettingsRecord::expects_peers`] set.
+const VERSION_EXPECTING_PEERS: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SettingsRecord {
@@ -29,6 +31,10 @@ pub struct SettingsRecord {
     pub lineage: [u8; 32],
     /// In a backup on which no node has started: the original's `lineage`.
     pub backup_of: Option<[u8; 32]>,
+    /// The fleet is being upgraded from a build that stored no settings, and stopped nodes may have yet
+    /// to state their retention. Only the stored object says this; peers do not pass it on.
+    #[serde(skip)]
+    pub expects_peers: bool,
 }
 
 impl SettingsRecord {
@@ -40,11 +46,17 @@ impl Stored for SettingsRecord {
     const KIND: [u8; 4] = *b"stng";
 
     fn encode(&self) -> Bytes {
-        wrap(Self::KIND, VERSION, self)
+        let version = if self.expects_peers { VERSION_EXPECTING_PEERS } else { VERSION };
+        wrap(Self::KIND, version, self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
-        unwrap(Self::KIND, VERSION, bytes)
+        match unwrap(Self::KIND, VERSION, bytes) {
+            Err(Damage::Newer(version @ VERSION_EXPECTING_PEERS)) => {
+                Ok(Self { expects_peers: true, ..unwrap(Self::KIND, version, bytes)? })
+            }
+            decoded => decoded,
+        }
     }
 }
 
@@ -64,11 +76,21 @@ mod tests {
             fingerprint_seed: 6,
             lineage: [7; 32],
             backup_of: Some([8; 32]),
+            expects_peers: false,
         };
         let fields = [2, 3, 0, 0, 1, 1, 4, 0, 5, 6];
         let mut bytes = [&b"stng\x01"[..], &fields, &[7; 32], &[1], &[8; 32]].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         assert_eq!(settings.encode(), bytes);
         assert_eq!(SettingsRecord::decode(&bytes), Ok(settings));
+    }
+
+    #[test]
+    fn version_2_expects_peers() {
+        let settings = SettingsRecord { edition: 3, expects_peers: true, ..Default::default() };
+        assert!(settings.encode().starts_with(b"stng\x02\x03"));
+        assert_eq!(SettingsRecord::decode(&settings.encode()), Ok(settings));
+        let later = wrap(SettingsRecord::KIND, 3, &settings);
+        assert_eq!(SettingsRecord::decode(&later), Err(Damage::Newer(3)));
     }
 }

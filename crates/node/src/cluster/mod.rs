@@ -143,8 +143,7 @@ impl Cluster {
 
     /// Nodes of an earlier build do not store their `--retain`, so the longest is known only once they are all upgraded.
     fn is_retention_unsettled(&self) -> bool {
-        let expects_peers =
-            self.upgrade.peers_expected_until.get().is_some_and(|&until| self.tasks.now() < until);
+        let expects_peers = self.upgrade.expects_peers(&self.tasks);
         !self.settings.borrow().is_retain_chosen
             && (expects_peers || self.peer_keys.has_earlier_builds())
     }

@@ -64,7 +64,7 @@ pub(crate) async fn replace(store: &Store, tasks: &Tasks) -> Result<NewSecret, D
         }
         // First, since what must outlast the old secret cannot be derived afterwards.
         if settings::read_unless_lost(store, tasks).await?.is_none() {
-            let first = settings::first(store, &found.record.secret).await.encode();
+            let first = settings::first_to_store(store, &found.record.secret).await.encode();
             store.write(WHY, keys::SETTINGS, first, Condition::Absent).await;
         }
         let fleet = FleetRecord { secret: tasks.secret().0, ..found.record }.encode();

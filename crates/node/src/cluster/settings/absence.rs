@@ -48,7 +48,7 @@ pub(crate) async fn unless_lost(store: &Store, tasks: &Tasks, found: Found) -> F
 
 /// The settings from which a prefix that has none begins. They demand nothing of nodes. But if the prefix
 /// began as a backup, they refuse the tokens from before its restore.
-pub(crate) async fn first(store: &Store, secret: &[u8; 32]) -> SettingsRecord {
+async fn first(store: &Store, secret: &[u8; 32]) -> SettingsRecord {
     let mut settings = first_settings(secret);
     if !store.was_unused()
         && has_any(store, keys::BACKUP).await
@@ -61,4 +61,11 @@ pub(crate) async fn first(store: &Store, secret: &[u8; 32]) -> SettingsRecord {
             restored_at.map_or(SettingsRecord::FROM_THE_RESTORE, |date| date.as_secs());
     }
     settings
+}
+
+/// The [`first`] settings, for a caller that stores them in this prefix. Once they exist, nothing else shows
+/// that the fleet's upgrade has only just begun, so they record it.
+pub(crate) async fn first_to_store(store: &Store, secret: &[u8; 32]) -> SettingsRecord {
+    let settings = first(store, secret).await;
+    SettingsRecord { expects_peers: have_only_earlier_builds_run(store).await, ..settings }
 }

@@ -20,7 +20,7 @@ use humantime::format_duration;
 use roost_format::{Damage, SettingsRecord, Stored, keys};
 use tokio::sync::Notify;
 
-pub(crate) use self::absence::{first, has_a_node_stored_them, unless_lost};
+pub(crate) use self::absence::{first_to_store, has_a_node_stored_them, unless_lost};
 use super::Cluster;
 use crate::config::Config;
 use crate::request::{Damaged, Failure};
@@ -32,15 +32,22 @@ use crate::world::{Condition, Instant, Version};
 const WHY: Purpose<'static> = Purpose::Lease;
 const READ_EVERY: Duration = Duration::from_secs(5);
 
-/// A fleet may be stopped for its upgrade. Its first upgraded node gives the others this long to state their flags.
+/// A fleet may be stopped for its upgrade. A node that starts while the stored settings expect peers gives the
+/// others this long to state their flags. The first node to have run for so long removes that mark.
 const PEERS_EXPECTED_FOR: Duration = Duration::from_secs(15 * 60);
 
 /// What a node knows of the flags of nodes of an earlier build, which do not store them.
 #[derive(Default)]
 pub(crate) struct Upgrade {
-    pub peers_expected_until: OnceLock<Instant>,
+    peers_expected_until: OnceLock<Instant>,
     /// One has forwarded a request with a token, and so has keys.
     showed_a_token: Notify,
+}
+
+impl Upgrade {
+    pub fn expects_peers(&self, tasks: &Tasks) -> bool {
+        self.peers_expected_until.get().is_some_and(|&until| tasks.now() < until)
+    }
 }
 
 type Found = Result<Option<(SettingsRecord, Version)>, Damaged>;
@@ -93,7 +100,7 @@ async fn or_first(
 ) -> (SettingsRecord, Condition) {
     match found {
         Some((stored, version)) => (stored, Condition::Matches(version)),
-        None => (first(store, secret).await, Condition::Absent),
+        None => (first_to_store(store, secret).await, Condition::Absent),
     }
 }
 
@@ -106,9 +113,6 @@ pub(crate) async fn join(
     let Cluster { store, tasks, config, .. } = cluster;
     loop {
         let (stored, when) = or_first(store, unless_lost(store, tasks, found).await?, secret).await;
-        if when == Condition::Absent && absence::have_only_earlier_builds_run(store).await {
-            _ = cluster.upgrade.peers_expected_until.set(tasks.now() + PEERS_EXPECTED_FOR);
-        }
         let next = restore::advance(cluster, with_flags(stored, config)?).await;
         let is_stored = next == stored && matches!(when, Condition::Matches(_))
             || matches!(
@@ -116,6 +120,9 @@ pub(crate) async fn join(
                 Written::Won(_)
             );
         if is_stored && !restore::is_under_way(&next) {
+            if next.expects_peers {
+                _ = cluster.upgrade.peers_expected_until.set(tasks.now() + PEERS_EXPECTED_FOR);
+            }
             learn(cluster, next);
             return Ok(next);
         }
@@ -160,6 +167,7 @@ fn merged(known: SettingsRecord, stored: SettingsRecord) -> SettingsRecord {
 
 /// Takes in settings that a peer or the bucket has.
 pub(crate) fn learn(cluster: &Cluster, theirs: SettingsRecord) {
+    let theirs = SettingsRecord { expects_peers: false, ..theirs };
     let merge = |known: &mut SettingsRecord| {
         let before = std::mem::replace(known, merged(*known, theirs));
         *known != before
@@ -177,8 +185,9 @@ pub(crate) fn learn(cluster: &Cluster, theirs: SettingsRecord) {
 
 /// Judges a client's request, which another node may have let in.
 pub(crate) fn check_caller(cluster: &Cluster, has_token: bool) -> Result<(), Failure> {
-    let SettingsRecord { requires_tokens, edition, .. } = *cluster.settings.borrow();
-    if has_token && !requires_tokens && edition == 0 && cluster.peer_keys.has_earlier_builds() {
+    let requires_tokens = cluster.settings.borrow().requires_tokens;
+    let serves_anyone = !requires_tokens && !cluster.config.has_keys;
+    if has_token && serves_anyone && cluster.peer_keys.has_earlier_builds() {
         cluster.upgrade.showed_a_token.notify_one();
     }
     // The node that let it in has not heard yet. Or else tokens have just become optional, and it is
@@ -201,8 +210,11 @@ pub(crate) async fn follow(cluster: Arc<Cluster>) {
         let stored = stored.unwrap_or(Err(Damage::Missing));
         stored.into_iter().for_each(|stored| learn(&cluster, stored));
         let mut settings = *cluster.settings.borrow();
-        // This ends the node, so it is stored before it is learnt. An operator's later choice stands.
-        settings.requires_tokens |= token.is_some() && settings.edition == 0;
+        // This ends the node, so it is stored before it is learnt. It holds in any edition, because an
+        // edition does not say which setting an operator changed.
+        settings.requires_tokens |= token.is_some();
+        settings.expects_peers = cluster.upgrade.expects_peers(&cluster.tasks)
+            && stored.ok().is_none_or(|stored| stored.expects_peers);
         if let Err(damage) = stored {
             let consequence = "the settings that this node knows stay in force";
             store.report_damage(&Damaged::at(keys::SETTINGS)(damage), consequence);
@@ -233,6 +245,7 @@ pub(crate) async fn change(
         };
         let (mut next, when) = or_first(store, found, &fleet.record.secret).await;
         edit(&mut next);
+        next.expects_peers &= !next.is_retain_chosen;
         // Settings that begin from nothing stay in the first edition, so they loosen none that a node knows.
         if matches!(when, Condition::Matches(_)) {
             next.edition = next.edition.saturating_add(1);
