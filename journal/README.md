@@ -69,6 +69,8 @@ When you add a file, add its line here.
 - [target-slice](target-slice.md): A 24th of the target through a deploy, a silent death and the loss of a zone.
 - [claims-replay-the-log](claims-replay-the-log.md): A claim replays the old log at once, and inherits nothing.
 - [failover](failover.md): From the seal to the first reply, and restarts of the whole fleet.
+- [whole-restart](whole-restart.md): The requests that a restart of every node needs, and the format that would fit them in 20 s.
+- [hot-failover-on-a-troubled-bucket](hot-failover-on-a-troubled-bucket.md): How long a database with 800 commits a second waits when its owner fails and the bucket is slow or stalls.
 
 ## SQL and clients
 
@@ -95,6 +97,7 @@ When you add a file, add its line here.
 - [holding-at-the-door](holding-at-the-door.md): A backlog waits as bytes, retries take what new requests leave, and a large fleet narrows its windows further.
 - [cost-of-admission-and-checks](cost-of-admission-and-checks.md): Under a steady load, the fixes on a commit's path show no cost to commits or CPU, and creates took 13 ms longer.
 - [overload](overload.md): An overloaded node makes work wait before it refuses it.
+- [ending-an-overload](ending-an-overload.md): New requests go ahead of a backlog of retries, and what still does not recover.
 - [one-way-in](one-way-in.md): Every point at which a commit can wait, three lanes in place of two windows and a shedder, and a sieve for hopeless retries.
 - [own-http2](own-http2.md): HTTP/2 on the `h2` library alone, and a server of our own that was measured and not taken.
 - [placement-by-load](placement-by-load.md): Busy nodes assign homes in one record, and hand databases over warm.
@@ -156,6 +159,8 @@ When you add a file, add its line here.
 - [testers](testers.md): What five testers of `c121529a` ran and found, and the leads that nobody has followed.
 - [a-test-run-that-can-fail](a-test-run-that-can-fail.md): Steps that report their failures, every script in every run, and what is still left out.
 - [testers-after-f8073616](testers-after-f8073616.md): What seven testers ran, their verdicts on changed tests, and their leads.
+- [testers-after-05a408a2](testers-after-05a408a2.md): The same for eight later testers.
+- [savers-against-langgraphs-own](savers-against-langgraphs-own.md): Why some random graphs end differently under our savers.
 - [round-of-correctness](round-of-correctness.md): The bugs that were found or worked on after `f8073616`, who found each, and its state.
 - [bugs](bugs.md): The early bugs that tests found, and why earlier tests missed them.
 - [bugs/](bugs/README.md): One file for each bug since `b536d18`, mended or open, and [what the fixes cost together](cost-of-the-fixes.md).

@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 296 bugs here, 204 are fixed, 52 fixed in part and 40 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 296 bugs here, 206 are fixed, 53 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -237,9 +237,9 @@ Of the 296 bugs here, 204 are fixed, 52 fixed in part and 40 open. Earlier bugs 
 | [encrypted_compaction_revives_cleared](bugs/encrypted_compaction_revives_cleared.md) | lost data (an acknowledged removal) | an independent tester | during it | fixed |
 | [failed_command_blocks_cascades](bugs/failed_command_blocks_cascades.md) | lasting refusals | an independent tester | during it | fixed |
 | [failed_script_splits_transaction](bugs/failed_script_splits_transaction.md) | lost data | an independent tester | during it | fixed |
-| `fork_keeps_merged_words` |  | an independent tester | during it | open |
-| `fork_outgrows_its_source` |  | an independent tester | during it | open |
-| `idle_node_refuses_search_fork` |  | an independent tester | during it | open |
+| [fork_keeps_merged_words](bugs/fork_keeps_merged_words.md) | leak | an independent tester | during it | fixed in part |
+| [fork_outgrows_its_source](bugs/fork_outgrows_its_source.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | open |
+| [idle_node_refuses_search_fork](bugs/idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | open |
 | [job_commits_deferred_violation](bugs/job_commits_deferred_violation.md) | lost data | an independent tester | during it | fixed |
 | [job_heeds_ignored_on](bugs/job_heeds_ignored_on.md) | lost data | an independent tester | during it | fixed |
 | [job_lifts_restrict](bugs/job_lifts_restrict.md) | lost data | an independent tester | during it | fixed |
@@ -253,13 +253,13 @@ Of the 296 bugs here, 204 are fixed, 52 fixed in part and 40 open. Earlier bugs 
 | [refused_deletion_erases_replies](bugs/refused_deletion_erases_replies.md) | wrong answer | an independent tester | during it | fixed |
 | [repaired_record_called_older](bugs/repaired_record_called_older.md) | wrong answer | an independent tester | during it | fixed |
 | [repeated_id_answers_next_question](bugs/repeated_id_answers_next_question.md) | wrong answer | an independent tester | during it | fixed |
-| `restart_ends_upgrade_guard` |  | an independent tester | during it | open |
+| [restart_ends_upgrade_guard](bugs/restart_ends_upgrade_guard.md) | loss (history) | an independent tester | during it | fixed |
 | `restore_never_fits` | down for over 20 s | an independent tester | during it | open |
 | [resumed_job_keeps_flags](bugs/resumed_job_keeps_flags.md) | wrong answer | an independent tester | during it | fixed |
 | [returning_uses_up_off](bugs/returning_uses_up_off.md) | lost data | an independent tester | during it | fixed |
 | `sealed_side_seals_the_survivor` | down for over 20 s | an independent tester | during it | open |
-| `search_forks_refused` |  | an independent tester | during it | open |
-| `set_retain_keeps_keyless_node` |  | an independent tester | during it | open |
+| [search_forks_refused](bugs/search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | open |
+| [set_retain_keeps_keyless_node](bugs/set_retain_keeps_keyless_node.md) | security | an independent tester | during it | fixed |
 | [shared_subagent_loses_turn](bugs/shared_subagent_loses_turn.md) | lost data | an independent tester | during it | fixed |
 | [sibling_overwrites_backup](bugs/sibling_overwrites_backup.md) | lost data | an independent tester | during it | fixed in part |
 | [slow_clock_restore_revives_tokens](bugs/slow_clock_restore_revives_tokens.md) | security | an independent tester | during it | fixed |

@@ -35,11 +35,14 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [flood_refuses_the_innocent](flood_refuses_the_innocent.md) | broken promise (D70) | In a flood, a calm tenant's requests can be shed (open for calm tenants. It does not befall a step of a transaction) |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed, but for the two cases that one rule names. The sections before the last fix describe mechanisms that have been removed) |
 | [fork_guest_reads_deleted_words](fork_guest_reads_deleted_words.md) | leak | A fork's guest could read words that were deleted before the fork (fixed, unless SQLite cannot merge the index) |
+| [fork_keeps_merged_words](fork_keeps_merged_words.md) | leak | A fork kept deleted words of an FTS4 table after `merge=` (fixed in the form that was found) |
+| [fork_outgrows_its_source](fork_outgrows_its_source.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | A fork with a search table is larger than its source |
 | [format_2_is_weaker](format_2_is_weaker.md) | broken promise (P5, N38) | A fleet of format 2 is slower to fail over on a narrow link |
 | [garbage_outlasts_its_times](garbage_outlasts_its_times.md) | broken promise (D60) | A very late write stays for over six minutes |
 | [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) |
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) |
 | [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
+| [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) |
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
@@ -77,6 +80,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) |
 | [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice | A deletion of a damaged database once ended with its outcome unknown |
 | [sealed_in_a_whole_bucket_fault](sealed_in_a_whole_bucket_fault.md) | needless failover | A node was sealed while the whole bucket was at fault (open, and not reproduced) |
+| [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) |
 | [shortest_retention_wins](shortest_retention_wins.md) | lost data | One node's `--retain` destroyed the fleet's history (fixed in part) |
 | [sibling_overwrites_backup](sibling_overwrites_backup.md) | lost data | One restored fleet could overwrite another's backup (fixed in part) |
@@ -430,6 +434,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md) | lost data | An owner acknowledged a write to a database that had been deleted |
 | [replay_outgrows_node](replay_outgrows_node.md) | other | A successor held seven times the commits that it replayed (fixed, but see replay_exceeds_small_node) |
 | [request_heads](request_heads.md) | security, crash | The headers of requests that waited were charged to nobody |
+| [restart_ends_upgrade_guard](restart_ends_upgrade_guard.md) | loss (history) | A restart ended the first upgraded node's wait for its peers |
 | [restarted_peer_confirms_nothing](restarted_peer_confirms_nothing.md) | wrong answer | A restarted peer's refusal was taken for silence |
 | [restore_forgets_off](restore_forgets_off.md) | lost data | A restore or an import forgot an unused `OFF` |
 | [restore_in_run_cuts_delta](restore_in_run_cuts_delta.md) | lost data | A restore took a run's write, and the run succeeded |
@@ -465,6 +470,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [secure_delete_revives](secure_delete_revives.md) | wrong answer | FTS5's secure delete brought an older entry back, and the export was refused |
 | [seek_holds_thread](seek_holds_thread.md) | hang | A read-only token held the request threads for seconds |
 | [seek_never_stops](seek_never_stops.md) | hang | One tenant took all the threads for slow SQL with queries that could not be stopped |
+| [set_retain_keeps_keyless_node](set_retain_keeps_keyless_node.md) | security | `fleet set --retain` kept a keyless upgraded node in a fleet with keys |
 | [settings_from_backup_lock_out](settings_from_backup_lock_out.md) | broken promise | The advice for a damaged `settings` made the fleet refuse every token |
 | [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |
 | [shared_subagent_loses_turn](shared_subagent_loses_turn.md) | lost data | A subgraph's turn was hidden for good, with no fault |

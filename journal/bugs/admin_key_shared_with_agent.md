@@ -1,6 +1,6 @@
 # admin_key_shared_with_agent: an agent was given an admin's reply
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester.
 
 **How it showed.** An admin token and a token for one database, neither with a subject or a tenant, sent the same keyed `DELETE ... RETURNING`. Both were told that they had taken the one job.
 

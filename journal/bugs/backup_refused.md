@@ -1,6 +1,6 @@
 # backup_refused: some exports could not be imported
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** the review of `b536d18`.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** Five kinds of database that ordinary SQL makes were exported and then refused, and `verify` called one of them damaged. Trying more
 found three others: an FTS4 table whose content table was dropped, and a generated column that `ADD COLUMN` gave an unknown function, or that fails on

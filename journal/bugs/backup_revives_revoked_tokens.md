@@ -1,6 +1,6 @@
 # backup_revives_revoked_tokens: a restored fleet accepted tokens that had been revoked
 
-**Status:** fixed. **Kind:** security. **Found by** a review of the limits that the manual admitted.
+**Status:** fixed in part. **Kind:** security. **Found by** a review of the limits that the manual admitted.
 
 **How it showed.** A token that was revoked after the last backup worked again on a fleet that was started on it.
 

@@ -1,6 +1,6 @@
 # bucket_reader_becomes_a_node: reading the bucket was enough to pass for a node
 
-**Status:** fixed. **Kind:** security. **Found by** a review of the limits that the manual admitted.
+**Status:** fixed in part. **Kind:** security. **Found by** a review of the limits that the manual admitted.
 
 **How it showed.** The secret lies in `fleet`, and was the only proof between peers. With a route to the peer port, a reader could write every database. With any token for a database, it could also sign a baton for another caller's open transaction, if it knew the stream's id.
 

@@ -1,6 +1,6 @@
 # cold_pages_hold_the_turn: scattered updates of a cold database never ended, and stopped its other writes
 
-**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
+**Status:** fixed in part. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** An update of 1,000 scattered rows, in a database larger than the disk cache, got 504 however often it was sent. Small writes beside it got 429.
 

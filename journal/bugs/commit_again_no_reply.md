@@ -1,6 +1,6 @@
 # commit_again_no_reply: a repeated `COMMIT` was told that its transaction was lost
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester.
 
 **How it showed.** A transaction whose `INSERT OR IGNORE` changed nothing committed. Its `COMMIT` got `BATON_REUSED` under another key, and `TRANSACTION_LOST` after a restart.
 

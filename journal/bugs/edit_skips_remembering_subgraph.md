@@ -1,6 +1,6 @@
 # edit_skips_remembering_subgraph: after an edit, a subgraph that remembers gave its previous result
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester.
 
 **How it showed.** A second turn stopped before a subgraph that has `checkpointer=True`, and was edited. On resuming, the subgraph ran no node, and its first result replaced the edit.
 

@@ -1,6 +1,6 @@
 # empty_commit_txid_newer_than_rows: a write that changed nothing named a later state than its rows
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** an independent tester. It is another form of [txid_newer_than_reply](txid_newer_than_reply.md).
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester. It is another form of [txid_newer_than_reply](txid_newer_than_reply.md).
 
 **How it showed.** A keyed `CREATE TABLE IF NOT EXISTS` and a `SELECT` showed no rows under txid 3, whose state had one. A wait after that txid missed the row.
 

@@ -1,6 +1,6 @@
 # long_list_erases_index: acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB
 
-**Status:** fixed. **Kind:** lost data, wrong answer. **Found by** a tester of SQL.
+**Status:** fixed in part. **Kind:** lost data, wrong answer. **Found by** a tester of SQL.
 
 **How it showed.** Seventeen rows of 2.2 MB, nearly all one word, went into an FTS3 or FTS4 table. A search then found one of them, or called the database malformed, and its export could not be imported. No fault is needed.
 

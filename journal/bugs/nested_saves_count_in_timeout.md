@@ -1,6 +1,6 @@
 # nested_saves_count_in_timeout: a stall timed out the node that called a task or a subgraph
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** a tester of the savers' fixes.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** a tester of the savers' fixes.
 
 **How it showed.** A node with a `timeout` and a retry policy called two tasks. The first one's save stalled, the node timed out, and its retry ran that task again.
 

@@ -1,6 +1,6 @@
 # older_policy_put_back: an older `policy` that was put back brought back revoked tokens
 
-**Status:** fixed. **Kind:** security. **Found by** an attack on the fix of [older_policy_undoes_edit](older_policy_undoes_edit.md).
+**Status:** fixed in part. **Kind:** security. **Found by** an attack on the fix of [older_policy_undoes_edit](older_policy_undoes_edit.md).
 
 **How it showed.** With no node running, or only one that had been frozen through the edit, the next node believed the older object, and admitted whoever had been stopped since.
 

@@ -1,6 +1,6 @@
 # one_keyless_node_opens_the_fleet: one node without `--keys` made anyone an admin
 
-**Status:** fixed. **Kind:** security. **Found by** a review of the limits that the manual admitted.
+**Status:** fixed in part. **Kind:** security. **Found by** a review of the limits that the manual admitted.
 
 **How it showed.** Whoever reached such a node could use every database of a fleet whose other nodes had keys. One without `--max-token-life` likewise took any token.
 

@@ -1,6 +1,6 @@
 # rebalance_into_a_queue: a rebalance moved busy databases into the bucket's queues
 
-**Status:** fixed. **Kind:** one tenant harms another. **Found by** one run of `hot-range`, in [ranges-of-keys](../ranges-of-keys.md#in-the-lab).
+**Status:** fixed in part. **Kind:** one tenant harms another. **Found by** one run of `hot-range`, in [ranges-of-keys](../ranges-of-keys.md#in-the-lab).
 
 **How it showed.** Beside a flood of creations, a node that was short of CPU assigned new homes. The reads and commits of the databases that moved waited up to 23 s. No answer was wrong.
 

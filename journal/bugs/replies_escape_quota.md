@@ -1,6 +1,6 @@
 # replies_escape_quota: a tenant could keep any amount in the bucket for good, as the replies of failed writes
 
-**Status:** fixed. **Kind:** broken promise. **Found by** the review of `b536d18`.
+**Status:** fixed in part. **Kind:** broken promise. **Found by** the review of `b536d18`.
 
 **How it showed.** A tenant with a quota of 1 MiB kept 100 MB under names that stood for no database.
 

@@ -1,6 +1,6 @@
 # restored_epoch_is_lower: a restored fleet's epoch could be below the original's
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** reading.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** reading.
 
 **How it showed.** A database lost its record after the last backup, and was replaced. Its epoch in the original was then about 1.8 trillion, and in the restored fleet about 16 million. A stale worker outranked a new one.
 

@@ -1,6 +1,6 @@
 # shortest_retention_wins: one node's `--retain` destroyed the fleet's history
 
-**Status:** fixed. **Kind:** lost data. **Found by** a review of the limits that the manual admitted.
+**Status:** fixed in part. **Kind:** lost data. **Found by** a review of the limits that the manual admitted.
 
 **How it showed.** A node with a shorter `--retain` expired the history of each database that it owned or visited. With `0`, one commit cleared it all.
 

@@ -1,6 +1,6 @@
 # sibling_overwrites_backup: one restored fleet could overwrite another's backup
 
-**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester.
 
 **How it showed.** Production and staging were started on two backups of one fleet. Staging ran `roost backup` into production's backup. It exited 0, and replaced and deleted databases there.
 

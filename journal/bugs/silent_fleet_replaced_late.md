@@ -1,6 +1,6 @@
 # silent_fleet_replaced_late: a fleet that fell silent, and was replaced at new addresses, was back after 21 s
 
-**Status:** fixed. **Kind:** broken promise. **Found by** a tester of the core.
+**Status:** fixed in part. **Kind:** broken promise. **Found by** a tester of the core.
 
 **How it showed.** Twelve real nodes were frozen for good, and twelve others started on other ports, with the test bucket's `harsh` latency and few cores. The last of 120 databases was back after 21 s, and after 10 s if the old nodes had been killed.
 With five nodes it took 16 to 20 s, and 14 to 18 s with `cloud` latency. Nothing was lost.

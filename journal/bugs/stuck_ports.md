@@ -1,6 +1,6 @@
 # stuck_ports: a process that was stuck in a hung disk kept its ports from its successor
 
-**Status:** fixed. **Kind:** hang. **Found by** someone who worked on Roost; it is not recorded who.
+**Status:** fixed in part. **Kind:** hang. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** A killed node of which one thread lived on still listened on its ports. A node that was given the same ones ended, as they were in use. No real disk was hung.
 

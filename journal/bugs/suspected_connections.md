@@ -1,6 +1,6 @@
 # suspected_connections: near its memory's limit, a node cut long-lived connections that held next to nothing
 
-**Status:** fixed. **Kind:** one tenant harms another. **Found by** someone who worked on Roost; it is not recorded who.
+**Status:** fixed in part. **Kind:** one tenant harms another. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** In the meter's test, a calm tenant had 100 HTTP/2 connections that had each carried 2 MB. Once the process was near its limit, to which another tenant can take it, most were cut.
 

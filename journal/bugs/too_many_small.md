@@ -1,6 +1,6 @@
 # too_many_small: a node with too many active databases collapsed while its peers had room
 
-**Status:** fixed. **Kind:** hang. **Found by** the review of `b536d18`.
+**Status:** fixed in part. **Kind:** hang. **Found by** the review of `b536d18`.
 
 **How it showed.** One node of three was home to 7,500 active databases, and had memory for about 2,700. Thousands of commits had no answer in a minute, those of ten busy databases among them.
 

@@ -1,6 +1,6 @@
 # tool_starts_after_cancel: a tool started after its run had been cancelled
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester.
 
 **How it showed.** `ainvoke` was cancelled while a plain `def` node was at work. The node then invoked a tool, which ran. JavaScript did the same after an abort.
 

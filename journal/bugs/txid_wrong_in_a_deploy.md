@@ -1,6 +1,6 @@
 # txid_wrong_in_a_deploy: a repeat bore a later txid than its commit's
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** reading.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** reading.
 
 **How it showed.** An owner of format 3 or earlier answered a write, and a newer one its repeat. That bore the database's latest txid, so a restore to it gave a later state.
 
