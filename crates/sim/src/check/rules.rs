@@ -182,9 +182,11 @@ fn tidiness(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let is_listed = if new.epoch == old.epoch {
         lists_it(&ledger.terms[&owner])
     } else {
-        // A claim only adds layers, of the epoch that it ends. One that releases does not say whose it is.
+        // A claim only adds one layer, of the epoch that it ends.
+        // One that releases may add several, and does not say whose it is.
         let mut others = ledger.terms.values().filter(|term| term.member.term != owner);
         let added = new.layers.strip_suffix(&old.layers[..]);
+        let added = added.filter(|added| added.len() == 1 || new.owner.is_none());
         added.is_some_and(|added| added.iter().all(|layer| layer.id.epoch == old.epoch))
             && others.any(|it| {
                 lists_it(it) && new.owner.is_none_or(|successor| successor == it.member.term)
