@@ -439,17 +439,42 @@ fn a_minority_that_clients_reach_carries_on_if_a_small_fleet_has_no_majority() {
     for sides in [&[1, 1, 1, 1][..], &[2, 2, 1]] {
         play(sides.iter().sum(), config(), move |stage| async move {
             stage.write_all(DATABASES, Manner::DOGGED).await;
-            let mut rest = stage.running();
-            let manner = Manner { via: Some(rest[0]), ..Manner::DOGGED };
-            let cut_off = |&nodes: &usize| {
-                let side = Vec::from_iter(rest.drain(..nodes));
-                stage.network.split(&side, &rest, Cut::Silent)
-            };
-            let _cuts = Vec::from_iter(sides.iter().map(cut_off));
+            let manner = Manner { via: Some(stage.running()[0]), ..Manner::DOGGED };
+            let _cuts = split_into(&stage, sides);
             let written = stage.sim.within(seconds(20), stage.write_all(DATABASES, manner)).await;
             assert!(written.is_some(), "too late for P5: {sides:?}");
         });
     }
+}
+
+/// See journal/bugs/sealed_side_seals_the_survivor.md.
+#[test]
+#[should_panic(expected = "the survivor was sealed")]
+fn a_lone_node_that_has_carried_on_is_not_sealed_by_a_side_that_it_sealed() {
+    play(7, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let survivor = stage.running()[0];
+        let manner = Manner { via: Some(survivor), ..Manner::DOGGED };
+        let _cuts = split_into(&stage, &[1, 3, 3]);
+        let written = stage.sim.within(seconds(20), stage.write_all(DATABASES, manner)).await;
+        assert!(written.is_some(), "too late for P5");
+        let writes = stage.keep_writing(DATABASES, seconds(40), manner);
+        let longest = stage.sim.within(seconds(60), writes).await;
+        let (is_ready, seals) =
+            (stage.node(survivor).unwrap().is_ready(), stage.times(Moment::SealBegun));
+        assert!(is_ready || seals == 6, "the survivor was sealed");
+        assert!(longest.is_some() && seals == 6, "{longest:?}, after {seals} seals");
+    });
+}
+
+/// Cuts the running machines, in their order, into sides of these sizes.
+fn split_into(stage: &Stage, sides: &[usize]) -> Vec<InForce> {
+    let mut rest = stage.running();
+    let cut_off = |&nodes: &usize| {
+        let side = Vec::from_iter(rest.drain(..nodes));
+        stage.network.split(&side, &rest, Cut::Silent)
+    };
+    sides.iter().flat_map(cut_off).collect()
 }
 
 fn cut_all_links(stage: &Stage, cut: Cut) -> Vec<InForce> {
