@@ -254,10 +254,10 @@ Of the 296 bugs here, 206 are fixed, 53 fixed in part and 37 open. Earlier bugs 
 | [repaired_record_called_older](bugs/repaired_record_called_older.md) | wrong answer | an independent tester | during it | fixed |
 | [repeated_id_answers_next_question](bugs/repeated_id_answers_next_question.md) | wrong answer | an independent tester | during it | fixed |
 | [restart_ends_upgrade_guard](bugs/restart_ends_upgrade_guard.md) | loss (history) | an independent tester | during it | fixed |
-| `restore_never_fits` | down for over 20 s | an independent tester | during it | open |
+| [restore_never_fits](bugs/restore_never_fits.md) | broken promise (D113) | an independent tester | during it | open |
 | [resumed_job_keeps_flags](bugs/resumed_job_keeps_flags.md) | wrong answer | an independent tester | during it | fixed |
 | [returning_uses_up_off](bugs/returning_uses_up_off.md) | lost data | an independent tester | during it | fixed |
-| `sealed_side_seals_the_survivor` | down for over 20 s | an independent tester | during it | open |
+| [sealed_side_seals_the_survivor](bugs/sealed_side_seals_the_survivor.md) | hang (P5) | an independent tester | during it | open |
 | [search_forks_refused](bugs/search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | open |
 | [set_retain_keeps_keyless_node](bugs/set_retain_keeps_keyless_node.md) | security | an independent tester | during it | fixed |
 | [shared_subagent_loses_turn](bugs/shared_subagent_loses_turn.md) | lost data | an independent tester | during it | fixed |

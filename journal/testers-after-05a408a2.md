@@ -26,7 +26,7 @@ The last of them also read the answer that a peer with no key gets to its own pi
 ## Verdicts on changed tests
 
 - **Weaker:** `tests/promises/chores.py` now names its job, so no unnamed job runs under faults.
-- **Looser, as first changed:** the simulator's rule `tidiness` let any claim add several layers, where only a replay in slices needs to.
+- **Looser, as first changed:** the simulator's rule `tidiness` let any claim add several layers, where only a replay in slices needs to. Now only a claim that releases may.
 - **Failed by chance:** a new test of timed-out attempts, in 28 runs of 60. That was [a real bug](bugs/timed_out_attempt_pays_in_cleanup.md). Those tests now hold the clock.
 - **Changed with the documented behaviour:** the tests of files in WAL mode, unanswered pings, scripts that leave foreign keys off, a finished job's exit code, and `"async"` durability.
 - **As strict or stricter:** the other changes that they read, in the tests of the savers, SQL, sockets, memory, windows, history and tampering.
@@ -45,8 +45,7 @@ These come from the testers and from those who made the fixes. "Read" marks one 
 - A hot database that is frozen or cut off among stalls [waits longer than it did](hot-failover-on-a-troubled-bucket.md). `dd97a3af` is suspected, with no bisection.
 - With `Store::was_unused` made false, seed 1 fails in `cpu.rs` (an overload of many databases, 213 ms) and `stalls.rs` (a large upload, 3 s). A third failure looks like [salvage_left_in_doubt](bugs/salvage_left_in_doubt.md).
 - A scenario of three nodes and 60 databases of 100 KB, on a bucket of 0.2 MB/s, did not end in two real minutes.
-- Two commits of 60 MB took a successor of 256 MiB to 270. With 2.5 s added to each layer's write, a replay in slices took 37 s.
-- In a split of two and two, the side with no clients can win.
+- With 2.5 s added to each layer's write, a replay in slices took 37 s.
 - In format 3, three stalled reads of `fleet` held a claim for 10 s, against 2 on `05a408a2`.
 - Read: nothing seems to delete objects under `peers/`, and the survey lists one page. After 1,000 terms a new node looks its peers up singly.
 - Read: the last node of `f8073616` cannot rejoin if its clock is over 300 s off. This was before [older_node_locked_out](bugs/older_node_locked_out.md) was fixed. Since then, an earlier node that nobody can reach could join.
