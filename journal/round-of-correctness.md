@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 296 bugs here, 206 are fixed, 53 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 296 bugs here, 205 are fixed, 54 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -176,7 +176,7 @@ Of the 296 bugs here, 206 are fixed, 53 fixed in part and 37 open. Earlier bugs 
 | [clock_step_ends_keys_lost](bugs/clock_step_ends_keys_lost.md) | wrong answer | an independent tester | during it | fixed |
 | [compaction_revives_removed_turns](bugs/compaction_revives_removed_turns.md) | lost data (an acknowledged removal) | an independent tester | during it | fixed |
 | [copied_thread_takes_no_turn](bugs/copied_thread_takes_no_turn.md) | wrong answer | an independent tester | during it | fixed |
-| [crowd_refuses_commit](bugs/crowd_refuses_commit.md) | hang | an independent tester | during it | fixed |
+| [crowd_refuses_commit](bugs/crowd_refuses_commit.md) | hang | an independent tester | during it | fixed in part |
 | [damage_called_too_busy](bugs/damage_called_too_busy.md) | wrong answer | an independent tester | during it | fixed |
 | [drop_hides_violation](bugs/drop_hides_violation.md) | wrong answer | an independent tester | during it | fixed |
 | [dump_shifts_viewed_rows](bugs/dump_shifts_viewed_rows.md) | wrong answer | an independent tester | during it | fixed in part |

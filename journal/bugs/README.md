@@ -20,6 +20,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [cold_start_late](cold_start_late.md) | broken promise (P5) | After a restart of every node, databases with layers are late |
 | [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost (fixed in part) |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
+| [crowd_refuses_commit](crowd_refuses_commit.md) | hang | Writes that wait for a transaction leave no memory for its COMMIT (fixed in part) |
 | [damage_hides_earlier_states](damage_hides_earlier_states.md) | broken promise | While the latest state was damaged, nodes gave no earlier one (fixed for an export and a fork; open for a restore and for the history's extent) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) |
@@ -188,7 +189,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [copied_checkpoints_conflict](copied_checkpoints_conflict.md) | broken promise (D92) | Checkpoints could not be copied in newest first |
 | [copied_thread_takes_no_turn](copied_thread_takes_no_turn.md) | wrong answer | A copied thread raised `Conflict` for good |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
-| [crowd_refuses_commit](crowd_refuses_commit.md) | hang | Writes that wait for a transaction leave no memory for its COMMIT |
 | [cut_off_node_ignores_settings](cut_off_node_ignores_settings.md) | security | A keyless node that was cut off from the bucket kept the fleet open |
 | [damage_called_too_busy](damage_called_too_busy.md) | wrong answer | `export --bucket` called a damaged state too busy to read |
 | [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
