@@ -53,5 +53,15 @@ The session gets the very call that an application's own clear makes, and must o
 
 **Why the rest has no fix.** Take two programs that each call `clear_session` and then die. The first meant to erase the conversation, and the second would have added a summary next.
 The session has had the same calls from both, so it must leave the same state. An acknowledged clear must leave it empty, and the compaction must leave it whole.
-Only the caller can tell them apart, and a compaction in another process does not. For a cache in the same process, the refill could be refused if the cache has a `RoostSession` among its attributes.
-That was not built: it would fail every compaction of the caches that the README describes, and leave services as they are.
+Only the caller can tell them apart, and a compaction in another process does not.
+
+**Third fix.** A refill is now refused if its store has a `RoostSession` as an attribute, or the id of one that is alive. That covers a cache in the same process that keeps one session object, as the README told it to.
+`test_a_cache_that_dies_after_passing_one_call_on_leaves_the_history` failed before, for both signs. The cost is that such a cache can no longer be compacted: flush it, and compact the session.
+An unrelated store of the application's own class is refused too if it shares an id with a live session. Each such refusal runs the garbage collector once.
+
+**Two attempts at the rest,** both built and run against the session's tests:
+
+| attempt | result |
+|---|---|
+| Destroy nothing until a replacement is durable: a clear renames the table, and the next addition drops it | The expected failure still fails. A reader cannot know whether to show the kept items, which is the argument above again. And 13 tests fail: among other things an erased conversation stays in the bucket, and a token that may not delete can empty a session. |
+| An object that has never been used clears only an empty session | The expected failure still fails, and so do 3 tests. It refuses `RoostSession(id, client).clear_session()`, the documented way to erase a conversation. A service would have to read first, and would then erase the same turns. |

@@ -1,6 +1,6 @@
 # wrong_key_pops_all: one pop with the wrong key emptied an encrypted session
 
-**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester, by reading.
+**Status:** fixed. **Kind:** lost data. **Found by** an independent tester, by reading.
 
 **How it showed.** `EncryptedSession.pop_item` with another key removed every item, and returned `None`.
 
@@ -12,3 +12,12 @@ The SDK does not use the method through another wrapper, its own compaction incl
 **Test.** `test_a_pop_with_the_wrong_key_removes_nothing`.
 
 **Cost.** One more request in an encrypted pop.
+
+**Second fix.** Importing `roost.agents` wraps `EncryptedSession.pop_item` (`_encrypted.py`). While one is under way, a session that has its context or its id pops only what a key authenticates.
+That covers a compaction, a subclass, and wrappers that work in other tasks or threads. Each item is checked again as it reaches the `EncryptedSession`, and put back if it fails.
+That covers a wrapper that hides both signs, changes the items or calls a service. `test_nor_does_it_through_a_wrapper_or_a_subclass` has ten forms, which all failed before.
+
+To read the newest item through the wrapper first would need no putting back. But that read would count as seeing the item, so a pop with the right key could take another worker's turn.
+
+**Its cost.** One more of the SDK's methods is wrapped, and a store of the application's own class gets the same check. Where an item is put back it counts as new, and a death between the two calls loses that one item.
+A process that has not imported `roost.agents` sends plain pops, which a session must obey.

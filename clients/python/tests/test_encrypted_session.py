@@ -11,6 +11,7 @@ from agents.extensions.memory.encrypt_session import EncryptedSession
 from agents.testing import ModelStep, ScriptedModel, assistant_message
 from compactions import compacting, encrypted
 from cryptography.fernet import InvalidToken
+from test_refills import InAnotherLoop, InTasks
 from test_session import OFFLINE, said
 
 import roost
@@ -62,4 +63,29 @@ async def test_a_pop_with_the_wrong_key_removes_nothing(client: roost.Client, na
     await session.add_items(said("a", "b"))
     with pytest.raises(InvalidToken):
         await EncryptedSession(name, RoostSession(name, client), "another key").pop_item()
+    assert [await session.pop_item() for _ in range(3)] == [*said("b", "a"), None]
+
+
+class OwnPop(RoostSession):
+    async def pop_item(self) -> Any:
+        return await super().pop_item()
+
+
+@pytest.mark.parametrize("between", [compacting, InTasks, InAnotherLoop, OwnPop, encrypted])
+@pytest.mark.parametrize("prefix", ["", "outer-"])
+async def test_nor_does_it_through_a_wrapper_or_a_subclass(
+    client: roost.Client, name: str, between: Any, prefix: str
+) -> None:
+    def with_key(key: str) -> EncryptedSession:
+        store = OwnPop(name, client) if between is OwnPop else between(RoostSession(name, client))
+        return EncryptedSession(prefix + name, store, key)
+
+    session, database = with_key("right"), client.database(f"session.{name}")
+    await session.add_items(said("a", "b"))
+    txid = database.execute("SELECT 1").txid
+    with pytest.raises(InvalidToken):
+        await with_key("wrong").pop_item()
+    is_put_back = between is encrypted or (between is InAnotherLoop and prefix)
+    assert is_put_back or database.execute("SELECT 1").txid == txid
+    assert await session.get_items() == said("a", "b")
     assert [await session.pop_item() for _ in range(3)] == [*said("b", "a"), None]

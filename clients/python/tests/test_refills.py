@@ -17,7 +17,13 @@ from compactions import (
 from test_session import said
 
 import roost
-from roost.agents import RoostSession
+from roost.agents import RoostSession, _refills
+
+
+@pytest.fixture
+def unrecognised(monkeypatch: pytest.MonkeyPatch) -> None:
+    """As for a wrapper that makes its session only once it needs one."""
+    monkeypatch.setattr(_refills, "note_session", lambda _: None)
 
 
 async def test_a_compaction_that_would_clear_and_refill_through_a_wrapper_is_refused(
@@ -83,6 +89,7 @@ class InAnotherLoop(InTasks):
 
 
 @pytest.mark.parametrize(("kind", "prefix"), [(InTasks, "outer-"), (InAnotherLoop, "")])
+@pytest.mark.usefixtures("unrecognised")
 async def test_nor_can_a_wrapper_that_has_another_id_or_another_event_loop(
     client: roost.Client, name: str, kind: type[InTasks], prefix: str
 ) -> None:
@@ -141,6 +148,7 @@ async def test_nor_can_a_wrapper_that_only_queues_its_changes(
 
 
 @pytest.mark.parametrize("has_a_cache", [False, True])
+@pytest.mark.usefixtures("unrecognised")
 async def test_nor_can_a_wrapper_that_also_clears_a_mirror(
     client: roost.Client, name: str, has_a_cache: bool
 ) -> None:
@@ -164,6 +172,7 @@ async def test_nor_can_a_wrapper_that_also_clears_a_mirror(
 
 
 @pytest.mark.parametrize("has_a_cache", [False, True])
+@pytest.mark.usefixtures("unrecognised")
 async def test_nor_can_a_wrapper_that_writes_behind(
     client: roost.Client, name: str, has_a_cache: bool
 ) -> None:
@@ -192,6 +201,7 @@ async def test_nor_can_a_wrapper_that_writes_behind(
 
 
 @pytest.mark.parametrize("moment", ["add_items", "get_items"])
+@pytest.mark.usefixtures("unrecognised")
 async def test_a_refill_that_is_cancelled_is_watched_until_its_queue_is_empty(
     client: roost.Client, name: str, moment: str
 ) -> None:
@@ -250,6 +260,7 @@ async def test_another_store_is_compacted_again_after_a_refill_was_cancelled_at_
     assert await session.get_items() == SUMMARY
 
 
+@pytest.mark.usefixtures("unrecognised")
 async def test_a_refused_refill_does_not_put_back_what_another_worker_has_cleared(
     client: roost.Client, name: str
 ) -> None:
@@ -305,6 +316,30 @@ async def test_a_clear_waits_for_the_refill_of_another_store_and_both_succeed(
     await compacting(foreign).run_compaction({"force": True})
     await clearing[0]
     assert (await foreign.get_items(), await session.get_items()) == (SUMMARY, [])
+
+
+@pytest.mark.parametrize("sign", ["its id", "an attribute"])
+async def test_a_cache_that_dies_after_passing_one_call_on_leaves_the_history(
+    client: roost.Client, name: str, sign: str
+) -> None:
+    stored, queued = RoostSession(name, client), list[Any]()
+
+    class Cache(SQLiteSession):
+        behind: RoostSession | None
+
+        async def clear_session(self) -> None:
+            await super().clear_session()
+            queued.append(stored.clear_session)
+
+    cache = Cache(name if sign == "its id" else f"outer-{name}")
+    cache.behind = stored if sign == "an attribute" else None
+    await cache.add_items(HISTORY)
+    await stored.add_items(HISTORY)
+    with contextlib.suppress(roost.Rejected):
+        await compacting(cache).run_compaction({"force": True})
+    for change in queued[:1]:
+        await change()
+    assert await stored.get_items() == await cache.get_items() == HISTORY
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/refill_from_another_task.md")

@@ -5,6 +5,8 @@ that came after its read, and a death before the refill would lose the whole con
 clear fails, the SDK pops and adds until the session looks as it did, which is no safer.
 
 A refill is refused before it begins if a read through the wrapper is seen to reach a session.
+A cache answers that read itself, and may pass the clear on long after the refill. So it is refused
+too if the wrapper has a session among its attributes, or has the id of one that is in use.
 
 But a wrapper can pass its calls on from any task or thread, where they look like the application's.
 So each refill in the process is noted while it lasts. A clear or a pop is refused if a refill is
@@ -15,8 +17,10 @@ succeed, which it cannot do if the call is its own.
 import asyncio
 import contextlib
 import functools
+import gc
 import os
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -41,6 +45,8 @@ class _Refill:
     has_succeeded: bool = False
 
 
+_sessions: weakref.WeakValueDictionary[int, Session] = weakref.WeakValueDictionary()
+"""Every `RoostSession` of the process, by its `id`."""
 _under_way: set[_Refill] = set()
 """In any thread."""
 _this_refill: ContextVar[_Refill | None] = ContextVar("this_refill", default=None)
@@ -63,7 +69,7 @@ def watch(databases_of: Callable[[Session], set[str] | None]) -> None:
         with _noting(session, set()) as refill:
             # This shows where a wrapper leads, if it keeps its caller's context.
             await session.get_items(limit=1)
-            if refill.databases:
+            if refill.databases or _shows_a_session(session):
                 raise unsafe_compaction()
             try:
                 result = await replace(compaction, *args, **kwargs)
@@ -73,6 +79,24 @@ def watch(databases_of: Callable[[Session], set[str] | None]) -> None:
             return result
 
     setattr(OpenAIResponsesCompactionSession, REFILLER, watched)
+
+
+def note_session(session: Session) -> None:
+    _sessions[id(session)] = session
+
+
+def _shows_a_session(wrapper: Session) -> bool:
+    held = {id(it) for it in getattr(wrapper, "__dict__", {}).values()}
+
+    def is_any_alive() -> bool:
+        alive = (it for ref in _sessions.valuerefs() if (it := ref()) is not None)
+        return any(id(it) in held or it.session_id == wrapper.session_id for it in alive)
+
+    if not is_any_alive():
+        return False
+    # A session that the application has dropped may linger in a cycle of references.
+    gc.collect()
+    return is_any_alive()
 
 
 async def _flush(compaction: Any) -> bool:

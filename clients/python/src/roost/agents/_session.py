@@ -25,6 +25,7 @@ from .._errors import Conflict
 from .._hrana import Row
 from .._plan import Plan, T
 from .._sync import Client
+from . import _encrypted as encrypted
 from . import _refills as refills
 from ._compaction import Response, compaction_of, join_compaction, watch_compactions
 from ._items import Items
@@ -80,6 +81,7 @@ class RoostSession(SessionABC):
         self.database_name = database.name
         self._table = Items(database)
         self._latest_response = Response()
+        refills.note_session(self)
 
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         refills.note_read(self.database_name)
@@ -104,7 +106,7 @@ class RoostSession(SessionABC):
             await self._change(self._table.add(items))
 
     async def pop_item(self) -> TResponseInputItem | None:
-        return await self._pop_item_with_validation(None)
+        return await self._pop_item_with_validation(encrypted.check_for(self.session_id))
 
     # An `EncryptedSession` looks for the next two by name. It pops until it can read an item, so
     # without them a wrong key would empty the session.
@@ -256,13 +258,18 @@ def _databases_of(session: Session) -> set[str] | None:
     """Those that a compaction of it could clear, outside a transaction."""
     if isinstance(session, RoostSession):
         return {session.database_name} if session._has_storage_of_its_own() else set()
-    # The SDK's own sessions either are stores, or name what they wrap.
+    return None if _may_be_ours(session) else set()
+
+
+def _may_be_ours(session: Session) -> bool:
+    """The SDK's own sessions either are stores, or name what they wrap."""
     while type(session).__module__.startswith("agents."):
         if not hasattr(session, "underlying_session"):
-            return set()
+            return False
         session = session.underlying_session
-    return None
+    return True
 
 
 watch_compactions(RoostSession)
 refills.watch(_databases_of)
+encrypted.watch(_may_be_ours)
