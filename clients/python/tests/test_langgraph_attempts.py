@@ -219,3 +219,45 @@ async def test_a_node_is_not_retried_once_a_save_has_failed(
     with pytest.raises(roost.Conflict):
         await graph.ainvoke(*given) if is_async else graph.invoke(*given)
     assert len(attempts) == 1
+
+
+async def test_nor_do_the_saves_of_a_graph_with_a_new_config_time_a_node_out(
+    client: roost.Client, name: str, held: HeldTime
+) -> None:
+    attempts = list[None]()
+
+    def stall(count: int) -> None:
+        if count == 0:
+            held.now += 1
+            time.sleep(0.3)
+
+    async def node(_: Any) -> None:
+        attempts.append(None)
+        await inner.ainvoke({"log": []}, thread(f"{name}-{len(attempts)}"))
+
+    inner = turns(Disturbed(client, stall))
+    await of(node, RoostSaver(client), timeout=0.05).ainvoke({"log": []}, thread(name))
+    assert len(attempts) == 1
+
+
+async def test_a_run_waits_for_its_saves_however_often_it_is_cancelled(
+    client: roost.Client, name: str
+) -> None:
+    is_saving, may_save = threading.Event(), threading.Event()
+
+    def stall(_: int) -> None:
+        is_saving.set()
+        may_save.wait(60)
+
+    saver = Disturbed(client, stall)
+    run = asyncio.create_task(turns(saver).ainvoke({"log": ["one"]}, thread(name)))
+    assert await asyncio.to_thread(is_saving.wait, 60)
+    for _ in range(5):
+        run.cancel()
+        await asyncio.wait([run], timeout=0.02)
+    has_waited = not run.done()
+    may_save.set()
+    with pytest.raises(asyncio.CancelledError):
+        await run
+    assert (has_waited, saver.ended) == (True, saver.begun)
+    await turns(saver).ainvoke({"log": ["two"]}, thread(name))

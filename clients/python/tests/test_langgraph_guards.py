@@ -243,8 +243,9 @@ async def test_a_subgraph_that_was_replayed_does_not_begin_again(
 
 @pytest.mark.parametrize("call", ["invoke", "ainvoke"])
 @pytest.mark.parametrize("edits", [1, 2])
+@pytest.mark.parametrize("prunes", [False, True])
 async def test_after_edits_a_subgraph_that_remembers_runs_once_for_each_call(
-    client: roost.Client, name: str, call: str, edits: int
+    client: roost.Client, name: str, call: str, edits: int, prunes: bool
 ) -> None:
     paid = list[str]()
     cashier = chain(lambda state: paid.append(state["log"][-1])).compile(True)
@@ -262,5 +263,7 @@ async def test_after_edits_a_subgraph_that_remembers_runs_once_for_each_call(
         for answer in (None, "thanks"):
             for _ in range(edits):
                 graph.update_state(thread(name), {"log": [amount]}, "__start__")
+                if prunes:
+                    RoostSaver(client).prune([name])
             await run(graph, call, answer and Command(resume=answer), thread(name))
     assert paid == ["9000", "5"]

@@ -4,6 +4,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import pytest
 from conversation import thread
 from langchain_core.runnables import RunnableConfig
 from langgraph.types import interrupt
@@ -72,3 +73,22 @@ async def test_one_that_has_a_new_thread_each_time_can_be_answered(
     graph = chain(call).compile(RoostSaver(client))
     await take(graph, {"input": "one"}, thread(name))
     assert "yes" in await take(graph, {"answer": "yes"}, thread(name))
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+async def test_one_that_begins_afresh_takes_an_answer_that_follows_an_error(
+    client: roost.Client, name: str, is_saved: bool
+) -> None:
+    cashier = chain(lambda _: {"log": [str(int(interrupt("how much?")))]})
+
+    def call(state: Any, config: RunnableConfig) -> Any:
+        if not is_saved:
+            return cashier.compile(False).invoke(state)
+        own = {**config["configurable"], "thread_id": uuid.uuid4().hex}
+        return cashier.compile().invoke(state, {"configurable": own})
+
+    graph = chain(call).compile(RoostSaver(client))
+    await take(graph, {"input": "one"}, thread(name))
+    with pytest.raises(ValueError, match="five"):
+        await take(graph, {"answer": "five"}, thread(name))
+    assert "5" in await take(graph, {"answer": "5"}, thread(name))

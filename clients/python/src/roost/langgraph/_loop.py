@@ -20,6 +20,7 @@ A run that never calls a RoostSaver behaves as under LangGraph's own loops.
 
 import asyncio
 import concurrent.futures
+import contextlib
 import threading
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
@@ -31,7 +32,7 @@ from langgraph._internal._constants import (
     CONFIG_KEY_RESUME_MAP,
     NULL_TASK_ID,
 )
-from langgraph.checkpoint.serde.types import ERROR, INTERRUPT
+from langgraph.checkpoint.serde.types import ERROR, INTERRUPT, RESUME
 from langgraph.errors import GraphBubbleUp
 from langgraph.pregel import main
 from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
@@ -39,9 +40,25 @@ from langgraph.pregel.protocol import StreamProtocol
 from langgraph.types import Command, PregelExecutableTask
 
 from ._answers import Answers
-from ._attempts import Attempt, GuardedProc, ToolGate, attempt_of, latest_attempt, untimed
+from ._attempts import (
+    Attempt,
+    GuardedProc,
+    ToolGate,
+    attempt_of,
+    current_attempt,
+    latest_attempt,
+    untimed,
+)
 from ._chunks import HeldChunks
-from ._questions import bind_questions, withhold_stray_answers
+from ._commands import Write, merged
+from ._questions import (
+    PLAIN_ANSWER,
+    QUESTIONS_KEY,
+    Questions,
+    bind_questions,
+    note_questions,
+    withhold_stray_answers,
+)
 from ._resuming import alast_step_before_edits, last_step_before_edits, resume_only_this_call
 from ._run import RUN_KEY, Run, run_of
 
@@ -53,6 +70,8 @@ class _Loop(PregelLoop):
 
     _start_save: Callable[..., Any]
     _run_and_save: Callable[..., Any]
+    _after: Callable[..., Any]
+    _after_binding: Callable[..., Any]
     _parents_last_step: str
 
     def __init__(self, *args: Any, **options: Any) -> None:
@@ -71,6 +90,11 @@ class _Loop(PregelLoop):
             config["configurable"][RUN_KEY] = self._run
         # The attempt that has called this subgraph, which may be another thread's.
         self._caller = attempt_of(self.config)
+        # A graph with a wholly new config outlives the attempt, which may yet be waiting for it.
+        self._waiter = self._caller or current_attempt.get()
+        # The writes of the step's `Command`s, until the channels have taken them.
+        self._unsaved_updates: list[Write] = []
+        self._saves_of_updates: list[Future[None]] = []
         self._has_saved = False
         self._prepared: set[str] = set()
         self._answers: Answers | None = None
@@ -150,7 +174,10 @@ class _Loop(PregelLoop):
             stopped_clocks.close()
             settled.set_result(None)
 
-        with untimed(self._caller) as stops:
+        questions: Questions | None = self.config["configurable"].get(QUESTIONS_KEY)
+        if questions and questions.unsaved_ids():
+            work, args = self._after_binding, (questions, work, *args)
+        with untimed(self._waiter) as stops:
             save = self._start_save(work, *args)
             stopped_clocks = stops.pop_all()
         self._has_saved = True
@@ -217,6 +244,7 @@ class _Loop(PregelLoop):
         saves: list[tuple[str, Sequence[tuple[str, Any]]]] = []
         self._holds_plain_answer = bind_questions(self, self._is_root, lambda *it: saves.append(it))
         updated_channels = super()._first(**options)
+        self._save_updates()
         for save in saves:
             self._save_writes(*save)
         return updated_channels
@@ -225,7 +253,35 @@ class _Loop(PregelLoop):
         if self.checkpointer_put_writes is None:
             return
         path = [""] if self.checkpointer_put_writes_accepts_task_path else []
-        self._submit(self.checkpointer_put_writes, self.checkpoint_config, writes, task_id, *path)
+        args = self.checkpoint_config, writes, task_id, *path
+        # A later run must not find an answer without the update that came with it.
+        self._save(None, self._after, self._saves_of_updates, self.checkpointer_put_writes, *args)
+
+    def _take_updates(self, answer: Any, writes: Sequence[Write]) -> None:
+        """It saves nothing yet: an update that a channel refuses would fail every later read."""
+        if self._addressed_checkpoint_superseded:
+            # Those at an earlier checkpoint belong to another branch, and stay as they are.
+            stored = self.checkpoint_pending_writes
+            earlier = [it[1:] for it in stored if it[0] == NULL_TASK_ID and it[1] != RESUME]
+            self._unsaved_updates = [*earlier, *writes]
+        else:
+            self._unsaved_updates = merged(self, answer, writes)
+        durability, self.durability = self.durability, "exit"
+        try:
+            self._put_updates(self._unsaved_updates)
+        finally:
+            self.durability = durability
+
+    def _save_updates(self) -> None:
+        if updates := self._unsaved_updates:
+            self._unsaved_updates = []
+            self._put_updates(updates)
+            self._saves_of_updates = [*self._saves.copy()]
+
+    def _put_updates(self, updates: list[Write]) -> None:
+        others = [it for it in self.checkpoint_pending_writes if it[0] != NULL_TASK_ID]
+        self.checkpoint_pending_writes = others
+        super().put_writes(NULL_TASK_ID, updates)
 
     def _save_result(self, task: PregelExecutableTask) -> list[Future[None]]:
         self._saved_early.add(task.id)
@@ -235,12 +291,19 @@ class _Loop(PregelLoop):
     def put_writes(self, task_id: str, writes: Any, **options: Any) -> None:
         if self._answers is not None:
             self._answers.after(task_id, writes)
+        if self._run.uses_roost:
+            note_questions(self, writes, self._holds_plain_answer, self._save_writes)
+        has_updates = task_id == NULL_TASK_ID and any(it[0] != RESUME for it in writes)
         if task_id in self._saved_early:
             self._saved_early.remove(task_id)
+        elif has_updates and self._run.uses_roost and isinstance(self.input, Command):
+            self._take_updates(self.input.resume, writes)
         else:
             super().put_writes(task_id, writes, **options)
 
     def _emit(self, *args: Any, **options: Any) -> None:
+        # A chunk waits only for the saves that have begun.
+        self._save_updates()
         if self._run.failure is None:
             super()._emit(*args, **options)
 
@@ -267,7 +330,7 @@ class _SyncLoop(_Loop, SyncPregelLoop):
         self._savers = ContextThreadPoolExecutor()
         self._start_save = self._savers.submit
         try:
-            with untimed(self._caller):
+            with untimed(self._waiter):
                 concurrent.futures.wait(self._saves_of_earlier_attempts())
                 self._parents_last_step = last_step_before_edits(self)
                 return super().__enter__()
@@ -323,6 +386,18 @@ class _SyncLoop(_Loop, SyncPregelLoop):
             self._wait_for(self._save_result(task))
         return result
 
+    def _after_binding(self, questions: Questions, save: Any, *args: Any) -> Any:
+        """First saves which question has taken an open answer."""
+        if ids := questions.unsaved_ids():
+            saver: Any = questions.holder.checkpointer
+            saver.put_writes(questions.config, questions.writes(ids), PLAIN_ANSWER)
+            questions.stored_ids = ids
+        return save(*args)
+
+    def _after(self, earlier: list[Future[None]], save: Any, *args: Any) -> None:
+        concurrent.futures.wait(earlier)
+        save(*args)
+
     def _wait_for(self, saves: list[Future[None]]) -> None:
         concurrent.futures.wait(saves)
         self._run.stop_if_failed()
@@ -332,14 +407,15 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
     async def __aenter__(self) -> Self:
         self._join_run()
         try:
-            with untimed(self._caller):
+            with untimed(self._waiter):
                 await _settled(self._saves_of_earlier_attempts())
                 self._parents_last_step = await alast_step_before_edits(self)
                 return await super().__aenter__()
         except BaseException as error:
-            with _past_anyios_cancellation():
-                await _settled(self._saves)
-            self._end(error)
+            try:
+                await _settled_despite_cancellation(self._saves)
+            finally:
+                self._end(error)
             raise
 
     async def __aexit__(self, kind: Any, error: BaseException | None, trace: Any) -> bool | None:
@@ -349,13 +425,17 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
         try:
             return await asyncio.shield(leaving)
         except asyncio.CancelledError as cancellation:
-            # This is how a stream of events is closed. Only a second cancellation ends the wait.
+            # This is how a stream of events is closed. Another cancellation ends the wait for
+            # nodes, which may never end, but not that for saves, which have a deadline.
             error = cancellation
-            with _past_anyios_cancellation():
+            with _past_anyios_cancellation(), contextlib.suppress(asyncio.CancelledError):
                 await asyncio.wait([leaving])
+            await _settled_despite_cancellation(self._run.saves if self._is_root else self._saves)
             raise
         finally:
             self._end(error)
+            if self._is_root and not leaving.done():
+                self._run.failure = RuntimeError("the run was cancelled, and saves nothing more")
 
     async def _leave(self, *exception: Any) -> bool | None:
         try:
@@ -395,6 +475,17 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
             await self._wait_for(self._save_result(task))
         return result
 
+    async def _after_binding(self, questions: Questions, save: Any, *args: Any) -> Any:
+        if ids := questions.unsaved_ids():
+            saver: Any = questions.holder.checkpointer
+            await saver.aput_writes(questions.config, questions.writes(ids), PLAIN_ANSWER)
+            questions.stored_ids = ids
+        return await save(*args)
+
+    async def _after(self, earlier: list[Future[None]], save: Any, *args: Any) -> None:
+        await _settled(earlier)
+        await save(*args)
+
     async def _wait_for(self, saves: list[Future[None]]) -> None:
         await _settled(saves)
         self._run.stop_if_failed()
@@ -408,6 +499,18 @@ def _past_anyios_cancellation() -> anyio.CancelScope:
 async def _settled(saves: Iterable[Future[None]]) -> None:
     if waits := [asyncio.wrap_future(save) for save in saves]:
         await asyncio.wait(waits)
+
+
+async def _settled_despite_cancellation(under_way: dict[Future[None], Any]) -> None:
+    cancellation = None
+    with _past_anyios_cancellation():
+        while under_way:
+            try:
+                await _settled(under_way.copy())
+            except asyncio.CancelledError as error:
+                cancellation = error
+    if cancellation:
+        raise cancellation
 
 
 def install_loops() -> None:

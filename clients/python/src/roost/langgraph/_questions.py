@@ -6,83 +6,162 @@ worker dies between those saves, the root still shows a question that the others
 and the first `interrupt` to come is one that nobody has seen. Here that one gets no answer, so it
 is asked.
 
-An answer to a thread that shows no question, as at a breakpoint, still goes to the next one.
+An answer to a thread that shows no question, as at a breakpoint, goes to the next one. So does
+one to a subgraph that was edited or replayed, whose questions have new ids. Such an answer is open
+until a question takes it. That is saved before anything else, so no later run can get past that
+question and still find the answer open.
 """
 
+import contextlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from langchain_core.runnables import RunnableConfig
 from langgraph._internal._constants import (
     CONFIG_KEY_RESUME_MAP,
     CONFIG_KEY_SCRATCHPAD,
     NULL_TASK_ID,
 )
 from langgraph.checkpoint.base import PendingWrite
-from langgraph.checkpoint.serde.types import RESUME
+from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 from langgraph.config import get_config
 from langgraph.pregel._loop import PregelLoop
 from langgraph.pregel._utils import is_xxh3_128_hexdigest
-from langgraph.types import Command, PregelExecutableTask, _interrupt_id
+from langgraph.types import Command, Interrupt, PregelExecutableTask, _interrupt_id
 
+from ._commands import fingerprint, is_by_id
 from ._resuming import was_edited
 
-# In a config: the run's `Questions`, or None in a graph whose questions may take any answer.
+# In a config: the run's `Questions`.
 QUESTIONS_KEY = "__pregel_roost_questions"
 # The id of the root's write that has the latest plain answer, and the ids of its questions.
 PLAIN_ANSWER = "plain-answer"
+# With a question's id, this makes the id of a write that names the subgraph which asked it. Only a
+# subgraph that begins afresh in each run has one, since it will ask again under another id.
+_ASKED_IN = "asked-in:"
+# In a config: that subgraph's namespace for each such question of this run, by its id.
+_ASKERS_KEY = "__pregel_roost_askers"
+# In a config: whether its graph is never saved, or has found a thread of its own empty.
+_AFRESH_KEY = "__pregel_roost_afresh"
+# In a config: whether the next question of its graph may take the plain answer, whatever its id.
+_OPEN_KEY = "__pregel_roost_open"
+# Among the ids of an answer's questions: the next one of an edited or replayed subgraph.
+_NEXT = "next"
+
+Save = Callable[[str, Sequence[tuple[str, Any]]], None]
 
 
-@dataclass(frozen=True)
+@dataclass
 class Questions:
+    holder: PregelLoop
+    """The graph that was given the plain answer."""
+    config: RunnableConfig | None
+    """The checkpoint at which that is stored, if it is."""
+    answer: Any
     answered: set[str]
     """The ids of those that the plain answer, new or stored, was given to."""
+    stored_ids: set[str]
+    is_new: bool
+    """This run has brought the answer."""
     is_first_answer: bool
     """No earlier run can have got past those questions with a plain answer."""
+    askers: set[str]
+    """The namespaces of the subgraphs that asked them, and that begin afresh in each run."""
+    is_taken: bool = False
+
+    def unsaved_ids(self) -> set[str] | None:
+        return self.answered if self.config and self.answered != self.stored_ids else None
+
+    def writes(self, ids: set[str]) -> list[tuple[str, Any]]:
+        return [(RESUME, [sorted(ids), self.answer])]
 
 
-def bind_questions(
-    loop: PregelLoop, has_own_thread: bool, save: Callable[[str, Sequence[tuple[str, Any]]], None]
-) -> bool:
+def bind_questions(loop: PregelLoop, has_own_thread: bool, save: Save) -> bool:
     """Call it before the loop takes its input. False if its answers come from a parent."""
-    configurable = loop.config["configurable"]
-    # An `Interrupt` that a node has made by hand has no id that `interrupt` could match.
-    shown = {*filter(is_xxh3_128_hexdigest, loop._pending_interrupts())}
-    answer, answered = loop.input.resume if isinstance(loop.input, Command) else None, shown
+    configurable, writes = loop.config["configurable"], loop.checkpoint_pending_writes
+    answer = loop.input.resume if isinstance(loop.input, Command) else None
     if loop.is_nested and answer is None:
-        if _asks_under_new_ids(loop, has_own_thread):
-            configurable[QUESTIONS_KEY] = None
+        _bind_subgraph(loop, has_own_thread)
         return False
-    kept = next((it for key, _, it in loop.checkpoint_pending_writes if key == PLAIN_ANSWER), None)
-    is_repeat = kept is not None and {*kept[0]} == shown
-    if answer is None or (isinstance(answer, dict) and all(map(is_xxh3_128_hexdigest, answer))):
-        answered = _load_plain_answer(loop.checkpoint_pending_writes, *kept) if kept else shown
-    elif loop._has_persisted_parent:
-        save(PLAIN_ANSWER, [(RESUME, [sorted(shown), answer])])
-    questions = Questions(answered, is_first_answer=answered == shown and not is_repeat)
-    configurable[QUESTIONS_KEY] = questions if shown or answered else None
+    # An `Interrupt` that a node has made by hand has no id that `interrupt` could match.
+    answered = shown = {*filter(is_xxh3_128_hexdigest, loop._pending_interrupts())}
+    kept = next((it for key, _, it in writes if key == PLAIN_ANSWER), None)
+    is_repeat = kept is not None and shown <= {*kept[0]}
+    is_new = answer is not None and not is_by_id(answer)
+    is_open = not shown
+    if kept and not is_new:
+        is_loaded = _load_plain_answer(writes, answer := kept[1])
+        answered, is_open = {*kept[0]} if is_loaded else set(), is_open and not kept[0]
+    notes = {_ASKED_IN + it for it in answered}
+    questions = Questions(
+        holder=loop,
+        config=loop.checkpoint_config if loop._has_persisted_parent and (is_new or kept) else None,
+        answer=answer,
+        answered=answered,
+        stored_ids=answered,
+        is_new=is_new,
+        is_first_answer=bool(shown) and answered == shown and not is_repeat,
+        askers={ns for key, _, ns in writes if key in notes},
+    )
+    if is_new and questions.config:
+        save(PLAIN_ANSWER, questions.writes(shown))
+    configurable.update({QUESTIONS_KEY: questions, _OPEN_KEY: is_open, _ASKERS_KEY: {}})
     return True
 
 
-def _asks_under_new_ids(loop: PregelLoop, has_own_thread: bool) -> bool:
-    """True of a subgraph that is edited, replayed, never saved, or given a new thread each time."""
-    questions: Questions | None = loop.config["configurable"].get(QUESTIONS_KEY)
-    is_first_answer = questions is not None and questions.is_first_answer
-    if not loop.checkpointer:
-        return is_first_answer
-    if has_own_thread and not loop._has_persisted_parent and is_first_answer:
-        return True
-    return not loop._loaded_latest or (was_edited(loop) and not loop._pending_interrupts())
+def note_questions(
+    loop: PregelLoop, writes: Sequence[tuple[str, Any]], holds_plain_answer: bool, save: Save
+) -> None:
+    """A question passes through the writes of each graph on its way up to the root."""
+    configurable = loop.config["configurable"]
+    askers: dict[str, str] = configurable.get(_ASKERS_KEY, {})
+    raised = [it for channel, it in writes if channel == INTERRUPT and isinstance(it, Sequence)]
+    for question in (it.id for some in raised for it in some if isinstance(it, Interrupt)):
+        if holds_plain_answer and question in askers:
+            save(_ASKED_IN + question, [(RESUME, askers.pop(question))])
+        elif configurable.get(_AFRESH_KEY):
+            askers[question] = configurable["checkpoint_ns"]
 
 
-def _load_plain_answer(writes: list[PendingWrite], ids: list[str], answer: Any) -> set[str]:
-    """The ids of the questions that an earlier run's plain answer was given to.
+def _bind_subgraph(loop: PregelLoop, has_own_thread: bool) -> None:
+    """One that is edited, replayed, never saved, or given a new thread asks under new ids."""
+    configurable = loop.config["configurable"]
+    is_afresh = not loop.checkpointer or (has_own_thread and not loop._has_persisted_parent)
+    configurable[_AFRESH_KEY] = is_afresh
+    questions: Questions | None = configurable.get(QUESTIONS_KEY)
+    if questions is None or questions.is_taken:
+        return
+    is_changed = not loop._loaded_latest or (was_edited(loop) and not loop._pending_interrupts())
+    has_asked = questions.is_first_answer or configurable["checkpoint_ns"] in questions.askers
+    if is_afresh and has_asked:
+        configurable[_OPEN_KEY] = True
+    elif loop.checkpointer and is_changed and (questions.is_new or _NEXT in questions.answered):
+        configurable[_OPEN_KEY] = True
+        questions.answered = questions.answered | {_NEXT}
 
-    LangGraph's copy of the answer is a separate save, and may be older. So ours replaces it.
+
+def _load_plain_answer(writes: list[PendingWrite], answer: Any) -> bool:
+    """Gives the loop an earlier run's plain answer, unless that is in doubt.
+
+    LangGraph's copy of the answer is a separate save. If it differs, it is older because a worker
+    died between the two, or newer because an earlier release saved it. So then neither counts, and
+    the question is asked again.
     """
+    copies = [it[2] for it in writes if it[:2] == (NULL_TASK_ID, RESUME)]
     writes[:] = [it for it in writes if it[:2] != (NULL_TASK_ID, RESUME)]
+    if not all(_is_same(it, answer) for it in copies):
+        return False
     writes.append((NULL_TASK_ID, RESUME, answer))
-    return {*ids}
+    return True
+
+
+def _is_same(one: Any, other: Any) -> bool:
+    """Equal sets can be serialized differently, and some types have no usable `==`."""
+    with contextlib.suppress(Exception):
+        if one == other:
+            return True
+    return fingerprint(one) == fingerprint(other)
 
 
 def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool) -> None:
@@ -97,15 +176,15 @@ def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool)
     get_plain_answer = scratchpad.get_null_resume
 
     def get_if_answered(consume: bool = False) -> Any:
-        return get_plain_answer(consume) if _may_take_plain_answer() else None
+        questions, asker = configurable[QUESTIONS_KEY], get_config()["configurable"]
+        asked = _interrupt_id(asker["checkpoint_ns"], len(asker[CONFIG_KEY_SCRATCHPAD].resume))
+        if asked not in questions.answered and not asker.get(_OPEN_KEY, True):
+            return None
+        if (answer := get_plain_answer(consume)) is not None:
+            questions.is_taken = True
+            questions.answered = (questions.answered - {_NEXT}) | {asked}
+        return answer
 
     # A subgraph's task asks through its parent's scratchpad, which is a frozen dataclass.
-    if holds_plain_answer and configurable.get(QUESTIONS_KEY):
+    if holds_plain_answer:
         object.__setattr__(scratchpad, "get_null_resume", get_if_answered)
-
-
-def _may_take_plain_answer() -> bool:
-    asker = get_config()["configurable"]
-    questions: Questions | None = asker.get(QUESTIONS_KEY)
-    asked = _interrupt_id(asker["checkpoint_ns"], len(asker[CONFIG_KEY_SCRATCHPAD].resume))
-    return questions is None or asked in questions.answered

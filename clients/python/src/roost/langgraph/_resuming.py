@@ -2,17 +2,18 @@
 
 A run that resumes tells each subgraph of its first step to resume too. If the worker died before
 such a subgraph's first save, its latest checkpoint is still that of its previous call. It would
-drop its input, and give that call's result. Each checkpoint names those of its parents, which
-tells the two calls apart.
+drop its input, and give that call's result. Each checkpoint names those of its parents, and the
+task that called its graph, which tells the two calls apart.
 
 An edit gives the parent a new checkpoint, even in the middle of a call. So after an edit, a call
-counts as an earlier one only if the parent has finished a step since.
+counts as an earlier one only if the parent has finished a step since. A prune that takes that
+step's checkpoint leaves a note of its id.
 """
 
 from typing import Any
 
 from langgraph._internal._config import patch_configurable
-from langgraph._internal._constants import CONFIG_KEY_RESUMING, NS_END
+from langgraph._internal._constants import CONFIG_KEY_RESUMING, CONFIG_KEY_TASK_ID, NS_END
 from langgraph.pregel._loop import PregelLoop
 
 # In a config: the loop of the graph that it was made for.
@@ -52,8 +53,12 @@ def resume_only_this_call(loop: PregelLoop, parents_last_step: str) -> None:
         return
     saved_under = (loop.checkpoint_metadata.get("parents") or {}).values()
     if not saved_under or parent.checkpoint["id"] in saved_under:
+        caller = getattr(loop.checkpoint["id"], "caller", None)
+        if caller not in (None, configurable.get(CONFIG_KEY_TASK_ID)):
+            configurable.pop(CONFIG_KEY_RESUMING, None)
         return
-    if not was_edited(parent) or max(saved_under) < parents_last_step:
+    last_step = parents_last_step or getattr(parent.checkpoint["id"], "pruned_step", None) or ""
+    if not was_edited(parent) or max(saved_under) < last_step:
         configurable.pop(CONFIG_KEY_RESUMING, None)
 
 

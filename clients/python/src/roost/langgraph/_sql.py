@@ -73,6 +73,7 @@ PUT_WRITES = (
     "INSERT INTO writes VALUES{} ON CONFLICT DO UPDATE"
     " SET type=excluded.type,data=excluded.data WHERE idx<0"
 )
+DROP_RESULTS = "DELETE FROM writes WHERE ns=? AND checkpoint=? AND task=? AND idx>=0"
 # A DeltaChannel is rebuilt from its ancestors' writes, so a run saves those before the checkpoint
 # that follows. One that comes later is another branch's, and would change a saved state.
 # A checkpoint's `versions` lists such channels under this key, which is no channel's name.
@@ -93,6 +94,8 @@ EXPECT_NO_CHILD = expect(
 IN_PIECES = "pieces:"
 _IS_IN_PIECES = f"type GLOB '{IN_PIECES}*'"
 
+# In the `versions` of a subgraph's checkpoint: the id of the task that called it.
+CALLER = "__caller__"
 # See UNLIST_BEFORE.
 IS_LISTED = "json_type(versions, '$.__pruned__') IS NULL"
 
@@ -108,7 +111,9 @@ def _get(wanted: str, only: str = "") -> list[str]:
     writes = f"FROM wanted CROSS JOIN writes w ON w.ns = wanted.ns AND checkpoint = id {only}"
     return [
         f"""WITH RECURSIVE {wanted} SELECT c.ns, c.id, parent, metadata_type, metadata, type, data,
-  (SELECT max(id) FROM checkpoints WHERE ns = c.ns), {IS_LISTED} {checkpoints}""",
+  (SELECT max(id) FROM checkpoints WHERE ns = c.ns), {IS_LISTED},
+  (SELECT versions ->> '$.__last_step__' FROM checkpoints WHERE ns = c.ns ORDER BY id LIMIT 1),
+  versions ->> '$.{CALLER}' {checkpoints}""",
         f"WITH RECURSIVE {wanted} SELECT c.ns, c.id, v.channel, v.type, v.head, v.body {channels}",
         f"""WITH RECURSIVE {wanted}, needed(digest) AS (
   SELECT v.body {channels} UNION SELECT data {writes} WHERE {_IS_IN_PIECES}
@@ -157,6 +162,10 @@ DELTA_ORIGIN = """WITH RECURSIVE line(id) AS (
     CROSS JOIN channels v ON v.ns = ?1 AND v.channel = j.key AND v.version = j.value
     WHERE j.key = ?3))
   SELECT min(id) FROM line"""
+# It takes a namespace, and a checkpoint's id or NULL to pass an earlier note on.
+NOTE_LAST_STEP = """UPDATE checkpoints SET versions = json_set(versions, '$.__last_step__',
+  ifnull(?2, (SELECT max(versions ->> '$.__last_step__') FROM checkpoints WHERE ns = ?1)))
+  WHERE ns = ?1"""
 DROP_BEFORE = [
     "DELETE FROM checkpoints WHERE ns = ? AND id < ?",
     "DELETE FROM writes WHERE ns = ? AND checkpoint < ?",

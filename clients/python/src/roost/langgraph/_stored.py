@@ -21,13 +21,17 @@ class ReadId(str):
 
     latest: str | None
     """The latest checkpoint of its namespace."""
+    pruned_step: str | None = None
+    """The checkpoint that had ended its graph's last step, as a prune noted it."""
+    caller: str | None = None
+    """The task that called its subgraph. Earlier releases did not store it."""
     listed_with: "Checkpoints | None" = None
     """What its listing has read, from which a `DeltaChannel` can be rebuilt with no request."""
 
 
 @dataclass
 class Stored:
-    """One checkpoint's rows. The fields from `ns` to `is_listed` are the first query's columns."""
+    """One checkpoint's rows. The fields from `ns` to `caller` are the first query's columns."""
 
     pieces: Mapping[bytes, tuple[bytes | None, bytes]]
     """Shared by the checkpoints of one read."""
@@ -40,12 +44,14 @@ class Stored:
     data: bytes
     latest: str
     is_listed: bool
+    pruned_step: str | None
+    caller: str | None
     channels: dict[str, Row] = field(default_factory=dict)
     writes: list[Row] = field(default_factory=list)
 
     def read_id(self) -> ReadId:
         found = ReadId(self.id)
-        found.latest = self.latest
+        found.latest, found.pruned_step, found.caller = self.latest, self.pruned_step, self.caller
         return found
 
     def without_values(self, serde: SerializerProtocol) -> Checkpoint:

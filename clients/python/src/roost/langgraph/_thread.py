@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeAlias
 
 from langchain_core.runnables import RunnableConfig
+from langgraph._internal._constants import CONFIG_KEY_TASK_ID, NULL_TASK_ID
 from langgraph.checkpoint.base import (
     WRITES_IDX_MAP,
     ChannelVersions,
@@ -21,6 +22,7 @@ from .._hrana import Row, Statement, Value
 from .._plan import Plan
 from .._stream import Stream
 from . import _sql as sql
+from ._commands import MARK
 from ._pieces import INLINE_BYTES, Piece, Tip, Tips, cut, split
 from ._reader import Reader, namespace
 from ._run import require_watched
@@ -48,9 +50,11 @@ class Thread(Reader):
         ns, values = namespace(config), checkpoint["channel_values"]
         versions = {name: str(version) for name, version in checkpoint["channel_versions"].items()}
         rebuilt = [*(metadata.get("counters_since_delta_snapshot") or ())]
+        caller = ns and not update_of(config) and config["configurable"].get(CONFIG_KEY_TASK_ID)
+        notes = {key: it for key, it in ((sql.REBUILT, rebuilt), (sql.CALLER, caller)) if it}
         row: list[Value] = [
             *(ns, checkpoint["id"], get_checkpoint_id(config)),
-            _json({**versions, sql.REBUILT: rebuilt} if rebuilt else versions),
+            _json(versions | notes),
             *self._pack(get_serializable_checkpoint_metadata(config, metadata)),
             *self._pack({**checkpoint, "channel_values": {}}),
         ]
@@ -103,6 +107,9 @@ class Thread(Reader):
                 at: name for at, (name, _) in enumerate(writes) if name not in WRITES_IDX_MAP
             }
             batch.append((sql.EXPECT_NO_CHILD, [ns, checkpoint_id, task, _json(results)]))
+        if task == NULL_TASK_ID and any(name == MARK for name, _ in writes):
+            # These are the updates of all the step's `Command`s, merged.
+            batch.append((sql.DROP_RESULTS, [ns, checkpoint_id, task]))
         rows: list[Row] = []
         for index, (channel, value) in enumerate(writes):
             kind, data = self._serde.dumps_typed(value)
@@ -206,6 +213,8 @@ class Thread(Reader):
                 for channel in self._unpack(*metadata).get("counters_since_delta_snapshot") or ():
                     origin = yield from self._rows((sql.DELTA_ORIGIN, [ns, kept_id, channel]))
                     oldest = min([oldest, *(row[0] for row in origin)])
+            if self._unpack(*packed).get("source") != "loop":
+                drops += yield from self._note_of_last_step(ns)
             drops += [(drop, [ns, oldest]) for drop in sql.DROP_BEFORE]
             drops += [(sql.UNLIST_BEFORE, [ns, first]), (sql.EXPECT_NO_BRANCH, [ns, latest])]
         try:
@@ -215,6 +224,11 @@ class Thread(Reader):
             if sql.THREAD_CHANGED in error.message:
                 raise conflict() from None
             raise
+
+    def _note_of_last_step(self, ns: str) -> Plan[list[Statement]]:
+        """Keeps the id that `_resuming.py` needs after an edit, since its checkpoint may go."""
+        found = yield from self.find(self._config(ns, ""), {"source": "loop"}, None, 1)
+        return [(sql.NOTE_LAST_STEP, [ns, dict(found.unread).get(ns)])]
 
     def _behind_orphans(self, latest: list[Row]) -> Plan[dict[str, Stored]]:
         """For each namespace whose latest checkpoint is an orphan, the one that it resumes from."""

@@ -1,0 +1,87 @@
+"""Merges the updates of all the `Command`s that one step is given. No I/O.
+
+LangGraph appends them to one list, which it applies as one step. So a `Command` that is sent again,
+after an error or a crash, would count twice, and two values for a field that has no reducer would
+make the thread unreadable. Here an update that sets a whole value replaces the earlier ones of its
+channel. One that adds to a value counts once for each distinct `Command` and set of questions.
+
+A `Command` that answers nothing, while the thread shows a question, counts each time. Its run can
+succeed and leave the thread at that question, so an equal one need not be a repeat.
+"""
+
+import hashlib
+import secrets
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from langgraph._internal._constants import NO_WRITES, NULL_TASK_ID
+from langgraph.channels import AnyValue, EphemeralValue, LastValue, LastValueAfterFinish
+from langgraph.channels.binop import _get_overwrite
+from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
+from langgraph.checkpoint.serde.types import RESUME
+from langgraph.pregel._loop import PregelLoop
+from langgraph.pregel._utils import is_xxh3_128_hexdigest
+
+Write = tuple[str, Any]
+
+# A write to this precedes each update, and names its `Command`. LangGraph passes over it.
+MARK = NO_WRITES
+_WHOLE_VALUES = (AnyValue, EphemeralValue, LastValue, LastValueAfterFinish)
+
+
+class _Update(NamedTuple):
+    command: str | None
+    """None if an earlier release stored it."""
+    channel: str
+    value: Any
+
+
+def merged(loop: PregelLoop, answer: Any, writes: Sequence[Write]) -> list[Write]:
+    """All that the step's `Command`s have written, once `writes` are among them."""
+    command = fingerprint([_addressed(loop, answer), writes])
+    added = [_Update(command, *it) for it in writes if it[0] != RESUME]
+    kept: list[_Update] = []
+    # Earlier releases stored values that cannot stand together, so the stored ones are merged too.
+    for updates in [*([it] for it in _stored(loop)), added]:
+        replaced = {it.channel for it in updates if _is_whole(loop, it)}
+        kept = [it for it in kept if it.channel not in replaced]
+        counted = {it.channel for it in kept if updates is added and it.command == command}
+        kept += [it for it in updates if it.channel not in counted]
+    marked = [write for it in kept for write in ((MARK, it.command), (it.channel, it.value))]
+    return [*marked, *(it for it in writes if it[0] == RESUME)]
+
+
+def fingerprint(value: Any) -> str:
+    """Equal for equal data. The saver's own serializer will not do, since it may encrypt."""
+    try:
+        _, data = JsonPlusSerializer(pickle_fallback=True).dumps_typed([value])
+    except Exception:
+        return secrets.token_hex(16)
+    return hashlib.sha256(data).hexdigest()[:32]
+
+
+def is_by_id(answer: Any) -> bool:
+    return isinstance(answer, dict) and all(map(is_xxh3_128_hexdigest, answer))
+
+
+def _addressed(loop: PregelLoop, answer: Any) -> object:
+    if is_by_id(answer):
+        return answer
+    shown = sorted(loop._pending_interrupts())
+    return secrets.token_hex(16) if shown and answer is None else shown
+
+
+def _stored(loop: PregelLoop) -> list[_Update]:
+    updates, command = [], None
+    for task, channel, value in loop.checkpoint_pending_writes:
+        if task == NULL_TASK_ID and channel == MARK:
+            command = value
+        elif task == NULL_TASK_ID and channel != RESUME:
+            updates.append(_Update(command, channel, value))
+            command = None
+    return updates
+
+
+def _is_whole(loop: PregelLoop, update: _Update) -> bool:
+    is_plain = isinstance(loop.channels.get(update.channel), _WHOLE_VALUES)
+    return is_plain or _get_overwrite(update.value)[0]

@@ -1,0 +1,174 @@
+"""Several `Command`s to one step. `commands.test.ts` tries the same in TypeScript."""
+
+import contextlib
+import time
+from typing import Any
+
+import pytest
+from conversation import thread
+from disturbed import Death
+from graphs import Logged, Turns
+from langgraph._internal._constants import NULL_TASK_ID
+from langgraph.func import entrypoint, task
+from langgraph.graph import START, StateGraph
+from langgraph.types import Command, Overwrite, interrupt
+from test_langgraph_durability import chain, run
+
+import roost
+from roost.langgraph import RoostSaver
+
+
+class Order(Turns):
+    amount: int
+
+
+class DeltaOrder(Logged):
+    amount: int
+
+
+class Shop:
+    """Asks, and then pays. The bank is down for the first `outages` payments."""
+
+    def __init__(
+        self, saver: RoostSaver, name: str, schema: Any = Order, asks: int = 1, outages: int = 0
+    ) -> None:
+        self.config, self.paid = thread(name), list[Any]()
+
+        def pay(state: Any) -> None:
+            self.paid.append(([interrupt(it) for it in range(asks)], state["amount"]))
+            if len(self.paid) <= outages:
+                raise ConnectionError
+
+        self.graph: Any = StateGraph(schema).add_node(pay).add_edge(START, "pay").compile(saver)
+        self.graph.invoke({"log": [], "amount": 9000}, self.config)
+
+    def send(self, resume: Any = None, **update: Any) -> None:
+        with contextlib.suppress(ConnectionError):
+            self.graph.invoke(Command(resume=resume, update=update), self.config)
+
+    def state(self) -> Any:
+        return self.graph.get_state(self.config)
+
+
+@pytest.mark.parametrize("schema", [Order, DeltaOrder])
+@pytest.mark.parametrize("is_by_id", [False, True])
+def test_a_command_that_is_sent_again_counts_once(
+    client: roost.Client, name: str, schema: Any, is_by_id: bool
+) -> None:
+    shop = Shop(RoostSaver(client), name, schema, asks=2, outages=1)
+    for copies in (1, 2):
+        answer = {shop.state().interrupts[0].id: "yes"} if is_by_id else "yes"
+        for _ in range(copies):
+            shop.send(answer, log=[1], amount=5)
+            assert shop.state().values == {"log": [1] * copies, "amount": 5}
+    assert shop.paid == [(["yes", "yes"], 5)] * 2
+
+
+@pytest.mark.parametrize("schema", [Order, DeltaOrder])
+def test_other_commands_all_count_and_the_latest_whole_value_stands(
+    client: roost.Client, name: str, schema: Any
+) -> None:
+    shop = Shop(RoostSaver(client), name, schema, outages=1)
+    for log in (Overwrite([0]), Overwrite([1])):
+        shop.send(log=log, amount=70)
+    assert shop.state().values == {"log": [1], "amount": 70}
+
+    shop = Shop(RoostSaver(client), f"{name}-2", schema, outages=1)
+    for answer, item in [(None, 1), (None, 1), ("yes", 2), ("yes", 3)]:
+        shop.send(answer, log=[item], amount=item)
+    assert shop.state().values == {"log": [1, 1, 2, 3], "amount": 3}
+
+
+def test_an_update_that_its_reducer_refuses_is_not_saved(client: roost.Client, name: str) -> None:
+    shop = Shop(RoostSaver(client), name)
+    with pytest.raises(TypeError):
+        shop.send("yes", log=5)
+    shop.graph.invoke(None, shop.config)
+    assert (shop.state().values, shop.paid) == ({"log": [], "amount": 9000}, [])
+
+
+@pytest.mark.parametrize("is_by_id", [False, True])
+def test_an_answer_is_not_kept_without_its_update(
+    client: roost.Client, name: str, is_by_id: bool
+) -> None:
+    class Dying(RoostSaver):
+        def put_writes(self, config: Any, writes: Any, task_id: str, task_path: str = "") -> None:
+            if ("amount", 5) in writes:
+                # Time for any save that does not wait for this one.
+                time.sleep(0.1)
+                raise Death
+            super().put_writes(config, writes, task_id, task_path)
+
+    shop = Shop(Dying(client), name)
+    with pytest.raises(Death):
+        shop.send({shop.state().interrupts[0].id: "yes"} if is_by_id else "yes", amount=5)
+    shop.graph.invoke(None, shop.config)
+    assert shop.paid == []
+
+
+def test_an_answer_does_not_replace_the_newer_one_of_an_earlier_release(
+    client: roost.Client, name: str
+) -> None:
+    shop = Shop(saver := RoostSaver(client), name, outages=1)
+    shop.send("yes")
+    # As if the worker had died in the node, and one of an earlier release had been answered next.
+    database = client.database(saver.database_name(name))
+    task = shop.state().tasks[0].id
+    database.execute("DELETE FROM writes WHERE task = ? AND channel != '__interrupt__'", [task])
+    saver.put_writes(shop.state().config, [("__resume__", "no")], NULL_TASK_ID)
+    assert "__interrupt__" in shop.graph.invoke(None, shop.config)
+    shop.send("no")
+    assert shop.paid == [(["yes"], 9000), (["no"], 9000)]
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke"])
+@pytest.mark.parametrize("opened_by", ["a breakpoint", "an edit"])
+@pytest.mark.parametrize("dies", ["in the node", "after it"])
+async def test_an_open_answer_goes_to_one_question_across_a_death(
+    client: roost.Client, name: str, call: str, opened_by: str, dies: str
+) -> None:
+    saver, config, paid, txids = RoostSaver(client), thread(name), list[int](), dict[str, Any]()
+    database = client.database(saver.database_name(name))
+
+    def note(moment: str) -> None:
+        txids[moment] = database.execute("SELECT 1").txid
+
+    def pay(amount: int) -> None:
+        interrupt(amount)
+        paid.append(amount)
+        note("in the node")
+
+    cashier = chain(lambda _: pay(5), lambda _: note("after it"), lambda _: pay(9000)).compile()
+    builder = StateGraph(Turns).add_node("sub", cashier).add_edge(START, "sub")
+    graph: Any = builder.compile(saver, interrupt_before=["sub"] * (opened_by == "a breakpoint"))
+
+    def edit() -> None:
+        paused = graph.get_state(config, subgraphs=True).tasks[0].state
+        graph.update_state(paused.config, {"log": ["a note"]})
+
+    await run(graph, call, {"log": []}, config)
+    if opened_by == "an edit":
+        edit()
+    await run(graph, call, Command(resume="yes"), config)
+    database.restore(txids[dies])
+    await run(graph, call, None, config)
+    edit()
+    await run(graph, call, None, config)
+    assert paid == ([5, 5] if dies == "in the node" else [5])
+
+
+def test_after_a_resume_another_tasks_call_of_a_subgraph_that_remembers_runs(
+    client: roost.Client, name: str
+) -> None:
+    agent = chain(lambda state: {"log": [f"did {state['log'][-1]}"]}).compile(True)
+
+    @task
+    def call(order: str) -> Any:
+        return agent.invoke({"log": [order]})["log"][-1]
+
+    @entrypoint(checkpointer=RoostSaver(client))
+    def flow(_: Any) -> Any:
+        return [call("draft").result(), interrupt("send?"), call("send").result()]
+
+    flow.invoke("go", thread(name))
+    assert flow.invoke(Command(resume="yes"), thread(name)) == ["did draft", "yes", "did send"]
