@@ -196,3 +196,27 @@ test.fails("a worker that resumes does not run the node that another is in", asy
 test("both runs of such a node have one task id", async () => {
   expect([...new Set(await paymentsInATakeover())]).toEqual([expect.any(String)]);
 });
+
+test("an aborted run does not write back a thread that is deleted next", async () => {
+  const [checkpointer, thread, stop] = [new Disturbed(client), newThread(), new AbortController()];
+  checkpointer.before = async (save) => {
+    if (save === 0) await sleep(200, stop.abort());
+  };
+  const graph = planner().compile({ checkpointer });
+  await expect(graph.invoke({}, { ...thread, signal: stop.signal })).rejects.toThrow(/abort/i);
+  await checkpointer.deleteThread(thread.configurable.thread_id);
+  expect(await checkpointer.getTuple(thread)).toBeUndefined();
+});
+
+test("a turn that a node leaves for after its run is a run of its own", async () => {
+  const [thread, late, over] = [newThread(), [] as Promise<{ log: string[] }>[], { isSo: false }];
+  const turn = (): Promise<{ log: string[] }> => graph.invoke({}, thread);
+  const graph = planner(() => {
+    if (late.length === 0) late.push(vi.waitUntil(() => over.isSo, 60_000).then(turn));
+  }).compile({ checkpointer: new RoostSaver(client) });
+  await turn();
+  await turn();
+  over.isSo = true;
+  expect((await late[0])?.log).toHaveLength(6);
+  expect((await graph.getState(thread)).values.log).toHaveLength(6);
+});

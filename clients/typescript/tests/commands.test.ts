@@ -1,13 +1,26 @@
 // Several `Command`s to one step.
 
-import { Annotation, Command, interrupt, Overwrite, START, StateGraph } from "@langchain/langgraph";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  Annotation,
+  Command,
+  entrypoint,
+  interrupt,
+  Overwrite,
+  START,
+  StateGraph,
+  task,
+} from "@langchain/langgraph";
 import { expect, inject, test, vi } from "vitest";
 import { Client } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
-import { newThread, State } from "./graphs.js";
+import { NULL_TASK_ID, RESUME } from "../src/langgraph/private-types.js";
+import { Death, Disturbed } from "./disturbed.js";
+import { asker, newThread, State } from "./graphs.js";
 import { Delta } from "./shapes.js";
 
-const checkpointer = new RoostSaver(new Client(inject("urls")));
+const client = new Client(inject("urls"));
+const checkpointer = new RoostSaver(client);
 
 test.for(Object.entries({ State, Delta }))(
   "each answer's update is saved, and counts once if it is sent again: %s",
@@ -83,4 +96,114 @@ test.for(["plainly", "by id"])("a command that is sent again %s counts once", as
   }
   expect(order).toHaveBeenLastCalledWith(log, log);
   expect((await graph.getState(thread)).values).toEqual({ log, last: "wine" });
+});
+
+test("an update that its reducer refuses is not saved", async () => {
+  const [pay, thread] = [vi.fn(), newThread()];
+  const graph = asker(pay).compile({ checkpointer });
+  await graph.invoke({}, thread);
+  const command = new Command({ resume: "yes", update: { log: 5 } });
+  await expect(graph.invoke(command as never, thread)).rejects.toThrow(/iterable/);
+  await graph.invoke(null, thread);
+  expect([(await graph.getState(thread)).values, pay.mock.calls]).toEqual([{ log: [] }, []]);
+});
+
+test.for(["plainly", "by id"])("an answer is not kept without its update: %s", async (how) => {
+  class Dying extends RoostSaver {
+    override async putWrites(...args: Parameters<RoostSaver["putWrites"]>) {
+      // The sleep is time for any save that does not wait for this one.
+      if (args[1].some(([channel]) => channel === "log")) throw await sleep(100, new Death());
+      return super.putWrites(...args);
+    }
+  }
+  const [pay, thread] = [vi.fn(), newThread()];
+  const graph = asker(pay).compile({ checkpointer });
+  await graph.invoke({}, thread);
+  const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+  const resume = how === "by id" ? { [id]: "yes" } : "yes";
+  const dying = asker(pay).compile({ checkpointer: new Dying(client) });
+  await expect(
+    dying.invoke(new Command({ resume, update: { log: ["only 5"] } }), thread),
+  ).rejects.toThrow(Death);
+  await graph.invoke(null, thread);
+  expect(pay).not.toHaveBeenCalled();
+});
+
+/** A saver that dies at the first save for which `isTime`. */
+function dyingWhen(isTime: () => boolean) {
+  const saver = new Disturbed(client);
+  saver.before = async () => {
+    if (!isTime()) return;
+    saver.before = () => Promise.reject(new Death());
+    throw new Death();
+  };
+  return saver;
+}
+
+test("an answer does not replace the newer one of an earlier release", async () => {
+  const [heard, thread] = [[] as string[], newThread()];
+  const builder = asker((answer) => heard.push(answer));
+  const graph = builder.compile({ checkpointer });
+  const dying = builder.compile({ checkpointer: dyingWhen(() => heard.length > 0) });
+  await graph.invoke({}, thread);
+  await expect(dying.invoke(new Command({ resume: "yes" }), thread)).rejects.toThrow(Death);
+  await checkpointer.putWrites(
+    (await graph.getState(thread)).config,
+    [[RESUME, "no"]],
+    NULL_TASK_ID,
+  );
+  expect(await graph.invoke(null, thread)).toHaveProperty("__interrupt__");
+  await graph.invoke(new Command({ resume: "no" }), thread);
+  expect(heard).toEqual(["yes", "no"]);
+});
+
+test.for(["never", "in the node", "after it"])(
+  "an edited subgraph's answer goes to one question, if its worker dies %s",
+  async (when) => {
+    const [paid, passed, thread] = [[] as number[], new Set<string>(), newThread()];
+    const pass = (moment: string) => passed.add(moment) && {};
+    const pay = (amount: number) => () =>
+      interrupt(amount) && paid.push(amount) && pass("in the node");
+    const cashier = new StateGraph(State)
+      .addSequence({ small: pay(5), think: () => pass("after it"), large: pay(9000) })
+      .addEdge(START, "small");
+    const builder = new StateGraph(State).addNode("sub", cashier.compile()).addEdge(START, "sub");
+    const graph = builder.compile({ checkpointer });
+    const edit = async (asNode: string) => {
+      const { tasks } = await graph.getState(thread, { subgraphs: true });
+      await graph.updateState(Object(tasks[0]?.state).config, { log: ["a note"] }, asNode);
+    };
+    await graph.invoke({}, thread);
+    await edit(START);
+    await builder
+      .compile({ checkpointer: dyingWhen(() => passed.has(when)) })
+      .invoke(new Command({ resume: "yes" }), thread)
+      .catch((error) => expect(error).toBeInstanceOf(Death));
+    await graph.invoke(null, thread);
+    await edit("think");
+    await graph.invoke(null, thread);
+    expect(paid).toEqual(when === "in the node" ? [5, 5] : [5]);
+  },
+);
+
+test("after a resume, another task's call of a subgraph that remembers runs", async () => {
+  const agent = new StateGraph(State)
+    .addNode("work", ({ log }) => ({ log: [`did ${log.at(-1)}`] }))
+    .addEdge(START, "work")
+    .compile({ checkpointer: true });
+  const call = task("call", async (order: string) =>
+    (await agent.invoke({ log: [order] })).log.at(-1),
+  );
+  const flow = entrypoint({ name: "flow", checkpointer }, async (_: string) => [
+    await call("draft"),
+    interrupt("send?"),
+    await call("send"),
+  ]);
+  const thread = newThread();
+  await flow.invoke("go", thread);
+  expect(await flow.invoke(new Command({ resume: "yes" }), thread)).toEqual([
+    "did draft",
+    "yes",
+    "did send",
+  ]);
 });

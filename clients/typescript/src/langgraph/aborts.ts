@@ -2,7 +2,8 @@
  * Keeps a run that was aborted from changing its thread behind the back of its caller.
  *
  * LangChain rejects the caller as soon as the signal fires, while the run may still be saving. So
- * the next read of that thread in this process waits for those saves, and allows no more.
+ * the next read or deletion of that thread in this process waits for those saves, and allows no
+ * more.
  */
 
 import { setImmediate } from "node:timers/promises";
@@ -26,7 +27,7 @@ export function noteEnd(run: Run): void {
   unlisteners.get(run)?.();
 }
 
-export async function endAbortedRuns(threadId: string, reader: Run): Promise<void> {
+export async function endAbortedRuns(threadId: string, reader?: Run): Promise<void> {
   for (const [run, error] of aborted) {
     if (run === reader || run.threadId !== threadId) continue;
     do {

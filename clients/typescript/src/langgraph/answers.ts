@@ -18,7 +18,7 @@ import { RESUME, type Task } from "./private-types.js";
 const PREFIX = "answer:";
 
 type Kept = [question: number, answer: unknown] | [];
-export type Save = (taskId: string, writes: PendingWrite[]) => void;
+export type Save = (taskId: string, writes: PendingWrite[]) => Promise<void>;
 
 /** Those of one graph in one run. */
 export class Answers {

@@ -9,6 +9,7 @@
  * replaces all that came before, since a step takes only one of those.
  */
 
+import { isCommand } from "@langchain/langgraph";
 import type { PendingWrite } from "@langchain/langgraph-checkpoint";
 import { type Loop, NULL_TASK_ID, RESUME } from "./private-types.js";
 import { addressedIds } from "./questions.js";
@@ -47,6 +48,32 @@ export function keepUpdates(loop: Loop, graph: Caller): void {
     const marked = updates.flatMap((it): PendingWrite[] => [[SENT_TO, it.sentTo], it.write]);
     put(taskId, [...writes.filter(([it]) => it === RESUME), ...marked]);
   };
+}
+
+/** An update that a channel refuses would fail every later read, so it is saved only once taken. */
+export function saveUpdatesOnceTaken(loop: Loop, onSaving: () => void): void {
+  if (!isCommand(loop.input)) return;
+  const put = loop.putWrites.bind(loop);
+  let held: Parameters<Loop["putWrites"]>[] | undefined = [];
+  loop.putWrites = (...args) => {
+    const { durability } = loop;
+    if (held?.push(args)) loop.durability = "exit";
+    try {
+      put(...args);
+    } finally {
+      loop.durability = durability;
+    }
+  };
+  for (const name of ["_putCheckpoint", "_emitValuesWithCheckpointMeta"] as const) {
+    const goOn = loop[name].bind(loop);
+    loop[name] = (...args) => {
+      const taken = held ?? [];
+      held = undefined;
+      for (const it of taken) put(...it);
+      if (taken.some(([, writes]) => writes.some(([channel]) => channel !== RESUME))) onSaving();
+      return goOn(...args);
+    };
+  }
 }
 
 function storedUpdates(loop: Loop): Update[] {

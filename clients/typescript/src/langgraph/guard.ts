@@ -25,7 +25,7 @@ import { noteEnd } from "./aborts.js";
 import { Answers } from "./answers.js";
 import { Abandoned, ATTEMPT, Attempt } from "./attempts.js";
 import { guardedCallbacks, ToolGate } from "./callbacks.js";
-import { keepUpdates } from "./commands.js";
+import { keepUpdates, saveUpdatesOnceTaken } from "./commands.js";
 import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./private-types.js";
 import { Questions } from "./questions.js";
 import { resumeOnlyThisCall } from "./resuming.js";
@@ -70,6 +70,7 @@ class Guard {
   /** Resolves once the saves so far have ended, and the chunks so far have been streamed. */
   #settled: Promise<unknown> = Promise.resolve();
   #hasSaved = false;
+  #updatesSaved: Promise<unknown> | undefined;
   #answers: Answers | undefined;
   /** Resolves once the claim and the answers are saved. */
   #claimed: Promise<unknown> | undefined;
@@ -95,10 +96,13 @@ class Guard {
 
   async beforeInput(graph: Caller): Promise<void> {
     const save = this.#saveWrites.bind(this);
-    const resuming = resumeOnlyThisCall(this.#loop).catch((error: unknown) => {
+    const resuming = resumeOnlyThisCall(this.#loop, graph.savedFor).catch((error: unknown) => {
       this.#run.failure ??= { error };
     });
     await (this.#calledBy?.untimed(resuming) ?? resuming);
+    saveUpdatesOnceTaken(this.#loop, () => {
+      this.#updatesSaved = this.#settled;
+    });
     keepUpdates(this.#loop, graph);
     Questions.bind(this.#loop, save);
   }
@@ -173,12 +177,18 @@ class Guard {
     this.#claimed = this.#settled;
   }
 
-  #saveWrites(taskId: string, writes: PendingWrite[]): void {
+  #saveWrites(taskId: string, writes: PendingWrite[]): Promise<void> {
     const { checkpointer, checkpointConfig } = this.#loop;
-    const save = async (): Promise<void> =>
-      checkpointer?.putWrites(checkpointConfig, writes, taskId);
-    this.#loop._trackCheckpointerPromise(save());
+    const save = async (): Promise<void> => {
+      // A later run must not find an answer without the update that came with it.
+      if (this.#updatesSaved) await this.#updatesSaved;
+      if (this.#run.failure) throw this.#run.failure.error;
+      await checkpointer?.putWrites(checkpointConfig, writes, taskId);
+    };
+    const saving = save();
+    this.#loop._trackCheckpointerPromise(saving);
     this.#claimed = this.#settled;
+    return saving;
   }
 
   #loadAnswers(): Answers {

@@ -51,6 +51,10 @@ export interface Loop {
   /** False if it has no saver, or was told which checkpoint to read. */
   _loadedLatest: boolean;
   _pendingInterruptIds(): Set<string>;
+  /** Takes the input. Once the channels have a `Command`'s updates, it calls one of the next two. */
+  _first(inputKeys: unknown): Promise<void>;
+  _putCheckpoint(...args: unknown[]): unknown;
+  _emitValuesWithCheckpointMeta(...args: unknown[]): unknown;
   /** Is given each save as it begins. */
   _trackCheckpointerPromise(save: Promise<unknown>): void;
   putWrites(taskId: string, writes: PendingWrite[], isCached?: boolean): void;
@@ -74,11 +78,14 @@ export const LOOP_FIELDS: readonly (keyof Loop)[] = [
   "putWrites",
   "stream",
   "tasks",
+  "_emitValuesWithCheckpointMeta",
   "_exitDeltaWrites",
+  "_first",
   "_hasPersistedParent",
   "_loadedLatest",
   "_outputWrites",
   "_pendingInterruptIds",
+  "_putCheckpoint",
   "_trackCheckpointerPromise",
   "acceptPush",
   "scheduleErrorHandler",
@@ -106,6 +113,8 @@ export interface Runner {
 
 export interface Graph {
   config?: RunnableConfig;
+  checkpointer?: BaseCheckpointSaver | boolean;
+  stream(input: unknown, options?: RunnableConfig): unknown;
   /** Every kind of call of a graph comes here, before its read. */
   _streamIterator(input: unknown, options?: RunnableConfig): AsyncGenerator<unknown>;
   _runLoop(params: { loop: Loop; runner: Runner }): Promise<void>;

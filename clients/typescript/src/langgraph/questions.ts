@@ -7,74 +7,143 @@
  * behind, and the first `interrupt` to come is one that nobody has seen. Here that one gets no
  * answer, so it is asked.
  *
- * An answer to a thread that shows no question, as at a breakpoint, still goes to the next one.
+ * An answer to a thread that shows no question, as at a breakpoint, goes to the next one. So does
+ * one to a subgraph that was edited or replayed, whose questions have new ids. Such an answer is
+ * open until a question takes it. That is saved before anything else, so no later run can get past
+ * that question and still find the answer open.
  */
 
+import { isDeepStrictEqual } from "node:util";
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
 import { interrupt, isCommand, isGraphInterrupt } from "@langchain/langgraph";
 import type { Save } from "./answers.js";
 import { type Loop, NULL_TASK_ID, RESUME, type Task } from "./private-types.js";
 import { wasEdited } from "./resuming.js";
 
-// In a config: the run's `Questions`, or null in a graph whose questions may take any answer.
+// In a config: the run's `Questions`.
 const QUESTIONS = Symbol("roost.questions");
+// In a config: whether the next question of its graph may take the plain answer, whatever its id.
+const OPEN = Symbol("roost.open");
 // The id of the root's write that has the latest plain answer, and the ids of its questions.
 const PLAIN_ANSWER = "plain-answer";
+// Among those ids: the next question of an edited or replayed subgraph.
+const NEXT = "next";
 
 export class Questions {
-  /** The ids of those that the root showed as the run began. */
-  readonly #shown: Set<string>;
   /** The ids of those that the plain answer, new or stored, was given to. */
   readonly #answered: Set<string>;
+  /** Whether this run has brought the answer. */
+  readonly #isNew: boolean;
+  readonly #store: (() => Promise<void>) | undefined;
+  #isTaken = false;
+  /** The latest change of `#answered`, while it is being saved. */
+  #binding: Promise<void> | undefined;
 
   /** Call it before the loop takes its input. */
   static bind(loop: Loop, save: Save): void {
     const configurable = Object(loop.config.configurable);
-    if (!loop.isNested || answerOf(loop) != null) {
-      const questions = new Questions(loop, save);
-      const hasAny = questions.#shown.size > 0 || questions.#answered.size > 0;
-      configurable[QUESTIONS] = hasAny ? questions : null;
-    } else if (asksUnderNewIds(loop)) {
-      configurable[QUESTIONS] = null;
-    }
+    const inherited: Questions | undefined = configurable[QUESTIONS];
+    if (!loop.isNested || answerOf(loop) != null)
+      configurable[QUESTIONS] = new Questions(loop, save);
+    else if (inherited && asksUnderNewIds(loop)) inherited.#openTo(loop);
   }
 
   static withholdStrayAnswers(task: Task): void {
     dropAnswerToEarlierId(task);
-    const questions: Questions | null | undefined = Object(task.config.configurable)[QUESTIONS];
+    const questions: Questions | undefined = Object(task.config.configurable)[QUESTIONS];
     if (questions) questions.#withholdFrom(task);
   }
 
   private constructor(loop: Loop, save: Save) {
-    const [answer, writes] = [answerOf(loop), loop.checkpointPendingWrites];
-    const kept = writes.find(([key]) => key === PLAIN_ANSWER)?.[2] as [string[], unknown] | null;
-    this.#shown = loop._pendingInterruptIds();
-    this.#answered = this.#shown;
-    if (answer != null && !isById(answer)) {
-      if (!loop._hasPersistedParent) return;
-      onceAccepted(loop, () => save(PLAIN_ANSWER, [[RESUME, [[...this.#shown], answer]]]));
-    } else if (kept) {
-      this.#answered = new Set(kept[0]);
-      // LangGraph's copy of the answer is a separate save, and may be older. So ours replaces it.
-      loop.checkpointPendingWrites = [
-        ...writes.filter(([key, channel]) => key !== NULL_TASK_ID || channel !== RESUME),
-        [NULL_TASK_ID, RESUME, kept[1]],
-      ];
-    }
+    const [given, shown] = [answerOf(loop), loop._pendingInterruptIds()];
+    const write = loop.checkpointPendingWrites.find(([key]) => key === PLAIN_ANSWER);
+    this.#isNew = given != null && !isById(given);
+    const kept = this.#isNew ? undefined : (write?.[2] as [string[], unknown] | undefined);
+    const [ids, answer] = kept ?? [[...shown], given];
+    this.#answered = new Set(!kept || loadPlainAnswer(loop, answer) ? ids : []);
+    Object(loop.config.configurable)[OPEN] = shown.size === 0 && ids.length === 0;
+    if (!loop._hasPersistedParent || !(this.#isNew || kept)) return;
+    const store = (): Promise<void> =>
+      save(PLAIN_ANSWER, [[RESUME, [[...this.#answered], answer]]]);
+    this.#store = store;
+    this.#holdSavesWhileBinding(loop);
+    if (!this.#isNew) return;
+    // LangGraph may refuse the answer, which a later run must then not find.
+    const takeInput = loop._first.bind(loop);
+    loop._first = async (keys) => {
+      await takeInput(keys);
+      store();
+    };
+  }
+
+  #openTo(loop: Loop): void {
+    if (this.#isTaken || !(this.#isNew || this.#answered.has(NEXT))) return;
+    Object(loop.config.configurable)[OPEN] = true;
+    if (loop.checkpointer) this.#bindTo(NEXT);
+  }
+
+  #bindTo(id: string): void {
+    const wasOpen = id !== NEXT && this.#answered.delete(NEXT);
+    if (this.#answered.has(id) && !wasOpen) return;
+    this.#answered.add(id);
+    const binding = this.#binding ? this.#binding.then(this.#store) : this.#store?.();
+    this.#binding = binding;
+    const release = (): void => {
+      if (this.#binding === binding) this.#binding = undefined;
+    };
+    // The run reports a failure, and the saves that wait fail with it.
+    binding?.then(release, () => {});
+  }
+
+  /** Subgraphs are given their parent's saver, so this holds their saves too. */
+  #holdSavesWhileBinding(loop: Loop): void {
+    const get = (saver: object, name: PropertyKey): unknown => {
+      const member = Reflect.get(saver, name);
+      if (typeof member !== "function" || name === "constructor") return member;
+      return (...args: unknown[]) => {
+        const call = (): unknown => member.apply(saver, args);
+        const waits = name === "put" || (name === "putWrites" && args[2] !== PLAIN_ANSWER);
+        return waits && this.#binding ? this.#binding.then(call) : call();
+      };
+    };
+    loop.checkpointer &&= new Proxy<typeof loop.checkpointer>(loop.checkpointer, { get });
   }
 
   #withholdFrom({ config: { configurable = {} } }: Task): void {
     const { __pregel_scratchpad: scratchpad, checkpoint_ns: ns } = configurable;
-    const { resume: answers, nullResume } = scratchpad;
+    const { resume: answers, nullResume, consumeNullResume } = scratchpad;
     if (nullResume === undefined) return;
     const get = (): unknown => {
       // Otherwise a subgraph is reading it, to pass it on to tasks of its own.
       const isAsking = scratchpad.interruptCounter >= answers.length;
-      const isStray = isAsking && !this.#answered.has(questionId(ns, answers.length));
+      const isOpen = Object(configurable)[OPEN] && !this.#isTaken;
+      const isStray = isAsking && !isOpen && !this.#answered.has(questionId(ns, answers.length));
       return isStray ? undefined : nullResume;
     };
     Object.defineProperty(scratchpad, "nullResume", { get });
+    scratchpad.consumeNullResume = (): unknown => {
+      const answer = consumeNullResume();
+      this.#isTaken = true;
+      this.#bindTo(questionId(ns, answers.length));
+      return answer;
+    };
   }
+}
+
+/**
+ * Gives the loop an earlier run's plain answer, unless that is in doubt.
+ *
+ * LangGraph's copy of the answer is a separate save. If it differs, it is older because a worker
+ * died between the two, or newer because an earlier release saved it. So then neither counts, and
+ * the question is asked again.
+ */
+function loadPlainAnswer(loop: Loop, answer: unknown): boolean {
+  const writes = loop.checkpointPendingWrites;
+  const copy = writes.find(([key, channel]) => key === NULL_TASK_ID && channel === RESUME);
+  loop.checkpointPendingWrites = writes.filter((it) => it !== copy);
+  if (copy && !isDeepStrictEqual(copy[2], answer)) return false;
+  loop.checkpointPendingWrites.push([NULL_TASK_ID, RESUME, answer]);
+  return true;
 }
 
 /** LangGraph takes the id of a task's first question for that of any later one. */
@@ -89,17 +158,6 @@ function dropAnswerToEarlierId({ config: { configurable = {} } }: Task): void {
 export function addressedIds(loop: Loop): string[] {
   const answer = answerOf(loop);
   return answer != null && isById(answer) ? Object.keys(answer) : [...loop._pendingInterruptIds()];
-}
-
-/** LangGraph may refuse an answer, which a later run must then not find. It saves one that it takes. */
-function onceAccepted(loop: Loop, save: () => void): void {
-  const put = loop.putWrites.bind(loop);
-  let isSaved = false;
-  loop.putWrites = (...args) => {
-    if (!isSaved) save();
-    isSaved = true;
-    put(...args);
-  };
 }
 
 function answerOf({ input }: Loop): unknown {

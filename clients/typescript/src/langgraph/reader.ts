@@ -73,6 +73,7 @@ export class Reader {
       // It would start from nothing, and hide the thread behind a branch.
       throw new Conflict(sql.THREAD_CHANGED, `the thread has no checkpoint ${id}`);
     }
+    if (!caller.hasBegun) caller.savedFor = stored?.caller ?? null;
     if (!caller.latest.has(place)) caller.latest.set(place, stored?.latest ?? null);
     return (
       stored && this.tuple(snapshot, stored, caller.kind === "graph" ? writer.tips : undefined)

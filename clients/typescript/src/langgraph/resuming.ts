@@ -3,8 +3,8 @@
  *
  * A run that resumes tells each subgraph of its first step to resume too. If the worker died before
  * such a subgraph's first save, its latest checkpoint is still that of its previous call. It would
- * drop its input, and give that call's result. Each checkpoint names those of its parents, which
- * tells the two calls apart.
+ * drop its input, and give that call's result. Each checkpoint names those of its parents, and
+ * the task that called its graph, which tells the two calls apart.
  *
  * An edit gives the parent a new checkpoint, even in the middle of a call. So after an edit, a call
  * counts as an earlier one only if the parent has finished a step since.
@@ -16,14 +16,16 @@ import type { Loop } from "./private-types.js";
 const LOOP = Symbol("roost.loop");
 
 /** Call it before the loop takes its input. */
-export async function resumeOnlyThisCall(loop: Loop): Promise<void> {
+export async function resumeOnlyThisCall(loop: Loop, savedFor: string | null): Promise<void> {
   const configurable = Object(loop.config.configurable);
   const parent: Loop | undefined = configurable[LOOP];
   configurable[LOOP] = loop;
   if (!parent || !loop._loadedLatest) return;
   const savedUnder = Object.values(loop.checkpointMetadata.parents ?? {});
-  if (savedUnder.length === 0 || savedUnder.includes(parent.checkpoint.id)) return;
-  if (!wasEdited(parent) || (await hasFinishedAStepSince(parent, savedUnder))) {
+  if (savedUnder.length === 0 || savedUnder.includes(parent.checkpoint.id)) {
+    if (savedFor && savedFor !== configurable.__pregel_task_id)
+      delete configurable.__pregel_resuming;
+  } else if (!wasEdited(parent) || (await hasFinishedAStepSince(parent, savedUnder))) {
     delete configurable.__pregel_resuming;
   }
 }

@@ -72,6 +72,8 @@ export class Caller {
   isOver = false;
   /** The attempt that has called it, which may be another thread's. */
   calledBy: Attempt | undefined;
+  /** The task whose call saved the checkpoint that it began from. Earlier releases stored none. */
+  savedFor: string | null = null;
   /** The checkpoint at which each save of a `Command` has the earlier ones' updates too. */
   sendsAllUpdatesAt: string | undefined;
   deltaChannels: readonly string[] = [];

@@ -116,6 +116,7 @@ export class RoostSaver extends BaseCheckpointSaver {
 
   /** Deletes the thread's whole database. */
   async deleteThread(threadId: string): Promise<void> {
+    await endAbortedRuns(String(threadId));
     await this[PLACE].client.database(await this.databaseName(threadId)).delete();
   }
 

@@ -19,6 +19,7 @@ type CheckpointRow = [
   id: string,
   parent: string | null,
   latest: string,
+  caller: string | null,
   ...Typed,
   ...Typed,
 ];
@@ -31,6 +32,8 @@ export interface Stored {
   parent: string | null;
   /** The latest checkpoint of its namespace. */
   latest: string;
+  /** The task that called its subgraph. */
+  caller: string | null;
   metadata: Typed;
   body: Typed;
 }
@@ -66,9 +69,19 @@ export class Snapshot {
     const [id, text = null, saves = 0] = (thread?.[0] ?? []) as [string?, string?, number?];
     this.threadId = id;
     this.stamp = { text, saves };
-    this.checkpoints = (checkpoints as CheckpointRow[]).map(([ns, id, parent, latest, ...rest]) => {
-      return { ns, id, parent, latest, metadata: [rest[0], rest[1]], body: [rest[2], rest[3]] };
-    });
+    this.checkpoints = (checkpoints as CheckpointRow[]).map(
+      ([ns, id, parent, latest, caller, ...rest]) => {
+        return {
+          ns,
+          id,
+          parent,
+          latest,
+          caller,
+          metadata: [rest[0], rest[1]],
+          body: [rest[2], rest[3]],
+        };
+      },
+    );
     for (const [ns, channel, version, type, base, shared, data] of pieces as PieceRow[]) {
       this.#pieces.set(keyOf(ns, channel) + version, { type, base, shared, data });
     }

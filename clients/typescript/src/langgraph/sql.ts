@@ -73,6 +73,9 @@ export const DROP_RESULTS =
 /** The type of a write that is too large for one value. Its data is the version of its pieces. */
 export const IN_PIECES = "pieces";
 
+/** In the `versions` of a subgraph's checkpoint: the id of the task that called it. */
+export const CALLER = "__caller__";
+
 export const GET_THREAD = `SELECT id, stamp, ${SAVES} FROM thread`;
 
 /** Chooses the latest checkpoints that meet some conditions. */
@@ -98,7 +101,7 @@ export function contentsOf(choice: string): string[] {
   const writes = "chosen CROSS JOIN writes w ON w.ns = chosen.ns AND w.checkpoint = chosen.id";
   return [
     `SELECT ns, id, parent, (SELECT max(id) FROM checkpoints WHERE ns = c.ns),
-      metadata_type, metadata, type, data FROM ${checkpoints}
+      versions ->> '$.${CALLER}', metadata_type, metadata, type, data FROM ${checkpoints}
       ORDER BY id DESC, ns DESC`,
     `, needed(ns, channel, version) AS (
       SELECT ns, j.key, j.value FROM ${checkpoints}, json_each(c.versions) j

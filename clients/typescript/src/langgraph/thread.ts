@@ -56,6 +56,8 @@ export class Thread extends Reader {
     };
     const changed = Object.entries(newVersions).filter(([name]) => Object.hasOwn(values, name));
     const asText = Object.entries(versions).map(([name, version]) => [name, String(version)]);
+    const task: string | undefined = config.configurable?.__pregel_task_id;
+    if (ns && task && caller.kind === "graph") asText.push([sql.CALLER, task]);
     const [about, body, ...pieces] = await Promise.all([
       this.#dump(metadata),
       this.#dump({ ...checkpoint, channel_values: {} }),

@@ -1,10 +1,11 @@
 /**
- * Wraps the three methods of LangGraph's graphs through which every run and update goes.
+ * Wraps the methods of LangGraph's graphs through which every run and update goes.
  *
  * LangGraph tells a checkpointer nothing of runs, and has no public hook between a save and what
  * follows it. A graph that never calls a RoostSaver behaves as it does without these wrappers.
  */
 
+import type { RunnableConfig } from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
 import { Pregel } from "@langchain/langgraph/pregel";
 import { noteEnd, watchAbort } from "./aborts.js";
@@ -34,6 +35,13 @@ function watch(graphs: Graph): void {
   // A release that lacks one of them is left alone, so its runs get UNGUARDED_RUN.
   if (watched.has(graphs) || ![stream, runLoop, update].every(Boolean)) return;
   watched.add(graphs);
+
+  const begin = graphs.stream;
+  graphs.stream = function (input, options) {
+    const work = (): unknown => begin.call(this, input, options);
+    if (!isLateTurn(this, options)) return work();
+    return AsyncLocalStorageProviderSingleton.getInstance().run(undefined, work);
+  };
 
   graphs._streamIterator = async function* (input, options) {
     const ambient = AsyncLocalStorageProviderSingleton.getRunnableConfig();
@@ -70,4 +78,15 @@ function watch(graphs: Graph): void {
       caller.isOver = true;
     }
   };
+}
+
+/**
+ * A timer or a queue that a node began keeps that node's context after its run. LangGraph would take
+ * a turn that it begins for that node's subgraph, and save it where no read of the thread looks.
+ */
+function isLateTurn(graph: Graph, options: RunnableConfig | undefined): boolean {
+  const ambient = AsyncLocalStorageProviderSingleton.getRunnableConfig();
+  const isLate = graphOf(ambient)?.run.isOver && attemptOf(ambient)?.isAtWork === false;
+  const hasOwnConfig = !graphOf(options) && options?.configurable?.thread_id != null;
+  return Boolean(isLate && hasOwnConfig && typeof graph.checkpointer === "object");
 }
