@@ -14,3 +14,8 @@ A clock for the whole run would have been simpler, but a busy neighbour's saves 
 **Test.** `test_a_stalled_save_does_not_time_out_the_node_that_waits_for_it`, and its twin in `attempts.test.ts`.
 
 **Cost.** A node can outlast its timeout by the time of those saves, each of which has the client's deadline. Python wraps three more of LangGraph's private functions. A graph's step timeout, which retries nothing, still counts them.
+
+**Second fix.** A Python graph that a node calls with a wholly new config now stops that node's clock too, which it finds by its context. `test_nor_do_the_saves_of_a_graph_with_a_new_config_time_a_node_out` failed before.
+A queue that a node began has that context as well, so its saves can lengthen that node's timeout.
+
+**What is left.** The step timeout is a deadline inside LangGraph's runner, and no fix has been tried. `test_a_stalled_save_does_not_count_in_a_steps_timeout` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `test_langgraph_attempts.py` and `attempts.test.ts`, for the tool and for the queue.
 
 **Cost.** A queue's job that passes no config is refused if it cannot be told from that code. In Python that is a tool which runs in a thread, for a queue that the cancelled attempt began. It gets `GivenUp`; passing its own node's config mends that. Work that a node detached on the event loop can still start a tool once the node and its run have ended.
+
+**What is left.** Such work and a shared queue are both a task that the cancelled node began, and that calls a tool with no config. `test_work_that_a_cancelled_node_detached_starts_no_tool` is expected to fail.

@@ -261,3 +261,35 @@ async def test_a_run_waits_for_its_saves_however_often_it_is_cancelled(
         await run
     assert (has_waited, saver.ended) == (True, saver.begun)
     await turns(saver).ainvoke({"log": ["two"]}, thread(name))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/tool_starts_after_cancel.md")
+async def test_work_that_a_cancelled_node_detached_starts_no_tool(
+    client: roost.Client, name: str
+) -> None:
+    has_begun, is_over, detached, acts = threading.Event(), asyncio.Event(), [], list[str]()
+
+    async def pay() -> None:
+        await is_over.wait()
+        tool_of(lambda: acts.append("pay")).invoke({})
+
+    async def node(_: Any) -> None:
+        detached.append(asyncio.create_task(pay()))
+        has_begun.set()
+        await asyncio.Event().wait()
+
+    await cancel(of(node, RoostSaver(client)), name, has_begun)
+    is_over.set()
+    await asyncio.gather(*detached, return_exceptions=True)
+    assert acts == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="journal/bugs/nested_saves_count_in_timeout.md"
+)
+def test_a_stalled_save_does_not_count_in_a_steps_timeout(client: roost.Client, name: str) -> None:
+    stalls = list[float]()
+    saver = Disturbed(client, lambda _: time.sleep(stalls.pop() if stalls else 0))
+    graph = of(lambda _: in_tasks(lambda: stalls.append(0.6), lambda: None), saver)
+    graph.step_timeout = 0.5
+    graph.invoke({"log": []}, thread(name))

@@ -2,15 +2,16 @@
 
 import contextlib
 import time
-from typing import Any
+from typing import Annotated, Any
 
 import pytest
 from conversation import thread
 from disturbed import Death
 from graphs import Logged, Turns
+from langchain_core.messages import HumanMessage
 from langgraph._internal._constants import NULL_TASK_ID
 from langgraph.func import entrypoint, task
-from langgraph.graph import START, StateGraph
+from langgraph.graph import START, StateGraph, add_messages
 from langgraph.types import Command, Overwrite, interrupt
 from test_langgraph_durability import chain, run
 
@@ -172,3 +173,46 @@ def test_after_a_resume_another_tasks_call_of_a_subgraph_that_remembers_runs(
 
     flow.invoke("go", thread(name))
     assert flow.invoke(Command(resume="yes"), thread(name)) == ["did draft", "yes", "did send"]
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke"])
+async def test_equal_commands_at_two_breakpoints_of_a_subgraph_both_count(
+    client: roost.Client, name: str, call: str
+) -> None:
+    inner = chain(lambda _: None, lambda _: None).compile(interrupt_before="*")
+    graph = chain(lambda _: inner.invoke({"log": []})).compile(RoostSaver(client))
+    await run(graph, call, {"log": []}, thread(name))
+    for _ in range(2):
+        await run(graph, call, Command(update={"log": [1]}), thread(name))
+    assert graph.get_state(thread(name)).values == {"log": [1, 1]}
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_a_message_counts_once_though_its_reducer_gives_it_an_id(
+    client: roost.Client, name: str, is_rebuilt: bool
+) -> None:
+    class Chat(Order):
+        messages: Annotated[list[Any], add_messages]
+
+    shop, message = Shop(RoostSaver(client), name, Chat, outages=1), HumanMessage("Hi.")
+    for _ in range(2):
+        shop.send("yes", messages=[HumanMessage("Hi.") if is_rebuilt else message])
+    assert len(shop.state().values["messages"]) == 1
+
+
+@pytest.mark.parametrize("is_inside", [False, True])
+def test_a_subgraph_that_is_never_saved_takes_no_answer_to_a_later_question(
+    client: roost.Client, name: str, is_inside: bool
+) -> None:
+    def note(_: Any) -> None:
+        interrupt("send a note?")
+
+    def both(state: Any) -> None:
+        payer = chain(lambda _: heard.append(interrupt("pay 9000?")), *[note] * is_inside)
+        note(payer.compile(False).invoke(state))
+
+    graph, heard = chain(both).compile(RoostSaver(client)), list[str]()
+    graph.invoke({"log": []}, thread(name))
+    for answer in ("no", "yes"):
+        graph.invoke(Command(resume=answer), thread(name))
+    assert heard == ["no"]

@@ -220,3 +220,44 @@ test("a turn that a node leaves for after its run is a run of its own", async ()
   expect((await late[0])?.log).toHaveLength(6);
   expect((await graph.getState(thread)).values.log).toHaveLength(6);
 });
+
+test("a read after an abort waits for a subgraph's saves too", async () => {
+  const [saver, thread, stop] = [new Disturbed(client), newThread(), new AbortController()];
+  const plan = step();
+  // Only the subgraph's saves are slow, so that the root's do not queue behind them.
+  class Split extends RoostSaver {
+    override putWrites(...args: Parameters<RoostSaver["putWrites"]>) {
+      return args[0].configurable?.checkpoint_ns
+        ? saver.putWrites(...args)
+        : super.putWrites(...args);
+    }
+  }
+  saver.before = async () => {
+    if (plan.mock.calls.length > 0) await sleep(500, stop.abort());
+  };
+  const [checkpointer, config] = [new Split(client), { ...thread, signal: stop.signal }];
+  const aborted = run(() => WORK["a subgraph"](plan, step()), {}, checkpointer, config);
+  await expect(aborted).rejects.toThrow(/abort/i);
+  // Time for the root's loop to end.
+  await sleep(150);
+  await checkpointer.getTuple(thread);
+  expect(saver.ended).toBe(saver.begun);
+});
+
+// See journal/bugs/subgraph_stores_whole_list.md.
+test.fails("a subgraph stores only what it adds to its parent's list", async () => {
+  const [checkpointer, thread] = [new RoostSaver(client), newThread()];
+  const builder = new StateGraph(State).addNode("sub", (state) =>
+    both(step(), step())
+      .invoke(state)
+      .then(() => ({})),
+  );
+  const graph = builder.addEdge(START, "sub").compile({ checkpointer });
+  const database = client.database(await checkpointer.databaseName(thread.configurable.thread_id));
+  const size = async () =>
+    Number((await database.execute("SELECT sum(length(data)) FROM pieces")).rows[0]?.[0]);
+  await graph.invoke({ log: ["x".repeat(100_000)] }, thread);
+  const before = await size();
+  await graph.invoke({ log: ["more"] }, thread);
+  expect((await size()) - before).toBeLessThan(50_000);
+});

@@ -1,11 +1,13 @@
 // Several `Command`s to one step.
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { HumanMessage } from "@langchain/core/messages";
 import {
   Annotation,
   Command,
   entrypoint,
   interrupt,
+  MessagesAnnotation,
   Overwrite,
   START,
   StateGraph,
@@ -207,3 +209,39 @@ test("after a resume, another task's call of a subgraph that remembers runs", as
     "did send",
   ]);
 });
+
+test.for(["first", "second"])(
+  "updates at a subgraph's two breakpoints both count: %s",
+  async (note) => {
+    const inner = new StateGraph(State)
+      .addSequence({ a: () => ({}), b: () => ({}) })
+      .addEdge(START, "a")
+      .compile({ interruptBefore: ["a", "b"] });
+    const builder = new StateGraph(State).addNode("sub", () => inner.invoke({ log: [] }));
+    const [graph, thread] = [builder.addEdge(START, "sub").compile({ checkpointer }), newThread()];
+    await graph.invoke({}, thread);
+    for (const it of ["first", note]) {
+      await graph.invoke(new Command({ resume: "go", update: { log: [it] } }), thread);
+    }
+    expect((await graph.getState(thread)).values).toEqual({ log: ["first", note] });
+  },
+);
+
+test.for([false, true])(
+  "a message that is sent again counts once; rebuilt: %s",
+  async (isRebuilt) => {
+    const pay = vi.fn(async () => ({})).mockRejectedValueOnce(new Error("bank is down"));
+    const graph = new StateGraph(MessagesAnnotation)
+      .addNode("pay", () => interrupt("pay?") && pay())
+      .addEdge(START, "pay")
+      .compile({ checkpointer });
+    const [thread, message] = [newThread(), new HumanMessage("Hi.")];
+    const send = () => {
+      const messages = [isRebuilt ? new HumanMessage("Hi.") : message];
+      return graph.invoke(new Command({ resume: "yes", update: { messages } }), thread);
+    };
+    await graph.invoke({ messages: [] }, thread);
+    await expect(send()).rejects.toThrow("bank is down");
+    expect((await send()).messages).toHaveLength(1);
+  },
+);

@@ -6,7 +6,6 @@
  * more.
  */
 
-import { setImmediate } from "node:timers/promises";
 import type { Run } from "./runs.js";
 
 /** Those that have not ended yet, each with the signal's reason. */
@@ -30,11 +29,7 @@ export function noteEnd(run: Run): void {
 export async function endAbortedRuns(threadId: string, reader?: Run): Promise<void> {
   for (const [run, error] of aborted) {
     if (run === reader || run.threadId !== threadId) continue;
-    do {
-      await Promise.all(run.saves.keys());
-      // The end of one save may begin the next.
-      await setImmediate();
-    } while (run.saves.size > 0);
+    await run.untilSaved();
     run.failure ??= { error };
   }
 }

@@ -5,24 +5,35 @@
  * while a saver keeps a task's first writes and ignores the rest. Here both have all of them.
  *
  * A `Command` that is sent again, after an error or a crash, must not count twice. So a channel's
- * new update replaces one that was sent to the same questions. An update that sets a whole value
- * replaces all that came before, since a step takes only one of those.
+ * new update replaces an equal one that was sent to the same questions. An update that sets a whole
+ * value replaces all that came before, since a step takes only one of those.
+ *
+ * A run can succeed and leave the thread showing the same questions, or none, as when it goes from
+ * one breakpoint of a subgraph to the next. It saves a note of that, and an equal `Command` is then
+ * new.
  */
 
-import { isCommand } from "@langchain/langgraph";
+import { createHash } from "node:crypto";
+import { inspect } from "node:util";
+import { isCommand, isGraphInterrupt } from "@langchain/langgraph";
 import type { PendingWrite } from "@langchain/langgraph-checkpoint";
+import { randomId } from "../names.js";
+import type { Save } from "./answers.js";
 import { type Loop, NULL_TASK_ID, RESUME } from "./private-types.js";
-import { addressedIds } from "./questions.js";
+import { namedIds } from "./questions.js";
 import type { Caller } from "./runs.js";
 
 // A write to this precedes each update, and names its questions. LangGraph ignores unknown channels.
 const SENT_TO = "__roost_sent_to__";
 const ADDING_CHANNELS = ["BinaryOperatorAggregate", "DeltaChannel", "Topic"];
+// The id of the write that has a random name for the latest such stop.
+const LATEST_STOP = "latest-stop";
+const IN_FULL = { depth: null, maxArrayLength: null, maxStringLength: null, customInspect: false };
 const OVERWRITE = "__overwrite__";
 
 interface Update {
   write: PendingWrite;
-  /** The ids of its questions, joined. Null if an earlier release stored it. */
+  /** Names its questions and its `Command`. Earlier releases stored only the ids, or nothing. */
   sentTo: unknown;
 }
 
@@ -30,7 +41,9 @@ interface Update {
 export function keepUpdates(loop: Loop, graph: Caller): void {
   // The updates at an earlier checkpoint belong to another branch.
   if (!loop._hasPersistedParent || loop.addressedCheckpointSuperseded) return;
-  const sentTo = addressedIds(loop).sort().join();
+  const named = namedIds(loop)?.sort().join();
+  const ids = named ?? shownIds(loop);
+  const stop = named ?? loop.checkpointPendingWrites.find(([key]) => key === LATEST_STOP)?.[2];
   const put = loop.putWrites.bind(loop);
   graph.sendsAllUpdatesAt = loop.checkpoint.id;
   loop.putWrites = (taskId, writes, isCached) => {
@@ -38,10 +51,15 @@ export function keepUpdates(loop: Loop, graph: Caller): void {
       return put(taskId, writes, isCached);
     }
     const stored = storedUpdates(loop);
+    const sentTo = createHash("sha256")
+      .update(inspect([ids, stop, writes], IN_FULL))
+      .digest("hex");
+    const isRepeated = (old: Update): boolean =>
+      old.sentTo === sentTo || (ids !== "" && old.sentTo === ids);
     const isKept = (old: Update): boolean =>
-      !writes.some((it) => it[0] === old.write[0] && (old.sentTo === sentTo || !addsUp(loop, it)));
+      !writes.some((it) => it[0] === old.write[0] && (isRepeated(old) || !addsUp(loop, it)));
     // A repeat keeps the place of its first copy.
-    const first = stored.findIndex((it) => it.sentTo === sentTo);
+    const first = stored.findIndex(isRepeated);
     const later = first < 0 ? [] : stored.splice(first);
     const added = writes.filter(([it]) => it !== RESUME).map((write) => ({ write, sentTo }));
     const updates = [...stored.filter(isKept), ...added, ...later.filter(isKept)];
@@ -74,6 +92,19 @@ export function saveUpdatesOnceTaken(loop: Loop, onSaving: () => void): void {
       return goOn(...args);
     };
   }
+}
+
+export function noteStops(loop: Loop, save: Save): void {
+  const [shown, finish] = [shownIds(loop), loop.finishAndHandleError.bind(loop)];
+  loop.finishAndHandleError = (error) => {
+    const isNeeded = storedUpdates(loop).length > 0 && shownIds(loop) === shown;
+    if (isGraphInterrupt(error) && isNeeded) save(LATEST_STOP, [[RESUME, randomId()]]);
+    return finish(error);
+  };
+}
+
+function shownIds(loop: Loop): string {
+  return [...loop._pendingInterruptIds()].sort().join();
 }
 
 function storedUpdates(loop: Loop): Update[] {

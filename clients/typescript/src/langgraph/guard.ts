@@ -25,7 +25,7 @@ import { noteEnd } from "./aborts.js";
 import { Answers } from "./answers.js";
 import { Abandoned, ATTEMPT, Attempt } from "./attempts.js";
 import { guardedCallbacks, ToolGate } from "./callbacks.js";
-import { keepUpdates, saveUpdatesOnceTaken } from "./commands.js";
+import { keepUpdates, noteStops, saveUpdatesOnceTaken } from "./commands.js";
 import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./private-types.js";
 import { Questions } from "./questions.js";
 import { resumeOnlyThisCall } from "./resuming.js";
@@ -55,7 +55,11 @@ export async function runGuarded(
   await guard?.beforeInput(graph);
   await runLoop().finally(async () => {
     await guard?.untilSettled();
-    if (graph.isRoot) noteEnd(run);
+    if (graph.isRoot) {
+      // A subgraph that was given up may still be saving.
+      if (guard) await run.untilSaved();
+      noteEnd(run);
+    }
     if (run.failure) throw run.failure.error;
   });
 }
@@ -104,7 +108,14 @@ class Guard {
       this.#updatesSaved = this.#settled;
     });
     keepUpdates(this.#loop, graph);
+    noteStops(this.#loop, save);
     Questions.bind(this.#loop, save);
+    const takeInput = this.#loop._first.bind(this.#loop);
+    this.#loop._first = (keys) => {
+      // Otherwise its input would be saved, perhaps after its run and in the way of the next.
+      this.#calledBy?.stopIfGivenUp();
+      return takeInput(keys);
+    };
   }
 
   async beforeStep(): Promise<void> {

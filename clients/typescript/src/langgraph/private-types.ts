@@ -55,6 +55,7 @@ export interface Loop {
   _first(inputKeys: unknown): Promise<void>;
   _putCheckpoint(...args: unknown[]): unknown;
   _emitValuesWithCheckpointMeta(...args: unknown[]): unknown;
+  finishAndHandleError(error: unknown): unknown;
   /** Is given each save as it begins. */
   _trackCheckpointerPromise(save: Promise<unknown>): void;
   putWrites(taskId: string, writes: PendingWrite[], isCached?: boolean): void;
@@ -74,6 +75,7 @@ export const LOOP_FIELDS: readonly (keyof Loop)[] = [
   "checkpointPendingWrites",
   "deltaChannels",
   "durability",
+  "finishAndHandleError",
   "isNested",
   "putWrites",
   "stream",

@@ -154,10 +154,10 @@ function dropAnswerToEarlierId({ config: { configurable = {} } }: Task): void {
   if (!(questionId(ns, answers.length - 1) in byId)) answers.pop();
 }
 
-/** The ids that the loop's input names, or else those of the questions that the thread shows. */
-export function addressedIds(loop: Loop): string[] {
+/** The ids that the loop's input names, if it answers by id. */
+export function namedIds(loop: Loop): string[] | undefined {
   const answer = answerOf(loop);
-  return answer != null && isById(answer) ? Object.keys(answer) : [...loop._pendingInterruptIds()];
+  return answer != null && isById(answer) ? Object.keys(answer) : undefined;
 }
 
 function answerOf({ input }: Loop): unknown {

@@ -6,6 +6,7 @@
  */
 
 import { AsyncLocalStorage } from "node:async_hooks";
+import { setImmediate } from "node:timers/promises";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { Rejected } from "../errors.js";
 import type { Statement } from "../hrana.js";
@@ -50,6 +51,14 @@ export class Run {
       this.failure ??= { error };
       throw this.failure.error;
     }
+  }
+
+  async untilSaved(): Promise<void> {
+    do {
+      await Promise.all(this.saves.keys());
+      // The end of one save may begin the next.
+      await setImmediate();
+    } while (this.saves.size > 0);
   }
 
   stopIfFailed(): void {

@@ -80,7 +80,7 @@ def untimed(attempt: Attempt | None) -> contextlib.ExitStack:
     return stops
 
 
-def _stop_if_given_up(attempt: Attempt | None) -> None:
+def stop_if_given_up(attempt: Attempt | None) -> None:
     if attempt and any(it.is_cancelled() for it in attempt.and_outer()):
         raise GivenUp("the attempt that called this has timed out or was cancelled")
 
@@ -111,7 +111,7 @@ class GuardedProc:
     @contextlib.contextmanager
     def _attempt(self, config: RunnableConfig) -> Iterator[RunnableConfig]:
         self._run.stop_if_failed()
-        _stop_if_given_up(self.outer)
+        stop_if_given_up(self.outer)
         self.latest = attempt = Attempt(self._task_ns, self.roost_clock, self.outer, self._run)
         token, was_cancelled = current_attempt.set(attempt), False
         try:
@@ -152,4 +152,4 @@ class ToolGate(BaseCallbackHandler):
         if not run.is_over:
             run.stop_if_failed()
         if attempt and attempt.run is run and (not run.is_over or attempt.may_be_calling()):
-            _stop_if_given_up(attempt)
+            stop_if_given_up(attempt)

@@ -5,11 +5,12 @@ after an error or a crash, would count twice, and two values for a field that ha
 make the thread unreadable. Here an update that sets a whole value replaces the earlier ones of its
 channel. One that adds to a value counts once for each distinct `Command` and set of questions.
 
-A `Command` that answers nothing, while the thread shows a question, counts each time. Its run can
-succeed and leave the thread at that question, so an equal one need not be a repeat.
+A run can succeed and leave the thread showing the same questions, or none, as when it goes from one
+breakpoint of a subgraph to the next. It saves a note of that, and an equal `Command` is then new.
 """
 
 import hashlib
+import re
 import secrets
 from collections.abc import Sequence
 from typing import Any, NamedTuple
@@ -26,6 +27,10 @@ Write = tuple[str, Any]
 
 # A write to this precedes each update, and names its `Command`. LangGraph passes over it.
 MARK = NO_WRITES
+# The id of the write that has a random name for the latest such stop.
+LATEST_STOP = "latest-stop"
+# LangChain gives one to each message that is made without an id, so a repeat may have another.
+_GENERATED_ID = re.compile(rb"lc_[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _WHOLE_VALUES = (AnyValue, EphemeralValue, LastValue, LastValueAfterFinish)
 
 
@@ -51,13 +56,19 @@ def merged(loop: PregelLoop, answer: Any, writes: Sequence[Write]) -> list[Write
     return [*marked, *(it for it in writes if it[0] == RESUME)]
 
 
+def note_of_stop(loop: PregelLoop, shown_before: set[str]) -> list[Write]:
+    """What a run that has stopped must save under `LATEST_STOP`, if anything."""
+    is_needed = _stored(loop) and loop._pending_interrupts() == shown_before
+    return [(RESUME, secrets.token_hex(8))] if is_needed else []
+
+
 def fingerprint(value: Any) -> str:
     """Equal for equal data. The saver's own serializer will not do, since it may encrypt."""
     try:
         _, data = JsonPlusSerializer(pickle_fallback=True).dumps_typed([value])
     except Exception:
         return secrets.token_hex(16)
-    return hashlib.sha256(data).hexdigest()[:32]
+    return hashlib.sha256(_GENERATED_ID.sub(b"", data)).hexdigest()[:32]
 
 
 def is_by_id(answer: Any) -> bool:
@@ -67,8 +78,8 @@ def is_by_id(answer: Any) -> bool:
 def _addressed(loop: PregelLoop, answer: Any) -> object:
     if is_by_id(answer):
         return answer
-    shown = sorted(loop._pending_interrupts())
-    return secrets.token_hex(16) if shown and answer is None else shown
+    stop = [it for key, _, it in loop.checkpoint_pending_writes if key == LATEST_STOP]
+    return [sorted(loop._pending_interrupts()), stop]
 
 
 def _stored(loop: PregelLoop) -> list[_Update]:

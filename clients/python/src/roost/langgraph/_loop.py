@@ -33,7 +33,7 @@ from langgraph._internal._constants import (
     NULL_TASK_ID,
 )
 from langgraph.checkpoint.serde.types import ERROR, INTERRUPT, RESUME
-from langgraph.errors import GraphBubbleUp
+from langgraph.errors import GraphBubbleUp, GraphInterrupt
 from langgraph.pregel import main
 from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
 from langgraph.pregel.protocol import StreamProtocol
@@ -47,10 +47,11 @@ from ._attempts import (
     attempt_of,
     current_attempt,
     latest_attempt,
+    stop_if_given_up,
     untimed,
 )
 from ._chunks import HeldChunks
-from ._commands import Write, merged
+from ._commands import LATEST_STOP, Write, merged, note_of_stop
 from ._questions import (
     PLAIN_ANSWER,
     QUESTIONS_KEY,
@@ -95,6 +96,7 @@ class _Loop(PregelLoop):
         # The writes of the step's `Command`s, until the channels have taken them.
         self._unsaved_updates: list[Write] = []
         self._saves_of_updates: list[Future[None]] = []
+        self._shown_at_first: set[str] = set()
         self._has_saved = False
         self._prepared: set[str] = set()
         self._answers: Answers | None = None
@@ -239,6 +241,9 @@ class _Loop(PregelLoop):
                 it for it in manager.inheritable_handlers if getattr(it, "parent_ns", ()) is None
             ]
             manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
+        self._shown_at_first = self._pending_interrupts()
+        # Otherwise its input would be saved, perhaps after its run and in the way of the next.
+        stop_if_given_up(self._caller)
         resume_only_this_call(self, self._parents_last_step)
         # LangGraph may yet refuse the answer, which a later run must then not find.
         saves: list[tuple[str, Sequence[tuple[str, Any]]]] = []
@@ -291,8 +296,8 @@ class _Loop(PregelLoop):
     def put_writes(self, task_id: str, writes: Any, **options: Any) -> None:
         if self._answers is not None:
             self._answers.after(task_id, writes)
-        if self._run.uses_roost:
-            note_questions(self, writes, self._holds_plain_answer, self._save_writes)
+        if self._holds_plain_answer:
+            note_questions(self, writes, self._save_writes)
         has_updates = task_id == NULL_TASK_ID and any(it[0] != RESUME for it in writes)
         if task_id in self._saved_early:
             self._saved_early.remove(task_id)
@@ -306,6 +311,11 @@ class _Loop(PregelLoop):
         self._save_updates()
         if self._run.failure is None:
             super()._emit(*args, **options)
+
+    def _note_stop(self, error: BaseException | None) -> None:
+        has_stopped = self._run.uses_roost and isinstance(error, GraphInterrupt)
+        if has_stopped and (note := note_of_stop(self, self._shown_at_first)):
+            self._save_writes(LATEST_STOP, note)
 
     def _end(self, error: BaseException | None) -> None:
         """Raises the run's failure in place of `error`, unless the caller needs to see that."""
@@ -340,6 +350,7 @@ class _SyncLoop(_Loop, SyncPregelLoop):
 
     def __exit__(self, kind: Any, error: BaseException | None, traceback: Any) -> bool | None:
         try:
+            self._note_stop(error)
             return super().__exit__(kind, error, traceback)
         finally:
             self._finish(error)
@@ -439,6 +450,7 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
 
     async def _leave(self, *exception: Any) -> bool | None:
         try:
+            self._note_stop(exception[1])
             return await super().__aexit__(*exception)
         finally:
             # A node may have abandoned a subgraph's stream, with saves under way.

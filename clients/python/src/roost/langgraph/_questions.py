@@ -14,13 +14,15 @@ question and still find the answer open.
 
 import contextlib
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 from langgraph._internal._constants import (
     CONFIG_KEY_RESUME_MAP,
     CONFIG_KEY_SCRATCHPAD,
+    NS_END,
+    NS_SEP,
     NULL_TASK_ID,
 )
 from langgraph.checkpoint.base import PendingWrite
@@ -37,12 +39,10 @@ from ._resuming import was_edited
 QUESTIONS_KEY = "__pregel_roost_questions"
 # The id of the root's write that has the latest plain answer, and the ids of its questions.
 PLAIN_ANSWER = "plain-answer"
-# With a question's id, this makes the id of a write that names the subgraph which asked it. Only a
-# subgraph that begins afresh in each run has one, since it will ask again under another id.
-_ASKED_IN = "asked-in:"
-# In a config: that subgraph's namespace for each such question of this run, by its id.
-_ASKERS_KEY = "__pregel_roost_askers"
-# In a config: whether its graph is never saved, or has found a thread of its own empty.
+# With a question's id, this makes the id of a write that says where it was asked. Only a subgraph
+# that begins afresh in each run needs one, since it will ask again under another id.
+_ASKED_AT = "asked-at:"
+# In a config: the namespace of the outermost graph that is never saved, or found its thread empty.
 _AFRESH_KEY = "__pregel_roost_afresh"
 # In a config: whether the next question of its graph may take the plain answer, whatever its id.
 _OPEN_KEY = "__pregel_roost_open"
@@ -64,10 +64,10 @@ class Questions:
     stored_ids: set[str]
     is_new: bool
     """This run has brought the answer."""
-    is_first_answer: bool
-    """No earlier run can have got past those questions with a plain answer."""
-    askers: set[str]
-    """The namespaces of the subgraphs that asked them, and that begin afresh in each run."""
+    places: set[str]
+    """Where those questions were asked, if that was in a subgraph that begins afresh."""
+    asked_at: dict[str, str] = field(default_factory=dict)
+    """The place of each such question of this run, by its id."""
     is_taken: bool = False
 
     def unsaved_ids(self) -> set[str] | None:
@@ -87,13 +87,12 @@ def bind_questions(loop: PregelLoop, has_own_thread: bool, save: Save) -> bool:
     # An `Interrupt` that a node has made by hand has no id that `interrupt` could match.
     answered = shown = {*filter(is_xxh3_128_hexdigest, loop._pending_interrupts())}
     kept = next((it for key, _, it in writes if key == PLAIN_ANSWER), None)
-    is_repeat = kept is not None and shown <= {*kept[0]}
     is_new = answer is not None and not is_by_id(answer)
     is_open = not shown
     if kept and not is_new:
         is_loaded = _load_plain_answer(writes, answer := kept[1])
         answered, is_open = {*kept[0]} if is_loaded else set(), is_open and not kept[0]
-    notes = {_ASKED_IN + it for it in answered}
+    notes = {_ASKED_AT + it for it in answered}
     questions = Questions(
         holder=loop,
         config=loop.checkpoint_config if loop._has_persisted_parent and (is_new or kept) else None,
@@ -101,42 +100,44 @@ def bind_questions(loop: PregelLoop, has_own_thread: bool, save: Save) -> bool:
         answered=answered,
         stored_ids=answered,
         is_new=is_new,
-        is_first_answer=bool(shown) and answered == shown and not is_repeat,
-        askers={ns for key, _, ns in writes if key in notes},
+        places={place for key, _, place in writes if key in notes},
     )
     if is_new and questions.config:
         save(PLAIN_ANSWER, questions.writes(shown))
-    configurable.update({QUESTIONS_KEY: questions, _OPEN_KEY: is_open, _ASKERS_KEY: {}})
+    configurable.update({QUESTIONS_KEY: questions, _OPEN_KEY: is_open})
     return True
 
 
-def note_questions(
-    loop: PregelLoop, writes: Sequence[tuple[str, Any]], holds_plain_answer: bool, save: Save
-) -> None:
-    """A question passes through the writes of each graph on its way up to the root."""
-    configurable = loop.config["configurable"]
-    askers: dict[str, str] = configurable.get(_ASKERS_KEY, {})
+def note_questions(loop: PregelLoop, writes: Sequence[tuple[str, Any]], save: Save) -> None:
+    """Saves the place of each question in `writes` that will come again under another id."""
+    questions: Questions = loop.config["configurable"][QUESTIONS_KEY]
     raised = [it for channel, it in writes if channel == INTERRUPT and isinstance(it, Sequence)]
     for question in (it.id for some in raised for it in some if isinstance(it, Interrupt)):
-        if holds_plain_answer and question in askers:
-            save(_ASKED_IN + question, [(RESUME, askers.pop(question))])
-        elif configurable.get(_AFRESH_KEY):
-            askers[question] = configurable["checkpoint_ns"]
+        if place := questions.asked_at.pop(question, None):
+            save(_ASKED_AT + question, [(RESUME, place)])
+
+
+def _place_of(asker: RunnableConfig) -> str | None:
+    """Names a question by what stays the same when its subgraph begins afresh."""
+    configurable = asker["configurable"]
+    if (subgraph := configurable.get(_AFRESH_KEY)) is None:
+        return None
+    scratchpad, ns = configurable[CONFIG_KEY_SCRATCHPAD], configurable["checkpoint_ns"]
+    nodes = [it.partition(NS_END)[0] for it in ns.split(NS_SEP)]
+    path = asker.get("metadata", {}).get("langgraph_path")
+    return str([subgraph, nodes, path, scratchpad.step, len(scratchpad.resume)])
 
 
 def _bind_subgraph(loop: PregelLoop, has_own_thread: bool) -> None:
     """One that is edited, replayed, never saved, or given a new thread asks under new ids."""
     configurable = loop.config["configurable"]
-    is_afresh = not loop.checkpointer or (has_own_thread and not loop._has_persisted_parent)
-    configurable[_AFRESH_KEY] = is_afresh
+    if not loop.checkpointer or (has_own_thread and not loop._has_persisted_parent):
+        configurable.setdefault(_AFRESH_KEY, configurable["checkpoint_ns"])
     questions: Questions | None = configurable.get(QUESTIONS_KEY)
-    if questions is None or questions.is_taken:
+    if questions is None or questions.is_taken or not loop.checkpointer:
         return
     is_changed = not loop._loaded_latest or (was_edited(loop) and not loop._pending_interrupts())
-    has_asked = questions.is_first_answer or configurable["checkpoint_ns"] in questions.askers
-    if is_afresh and has_asked:
-        configurable[_OPEN_KEY] = True
-    elif loop.checkpointer and is_changed and (questions.is_new or _NEXT in questions.answered):
+    if is_changed and (questions.is_new or _NEXT in questions.answered):
         configurable[_OPEN_KEY] = True
         questions.answered = questions.answered | {_NEXT}
 
@@ -178,7 +179,10 @@ def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool)
     def get_if_answered(consume: bool = False) -> Any:
         questions, asker = configurable[QUESTIONS_KEY], get_config()["configurable"]
         asked = _interrupt_id(asker["checkpoint_ns"], len(asker[CONFIG_KEY_SCRATCHPAD].resume))
-        if asked not in questions.answered and not asker.get(_OPEN_KEY, True):
+        if place := _place_of(get_config()):
+            questions.asked_at[asked] = place
+        is_answered = asked in questions.answered or place in questions.places
+        if not is_answered and not asker.get(_OPEN_KEY, True):
             return None
         if (answer := get_plain_answer(consume)) is not None:
             questions.is_taken = True

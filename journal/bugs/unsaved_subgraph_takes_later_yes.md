@@ -1,0 +1,13 @@
+# unsaved_subgraph_takes_later_yes: a subgraph that begins afresh took the wrong answer, or dropped the right one
+
+**Status:** fixed. **Kind:** wrong answer. **Found by** independent testers.
+
+**How it showed.** A Python subgraph with `checkpointer=False` was told "no". It ran again for a later question, and took the "yes" that was given to that. And such a subgraph, or one with a new thread each time, dropped a plain answer that followed an error.
+
+**Cause.** Its questions have new ids in each run. So it was given the first answer to any question, and never a second.
+
+**Fix.** When such a question is shown, its place is saved beside it: the subgraph's call, the node, its step and the question's number. The answer goes only to that place. In LangGraph.js a subgraph that begins afresh was not seen to get its parent's answer at all.
+
+**Test.** `test_a_subgraph_that_is_never_saved_takes_no_answer_to_a_later_question` and `test_one_that_begins_afresh_takes_an_answer_that_follows_an_error`.
+
+**Cost.** One more save for such a question. One that an earlier release asked has no place stored, and is asked once more. An unsaved subgraph remembers no answer, so a node cannot get past a later question of its own: the subgraph asks again.
