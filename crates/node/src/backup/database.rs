@@ -15,7 +15,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use roost_format::{Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, keys};
+use roost_format::{Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, TxId, keys};
 use roost_protocol::ownership;
 
 use super::copied::Fingerprint;
@@ -24,7 +24,7 @@ use super::sameness::{have_clashing_layers, is_same_object, is_same_state};
 use super::{Backup, Stopped, WHY};
 use crate::inspector::StoredState;
 use crate::request::Damaged;
-use crate::storage::record::{Creation, is_marked, read_creation};
+use crate::storage::record::{Creation, is_marked, read_creation, read_record};
 use crate::storage::store::Written;
 use crate::world::Condition;
 
@@ -42,8 +42,18 @@ pub(super) struct Copier<'a> {
     checks_history: bool,
 }
 
+/// What to do with a database whose copy in the target would be destroyed, because it has been replaced since.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Replacements {
+    #[default]
+    HoldBack,
+    Apply,
+}
+
 #[derive(Default)]
 pub(super) struct Outcome {
+    /// The target was left as it is. `exists` then says what it would have had.
+    pub is_held_back: bool,
     /// Whether the name stands for a database in the target, and whether it did before.
     pub exists: bool,
     pub existed: bool,
@@ -64,6 +74,7 @@ struct Held {
 /// What a database's tries have done so far.
 #[derive(Default)]
 struct Progress {
+    replacements: Replacements,
     /// In the target. It is written after the record, which must not speak of it sooner.
     has_marker: bool,
     /// The layers that are known to be in order in the target.
@@ -76,22 +87,30 @@ impl<'a> Copier<'a> {
         Self { backup, layers: Layers::new(&backup.original, &backup.target), checks_history }
     }
 
+    /// False only if the target's copy is known to be from after the original's last replacement.
+    pub async fn was_replaced(&self, name: &DatabaseName) -> bool {
+        let Backup { original, target, .. } = self.backup;
+        let Ok((original, _)) = read_record(&original.store, WHY, name).await else { return true };
+        let has_it = |(copy, _): (DatabaseRecord, _)| copy.txid >= original.replaced;
+        original.replaced > TxId(0) && !read_record(&target.store, WHY, name).await.is_ok_and(has_it)
+    }
+
     /// Even a database that cannot be read gets its marker, so that it never answers as an empty one.
-    pub async fn copy(&self, name: &DatabaseName) -> Result<Outcome, Stopped> {
+    pub async fn copy(&self, name: &DatabaseName, replacements: Replacements) -> Result<Outcome, Stopped> {
         let store = &self.backup.target.store;
         let has_marker = is_marked(store, WHY, name).await;
-        let outcome = self.insist(name, has_marker).await;
+        let outcome = self.insist(name, replacements, has_marker).await;
         if !has_marker && matches!(outcome, Ok(_) | Err(Stopped::Unreadable(_))) {
             store.write(WHY, &keys::creation_marker(name), Bytes::new(), Condition::Absent).await;
             if outcome.as_ref().is_ok_and(|it| it.rests_on_marker) {
-                self.insist(name, true).await?;
+                self.insist(name, replacements, true).await?;
             }
         }
         outcome
     }
 
-    async fn insist(&self, name: &DatabaseName, has_marker: bool) -> Result<Outcome, Stopped> {
-        let mut progress = Progress { has_marker, ..Progress::default() };
+    async fn insist(&self, name: &DatabaseName, replacements: Replacements, has_marker: bool) -> Result<Outcome, Stopped> {
+        let mut progress = Progress { replacements, has_marker, ..Progress::default() };
         for _ in 0..TRIES {
             if self.attempt(name, &mut progress).await? {
                 return Ok(progress.outcome);
@@ -110,12 +129,18 @@ impl<'a> Copier<'a> {
         let mut record = self.released(state.record).await;
         record.has_marker = progress.has_marker;
         let exists = |it: &DatabaseRecord| it.exists_with(it.page_count);
+        let is_destroyed = |old: &DatabaseRecord| exists(old) && old.txid < record.replaced;
         progress.outcome = Outcome {
+            is_held_back: progress.replacements == Replacements::HoldBack
+                && held.record.as_ref().is_some_and(is_destroyed),
             exists: exists(&record),
             existed: held.record.as_ref().is_some_and(exists),
             rests_on_marker: record.rests_on_marker(),
             ..progress.outcome
         };
+        if progress.outcome.is_held_back {
+            return Ok(true);
+        }
         if !self.copy_layers(&record, &held, progress).await? {
             return Ok(false);
         }

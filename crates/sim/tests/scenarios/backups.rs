@@ -1,8 +1,9 @@
 //! Backing up a running fleet, and serving the backup.
 
+use std::pin::pin;
 use std::sync::Arc;
 
-use futures::future::{join, join_all, join3};
+use futures::future::{Either, join, join_all, join3, select};
 use roost_format::{Format, Point, TxId, keys};
 use roost_layout as layout;
 use roost_node::backup::{Stopped, Totals};
@@ -153,6 +154,60 @@ fn a_fork_is_whole_in_a_backup_without_its_parent_and_can_be_forked_there() {
         stage.sim.sleep(seconds(500)).await;
         assert_eq!(contents(&backup, 3).await, expected);
     });
+}
+
+/// A run that has listed every name when `change` begins, and reads no changed database until that has ended.
+async fn back_up_around(stage: &Stage, backup: &Fleet, change: impl Future) -> Totals {
+    let stall = backup.bucket.inject(None, BucketFault::StallUnder(layout::LAYERS));
+    let meanwhile = async {
+        stage.sim.sleep(seconds(10)).await;
+        change.await;
+        drop(stall);
+    };
+    join(back_up(stage, backup, false), meanwhile).await.0.unwrap()
+}
+
+#[test]
+fn contents_that_move_to_a_name_which_a_run_has_passed_are_in_the_backup_at_every_moment() {
+    // Whether the run is the first, the new name was in use, and the old one is used again.
+    for (is_first, was_taken, is_reused) in
+        [(true, false, false), (false, false, false), (false, false, true), (false, true, false)]
+    {
+        play(1, sleepy(), move |stage| async move {
+            let backup = fill(&stage, 1).await;
+            if was_taken {
+                stage.write(1, ROW).await;
+                stage.until_asleep(1).await;
+            }
+            if !is_first {
+                back_up(&stage, &backup, false).await.unwrap();
+            }
+            stage.write(0, ROW).await;
+            let expected = contents(&stage, 0).await;
+            let rename = async {
+                if was_taken {
+                    stage.delete(1).await.unwrap();
+                }
+                stage.fork(0, 1).await;
+                stage.delete(0).await.unwrap();
+                if is_reused {
+                    stage.write(0, ROW).await;
+                }
+            };
+            let watch = async {
+                let is_large = |it| backup.audit.record(&name(it)).is_some_and(|it| it.page_count > 90);
+                stage.until(|| !(is_first || is_large(0) || is_large(1))).await;
+            };
+            let run = back_up_around(&stage, &backup, rename);
+            let Either::Left((totals, _)) = select(pin!(run), pin!(watch)).await else {
+                panic!("the backup has it under neither name");
+            };
+            assert_eq!(totals.copied + totals.unchanged, 1 + u64::from(is_reused), "{totals:?}");
+            assert_eq!(totals.deleted, u64::from(!is_first && !is_reused));
+            serve(&stage, &backup).await;
+            assert_eq!(contents(&backup, 1).await, expected);
+        });
+    }
 }
 
 #[test]
