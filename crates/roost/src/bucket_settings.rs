@@ -6,9 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use roost_cli::Place;
 use roost_format::keys;
-use roost_host::settings::{
-    FEW_ATTEMPTS, Finding, Grade, MANY_ATTEMPTS, Review, Survey, UnsafeDefault, Witness,
-};
+use roost_host::settings::{FEW_ATTEMPTS, Finding, Grade, MANY_ATTEMPTS, Review, Survey, Witness};
 use tokio::time::sleep;
 
 /// The pause between two looks doubles from the first of these to the second. Settings are most often
@@ -21,9 +19,6 @@ pub async fn check(place: &Place, allow_expiry: bool) -> Result<()> {
     // The store may be failing for now. And at a fleet's first start, `fleet` is not there yet.
     let review = review(place, MANY_ATTEMPTS).await?;
     let verdict = if allow_expiry { Ok(()) } else { require_no_expiry(&review) };
-    if let Some(UnsafeDefault { lacks, detail }) = review.unsafe_default {
-        tracing::warn!(setting = lacks, detail, "this store loses data with its defaults");
-    }
     for (setting, Finding { grade, detail }) in review.findings() {
         match grade {
             Grade::Failed => tracing::error!(setting, detail, "the bucket is unfit for a fleet"),

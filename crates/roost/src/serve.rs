@@ -117,6 +117,12 @@ pub struct Args {
     /// loses data. It is for getting databases out of such a bucket
     #[arg(long, env = "ROOST_ALLOW_EXPIRY", value_parser = BoolishValueParser::new())]
     allow_expiry: bool,
+    // Gains a node that starts on such a store; there is no figure to measure. Off because no request
+    // shows that the store is set up safely. Turn it on after following docs/bucket.md. See
+    // journal/bugs/unsafe_store_passes_doctor.md.
+    /// Start on SeaweedFS or Tigris, which lose data with their defaults. Give it once you have changed those
+    #[arg(long, env = "ROOST_STORE_IS_CONFIGURED", value_parser = BoolishValueParser::new())]
+    store_is_configured: bool,
     // At 3 it gains a node that acts as the last release did, with no figure to measure. It is 4 because
     // such a node keeps no history, and refuses a new fleet. Set it only to test fleets that have not
     // been upgraded. See journal/format-4.md.
@@ -166,7 +172,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     };
 
     let probed = async {
-        bucket.probe().await.with_context(unusable)?;
+        bucket.probe(args.store_is_configured).await.with_context(unusable)?;
         // Before the node can be listed, or a peer that is refused would take it for dead.
         PeerServer::listen(peer_port).context("cannot listen for peers")
     };

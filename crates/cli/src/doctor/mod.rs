@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
+use roost_host::ProbeError;
 use roost_host::settings::{Finding, Grade, UnsafeDefault};
 use roost_node::world::{Bucket, Runtime};
 use serde::Serialize;
@@ -51,7 +52,7 @@ pub struct Args {
     // no request shows that it is. Turn it on after following docs/bucket.md. See
     // journal/bugs/unsafe_store_passes_doctor.md.
     /// Pass SeaweedFS or Tigris, which lose data with their defaults. Give it once you have changed those
-    #[arg(long)]
+    #[arg(long, env = "ROOST_STORE_IS_CONFIGURED", value_parser = clap::builder::BoolishValueParser::new())]
     store_is_configured: bool,
     #[command(flatten)]
     pace: Pace,
@@ -145,13 +146,11 @@ async fn examine(scratch: &Scratch, args: &Args, progress: &ProgressBar) -> Resu
 }
 
 /// Only the operator can know that a default has been changed.
-fn judge(UnsafeDefault { lacks, detail }: UnsafeDefault, is_configured: bool) -> Check {
+fn judge(default @ UnsafeDefault { lacks, detail }: UnsafeDefault, is_configured: bool) -> Check {
     let finding = if is_configured {
         Grade::Unknown.because(format!("taken on your word: {detail}"))
     } else {
-        Grade::Failed.because(format!(
-            "{detail}. No request shows whether that has been done; if it has, pass --store-is-configured"
-        ))
+        Grade::Failed.because(ProbeError::UnsafeByDefault(default).to_string())
     };
     Check::new(lacks, finding)
 }

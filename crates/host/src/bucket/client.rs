@@ -2,7 +2,7 @@
 
 use std::env;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
@@ -14,6 +14,7 @@ use super::aws_profile::Profile;
 use super::cache_busting::CacheBusting;
 use super::credentials::{Refusals, renewed_in_background};
 use super::location::{Cloud, Location};
+use super::settings::UnsafeDefault;
 use super::signing::Signer;
 use super::vetting::VettingConnector;
 
@@ -32,6 +33,7 @@ pub(super) fn build<const N: usize>(
     location: &Location,
     endpoint: Option<&str>,
     cache_busting: &CacheBusting,
+    unsafe_default: &Arc<OnceLock<UnsafeDefault>>,
 ) -> Result<[Arc<dyn ObjectStore>; N]> {
     macro_rules! clients {
         ($builder:expr, $signer:expr) => {{
@@ -40,8 +42,12 @@ pub(super) fn build<const N: usize>(
             let new_source = move || Ok(plain.clone().build()?.credentials().clone());
             let credentials = renewed_in_background(new_source, refusals.clone())?;
             let signer = $signer(credentials.clone());
-            let connector =
-                VettingConnector { cache_busting: cache_busting.clone(), signer, refusals };
+            let connector = VettingConnector {
+                cache_busting: cache_busting.clone(),
+                signer,
+                refusals,
+                unsafe_default: unsafe_default.clone(),
+            };
             let builder = builder.with_credentials(credentials).with_http_connector(connector);
             (0..N).map(|_| Ok(Arc::new(builder.clone().build()?) as _)).collect::<Result<_>>()?
         }};
@@ -75,13 +81,13 @@ fn options(endpoint: Option<&str>) -> Vec<(ClientConfigKey, String)> {
 }
 
 pub(super) fn amazon(bucket: &str, endpoint: Option<&str>) -> Result<AmazonS3Builder> {
-    use AmazonS3ConfigKey::{AccessKeyId, Client, Endpoint, Region, S3Endpoint};
+    use AmazonS3ConfigKey::{AccessKeyId, Client, Region, S3Endpoint};
 
     let mut builder = AmazonS3Builder::from_env();
     if let Some(endpoint) = endpoint {
         builder = builder.with_config(S3Endpoint, endpoint);
     }
-    let endpoint = builder.get_config_value(&S3Endpoint).or(builder.get_config_value(&Endpoint));
+    let endpoint = endpoint_of(&builder);
     let endpoint = endpoint.as_deref();
 
     let profile = Profile::load();
@@ -153,6 +159,25 @@ pub(super) fn azure(container: &str, endpoint: Option<&str>) -> MicrosoftAzureBu
         })
         .with_container_name(container)
         .with_retry(no_retries())
+}
+
+/// What chooses the store that has a bucket, whether a flag or the environment gives it.
+pub fn store_address(Location { cloud, bucket, .. }: &Location, endpoint: Option<&str>) -> String {
+    let address = match cloud {
+        Cloud::Amazon => amazon(bucket, endpoint).ok().and_then(|it| endpoint_of(&it)),
+        Cloud::Google => endpoint.map(str::to_owned),
+        Cloud::Azure => {
+            let builder = azure(bucket, endpoint);
+            let account = builder.get_config_value(&AzureConfigKey::AccountName);
+            builder.get_config_value(&AzureConfigKey::Endpoint).or(account)
+        }
+    };
+    address.unwrap_or_default()
+}
+
+fn endpoint_of(builder: &AmazonS3Builder) -> Option<String> {
+    let general = builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
+    builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint).or(general)
 }
 
 fn any_variable_starts_with(prefix: &str) -> bool {

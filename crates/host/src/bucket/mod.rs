@@ -14,7 +14,7 @@ mod signing;
 mod vetting;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,11 +29,13 @@ use roost_node::world::{
 };
 
 use self::cache_busting::CacheBusting;
+pub use self::client::store_address;
 use self::location::Cloud;
 pub use self::location::{BadLocation, Location};
 use self::outcome::{Request, Verdict};
 pub use self::probation::OnProbation;
 pub use self::probe::{ProbeError, probe};
+use self::settings::UnsafeDefault;
 use self::vetting::{failure, verdict};
 use crate::Handles;
 
@@ -42,6 +44,7 @@ pub struct CloudBucket {
     location: Location,
     handles: Handles,
     cache_busting: CacheBusting,
+    unsafe_default: Arc<OnceLock<UnsafeDefault>>,
     log: Arc<dyn ObjectStore>,
     requests: Arc<dyn ObjectStore>,
     background: Arc<dyn ObjectStore>,
@@ -54,9 +57,15 @@ impl CloudBucket {
         endpoint: Option<&str>,
         handles: Handles,
     ) -> object_store::Result<Self> {
-        let cache_busting = CacheBusting::default();
-        let [log, requests, background] = client::build(&location, endpoint, &cache_busting)?;
-        Ok(Self { location, handles, cache_busting, log, requests, background })
+        let (cache_busting, unsafe_default) = Default::default();
+        let [log, requests, background] =
+            client::build(&location, endpoint, &cache_busting, &unsafe_default)?;
+        Ok(Self { location, handles, cache_busting, unsafe_default, log, requests, background })
+    }
+
+    /// What the replies so far have shown.
+    pub fn unsafe_default(&self) -> Option<UnsafeDefault> {
+        self.unsafe_default.get().copied()
     }
 
     fn store(&self, runtime: Runtime) -> Arc<dyn ObjectStore> {

@@ -12,21 +12,26 @@ use roost_node::world::{
 };
 use tokio::sync::SetOnce;
 
+use super::CloudBucket;
 use super::probe::{ProbeError, probe};
 
 pub struct OnProbation {
-    bucket: Arc<dyn Bucket>,
+    bucket: Arc<CloudBucket>,
     passed: Arc<SetOnce<()>>,
 }
 
 impl OnProbation {
-    pub fn new(bucket: Arc<dyn Bucket>) -> Self {
+    pub fn new(bucket: Arc<CloudBucket>) -> Self {
         Self { bucket, passed: Arc::default() }
     }
 
-    /// Writes wait until this has succeeded.
-    pub async fn probe(&self) -> Result<(), ProbeError> {
+    /// Writes wait until this has succeeded. A store that loses data with its defaults passes only if the operator
+    /// says that it `is_configured` otherwise. The probe's own replies show the store, so none passes unrecognised.
+    pub async fn probe(&self, is_configured: bool) -> Result<(), ProbeError> {
         probe(self.bucket.clone()).await?;
+        if let Some(default) = self.bucket.unsafe_default().filter(|_| !is_configured) {
+            return Err(ProbeError::UnsafeByDefault(default));
+        }
         self.passed.set(()).ok();
         Ok(())
     }

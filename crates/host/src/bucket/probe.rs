@@ -14,6 +14,8 @@ use futures::future::try_join_all;
 use roost_node::world::{Bucket, BucketError, Condition, Put, Runtime, Version};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::settings::UnsafeDefault;
+
 /// The size of each racer's object. A fleet that restarts waits for these races, so they are tiny.
 const RACERS: &[usize] = &[0; 3];
 /// How long one request may go on failing. It outlasts the stalls that a fleet is meant to ride out.
@@ -37,6 +39,8 @@ pub enum ProbeError {
     NoWinner(&'static str),
     #[error("it keeps failing: {0}")]
     Unusable(BucketError),
+    #[error("{}. No request shows whether that has been done; if it has, pass --store-is-configured", .0.detail)]
+    UnsafeByDefault(UnsafeDefault),
 }
 
 pub async fn probe(bucket: Arc<dyn Bucket>) -> Result<(), ProbeError> {

@@ -5,6 +5,7 @@
 
 use std::error::Error;
 use std::iter;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use http::header::CACHE_CONTROL;
@@ -20,6 +21,7 @@ use super::cache_busting::{CacheBusting, with_a_new_url};
 use super::copying::{is_copy, with_its_condition};
 use super::credentials::{NoCredentials, Refusals};
 use super::outcome::{Origin, Reply, Request, Verdict};
+use super::settings::UnsafeDefault;
 use super::signing::Signer;
 
 /// How much of a stranger's reply is quoted in an error.
@@ -45,6 +47,8 @@ pub(super) struct VettingConnector {
     pub cache_busting: CacheBusting,
     pub signer: Signer,
     pub refusals: Refusals,
+    /// Set by the first reply that shows the store to have one.
+    pub unsafe_default: Arc<OnceLock<UnsafeDefault>>,
 }
 
 impl HttpConnector for VettingConnector {
@@ -67,7 +71,11 @@ impl VettingClient {
             let uncached = HeaderValue::from_static("no-cache, no-store");
             request.headers_mut().insert(CACHE_CONTROL, uncached);
         }
+        let uri = request.uri().clone();
         let response = self.inner.execute(request).await?;
+        if let Some(found) = UnsafeDefault::of(&uri, response.headers()) {
+            self.connector.unsafe_default.get_or_init(|| found);
+        }
         self.connector.refusals.note(response.status());
         Ok(response)
     }

@@ -112,6 +112,21 @@ async fn a_store_that_loses_data_by_default_fails_unless_it_is_said_to_be_config
 }
 
 #[tokio::test]
+async fn a_node_starts_on_a_store_that_loses_data_by_default_only_if_it_is_said_to_be_configured() {
+    for name in ["SeaweedFS 30GB 4.48", "Tigris OS"] {
+        let mut fleet = Fleet::start_with_flags(0, &["--store-is-configured"]).await;
+        let server_name = name.parse().ok();
+        fleet.bucket.set_settings(Settings { server_name, ..Settings::default() });
+        let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
+        run(&mut fleet.command(&serve), "").await.fails(1, "--store-is-configured");
+        assert!(!fleet.objects().keys("").await.contains(&roost_format::keys::FLEET.into()));
+
+        fleet.add_nodes(1).await;
+        fleet.db(0, "notes").create_notes().await;
+    }
+}
+
+#[tokio::test]
 async fn a_running_node_leaves_a_bucket_that_is_given_an_expiry() {
     let mut fleet = Fleet::start(1).await;
     fleet.db(0, "notes").create_notes().await;

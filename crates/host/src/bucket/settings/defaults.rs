@@ -28,15 +28,17 @@ const TIGRIS: UnsafeDefault = UnsafeDefault {
 
 impl UnsafeDefault {
     /// `headers` are those of any reply from the store.
-    pub(super) fn of(bucket_url: &str, headers: &HeaderMap) -> Option<Self> {
+    pub(in crate::bucket) fn of(url: &Uri, headers: &HeaderMap) -> Option<Self> {
         let server = headers.get(SERVER).and_then(|it| it.to_str().ok()).unwrap_or_default();
         // A proxy may put its own name in `Server`, and passes these on.
         let has_header = |start| headers.keys().any(|name| name.as_str().starts_with(start));
         if server.starts_with("SeaweedFS") || has_header("seaweed-") {
             return Some(SEAWEEDFS);
         }
-        let host = format!(".{}", bucket_url.parse::<Uri>().ok()?.host()?);
-        let is_at_tigris = [".tigris.dev", ".t3.storage.dev"].iter().any(|it| host.ends_with(it));
+        let host = url.host()?;
+        let is_at_tigris = (["tigris.dev", "t3.storage.dev"].iter())
+            .filter_map(|domain| host.strip_suffix(domain))
+            .any(|start| start.is_empty() || start.ends_with('.'));
         (is_at_tigris || server.starts_with("Tigris") || has_header("x-tigris-")).then_some(TIGRIS)
     }
 }
@@ -47,7 +49,7 @@ mod tests {
 
     #[test]
     fn only_a_bucket_at_tigris_has_its_consistency_doubted() {
-        let at = |url| UnsafeDefault::of(url, &HeaderMap::new());
+        let at = |url| UnsafeDefault::of(&Uri::from_static(url), &HeaderMap::new());
         for url in ["https://t3.storage.dev/b", "https://b.fly.storage.tigris.dev/"] {
             assert_eq!(at(url), Some(TIGRIS));
         }
@@ -61,7 +63,10 @@ mod tests {
             let headers =
                 headers.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
             assert_eq!(
-                UnsafeDefault::of("http://proxy/b", &HeaderMap::from_iter(headers)),
+                UnsafeDefault::of(
+                    &Uri::from_static("http://proxy/b"),
+                    &HeaderMap::from_iter(headers)
+                ),
                 Some(store)
             );
         }

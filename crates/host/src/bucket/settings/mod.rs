@@ -69,7 +69,8 @@ impl Survey {
             Cloud::Amazon | Cloud::Google => s3_settings(&client, &reply, attempts).await,
             Cloud::Azure => azure_settings(&client, &reply, &sample).await,
         };
-        let unsafe_default = UnsafeDefault::of(&reply.bucket_url, &sample.headers);
+        let unsafe_default =
+            reply.bucket_url.parse().ok().and_then(|url| UnsafeDefault::of(&url, &sample.headers));
         Ok(Self {
             client,
             location: location.clone(),

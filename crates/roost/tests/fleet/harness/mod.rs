@@ -166,7 +166,7 @@ impl Fleet {
             |name: &str| ["AWS_", "AZURE_", "GOOGLE_"].iter().any(|cloud| name.starts_with(cloud));
         env::vars()
             .filter(|(name, _)| is_credential(name))
-            .chain([bucket])
+            .chain([bucket, ("ROOST_STORE_IS_CONFIGURED".into(), "true".into())])
             .chain(endpoint)
             .collect()
     }
