@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use indicatif::HumanBytes;
-use roost_host::{Handles, Location};
-use roost_node::backup::{Backup, Event, Stopped, Totals};
+use roost_host::{Handles, Location, store_address};
+use roost_node::backup::{Address, Backup, Event, Stopped, Totals};
 use roost_node::{Damaged, Inspector};
 use serde_json::json;
 
@@ -48,6 +48,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     };
     let backup = Backup {
         original: inspector(original.clone()),
+        address: Address {
+            location: from.bucket.to_string(),
+            store: store_address(&from.bucket, from.endpoint.as_deref()),
+        },
         target: inspector(target.clone()),
         checks_all: args.check_all,
     };
@@ -106,6 +110,14 @@ fn explain(stopped: Stopped, from: &Place, to: &Location) -> Error {
             "{to} holds `{key}`, and is no backup of {}. Choose an empty prefix",
             from.bucket
         )),
+        Stopped::OtherSource(source) => {
+            let store = if source == from.bucket.to_string() { " in another store" } else { "" };
+            Error::failed(format!(
+                "{to} is a backup of {source}{store}, and is no backup of this fleet. Choose an empty \
+                 prefix. If that fleet has moved here for good, delete the backup's `{}` instead",
+                roost_format::keys::BACKUP_SOURCE
+            ))
+        }
         Stopped::TargetServed => Error::failed(format!(
             "a node has run in {to}, so it is a fleet of its own now, and a backup could undo its \
              writes. Choose an empty prefix"

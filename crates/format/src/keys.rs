@@ -32,6 +32,7 @@ pub const ARCHIVES: &str = "archives/";
 pub const ARCHIVE_CUTOFF: &str = "archives/cutoff";
 /// Only a backup has these, and it can do without them.
 pub const BACKUP: &str = "backup/";
+pub const BACKUP_SOURCE: &str = "backup/source";
 /// Every key that a fleet depends on begins with one of these.
 pub const ROOTS: &[&str] = &[
     FLEET,

@@ -39,7 +39,7 @@ mod term;
 pub mod v1;
 
 pub use archive::{ArchiveCutoff, ArchiveId, ArchivedRun, NewArchive};
-pub use backup::CopiedRecords;
+pub use backup::{BackupSource, CopiedRecords};
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
 pub use cipher::{Secret, TAG_BYTES};
 pub use commit::{Commit, CommitCipher, LogRecord, Overflow, PackedCommit, Stamp};

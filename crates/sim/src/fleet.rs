@@ -187,7 +187,7 @@ impl Fleet {
         let buckets = [self, target].map(|fleet| fleet.bucket.port(machine));
         let work = async move {
             let [original, target] = buckets.map(|it| Inspector::new(host.clone(), it, 1000.0));
-            Backup { original, target, checks_all }.run(drop).await
+            Backup { original, target, checks_all, address: Default::default() }.run(drop).await
         };
         let ended = self.sim.call(process, Some(Runtime::Requests), work).boxed();
         let killed = self.sim.sleep(life).map(|()| None).boxed();

@@ -15,7 +15,9 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use roost_format::{Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, TxId, keys};
+use roost_format::{
+    Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, TxId, keys,
+};
 use roost_protocol::ownership;
 
 use super::copied::Fingerprint;
@@ -92,11 +94,16 @@ impl<'a> Copier<'a> {
         let Backup { original, target, .. } = self.backup;
         let Ok((original, _)) = read_record(&original.store, WHY, name).await else { return true };
         let has_it = |(copy, _): (DatabaseRecord, _)| copy.txid >= original.replaced;
-        original.replaced > TxId(0) && !read_record(&target.store, WHY, name).await.is_ok_and(has_it)
+        original.replaced > TxId(0)
+            && !read_record(&target.store, WHY, name).await.is_ok_and(has_it)
     }
 
     /// Even a database that cannot be read gets its marker, so that it never answers as an empty one.
-    pub async fn copy(&self, name: &DatabaseName, replacements: Replacements) -> Result<Outcome, Stopped> {
+    pub async fn copy(
+        &self,
+        name: &DatabaseName,
+        replacements: Replacements,
+    ) -> Result<Outcome, Stopped> {
         let store = &self.backup.target.store;
         let has_marker = is_marked(store, WHY, name).await;
         let outcome = self.insist(name, replacements, has_marker).await;
@@ -109,7 +116,12 @@ impl<'a> Copier<'a> {
         outcome
     }
 
-    async fn insist(&self, name: &DatabaseName, replacements: Replacements, has_marker: bool) -> Result<Outcome, Stopped> {
+    async fn insist(
+        &self,
+        name: &DatabaseName,
+        replacements: Replacements,
+        has_marker: bool,
+    ) -> Result<Outcome, Stopped> {
         let mut progress = Progress { replacements, has_marker, ..Progress::default() };
         for _ in 0..TRIES {
             if self.attempt(name, &mut progress).await? {

@@ -17,6 +17,7 @@ mod database;
 mod layers;
 mod passes;
 mod sameness;
+mod source;
 mod target;
 
 use std::pin::pin;
@@ -27,6 +28,7 @@ use roost_format::{DatabaseName, Epoch, keys};
 
 use self::database::EPOCH_LEAD;
 use self::passes::copy_all;
+pub use self::source::Address;
 use self::target::Target;
 use crate::inspector::Inspector;
 use crate::request::Damaged;
@@ -37,6 +39,7 @@ const WHY: Purpose<'_> = Purpose::Cleanup;
 
 pub struct Backup {
     pub original: Inspector,
+    pub address: Address,
     pub target: Inspector,
     /// Trust nothing that earlier runs have written: read it all, and copy again what is damaged.
     pub checks_all: bool,
@@ -48,6 +51,9 @@ pub enum Stopped {
     NoFleet,
     /// The target has this key, and is no backup of this fleet.
     TargetInUse(String),
+    /// The target is the backup of a fleet that this one is a copy of, or the other way round. That has this
+    /// location, perhaps in another store.
+    OtherSource(String),
     /// A node has run in the target, which is therefore a fleet of its own.
     TargetServed,
     /// What was written to the target reads back otherwise.
@@ -82,7 +88,7 @@ impl Backup {
     /// Afterwards the target has every commit that was acknowledged before the original's [`Inspector`]
     /// was made. Each request is tried until its bucket answers.
     pub async fn run(&self, tell: impl FnMut(Event)) -> Result<Totals, Stopped> {
-        let target = Target::begin(&self.original, &self.target).await?;
+        let target = Target::begin(self).await?;
         self.lead_unused_names().await;
         let totals = match select(pin!(target.until_served()), pin!(copy_all(self, tell))).await {
             Either::Left(_) => return Err(Stopped::TargetServed),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roost_format::v1::Unfinished;
 use roost_format::{Damage, FleetRecord, SettingsRecord, Stored, is_intact, keys};
 
-use super::{Stopped, WHY};
+use super::{Backup, Stopped, WHY, source};
 use crate::cluster::policy::FirstRead;
 use crate::cluster::{secret, settings};
 use crate::inspector::Inspector;
@@ -16,15 +16,17 @@ use crate::world::{Condition, Object};
 const LOOKS_FOR_NODES_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) struct Target<'a> {
+    backup: &'a Backup,
     original: &'a Inspector,
     inspector: &'a Inspector,
 }
 
 impl<'a> Target<'a> {
     /// Takes an empty prefix, or one that has only earlier backups of this fleet.
-    pub async fn begin(original: &'a Inspector, inspector: &'a Inspector) -> Result<Self, Stopped> {
-        let target = Self { original, inspector };
+    pub async fn begin(backup: &'a Backup) -> Result<Self, Stopped> {
+        let target = Self { backup, original: &backup.original, inspector: &backup.target };
         target.write_fleet(false).await?;
+        source::record(backup).await?;
         target.copy_rules().await?;
         Ok(target)
     }
@@ -108,6 +110,7 @@ impl<'a> Target<'a> {
                 (Some(Ok(own)), _) => FleetRecord { secret: fleet.secret, ..own }.encode(),
                 _ => fleet.encode(),
             };
+            source::check(self.backup).await?;
             store.write(WHY, keys::FLEET, bytes, Condition::of(found)).await;
         }
     }

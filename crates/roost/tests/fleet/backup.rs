@@ -53,3 +53,24 @@ async fn fleets_that_are_restored_from_one_original_cannot_write_each_others_bac
     staging.back_up_into(&vault).await.fails(1, "is no backup of");
     assert!(production.back_up_into(&vault).await.ok().contains("1 database"));
 }
+
+#[tokio::test]
+async fn a_copy_of_a_fleet_cannot_write_its_backup_and_another_address_of_its_store_can() {
+    let (mut live, vault) = (Fleet::start(1).await, Fleet::start(0).await);
+    live.db(0, "a").create_notes().await;
+    live.kill_and_wipe(0).await;
+    live.back_up_into(&vault).await.ok();
+
+    // Stores date their objects to the second.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let copy = Fleet::start(0).await;
+    for (key, bytes) in live.objects().all().await {
+        copy.objects().set(&key, bytes).await;
+    }
+    copy.back_up_into(&vault).await.fails(1, "in another store");
+
+    let [to, to_endpoint] = ["ROOST_BUCKET", "ROOST_ENDPOINT"].map(|it| vault.setting(it).unwrap());
+    let alias = live.setting("ROOST_ENDPOINT").unwrap().replace("127.0.0.1", "localhost");
+    let command = ["backup", "--endpoint", &alias, "--to", &to, "--to-endpoint", &to_endpoint];
+    assert!(live.roost(&command).await.ok().contains("1 unchanged"));
+}

@@ -97,7 +97,7 @@ impl Audit {
             keys::is_set_aside(key)
                 || layout::selects(layout::LOG, key) && Displaced::by(bytes).is_ok()
         };
-        let is_of_a_backup = || keys::is_backup(key);
+        let is_of_a_backup = || keys::is_backup(key) || key == keys::BACKUP_SOURCE;
         match Change::of_write(key, bytes) {
             Err(_) if (is_of_a_fence() || is_of_a_backup()) && self.books.lock().is_stopped => {}
             Ok(change) => self.handle(from, key, change, bytes),

@@ -195,7 +195,8 @@ fn contents_that_move_to_a_name_which_a_run_has_passed_are_in_the_backup_at_ever
                 }
             };
             let watch = async {
-                let is_large = |it| backup.audit.record(&name(it)).is_some_and(|it| it.page_count > 90);
+                let is_large =
+                    |it| backup.audit.record(&name(it)).is_some_and(|it| it.page_count > 90);
                 stage.until(|| !(is_first || is_large(0) || is_large(1))).await;
             };
             let run = back_up_around(&stage, &backup, rename);
