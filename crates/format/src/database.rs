@@ -1,5 +1,7 @@
 //! `entities/<hash>/<name>`: who owns a database, and the top of its state.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +109,7 @@ impl DatabaseRecord {
         static EMPTY: History = History {
             written_at: NEVER,
             quiet_until: NEVER,
+            written_by: crate::WrittenBy(None),
             visit_due: NEVER,
             closed: Vec::new(),
             open: None,
@@ -251,6 +254,16 @@ impl DatabaseRecord {
 
 impl Stored for DatabaseRecord {
     const KIND: [u8; 4] = *b"enty";
+
+    fn note_date(&mut self, date: Timestamp) {
+        let quiet =
+            if self.owner.is_none() { self.history().proven_quiet() } else { Duration::ZERO };
+        // A date is rounded down to the second.
+        let latest = crate::Moment { txid: self.txid, at: date + Duration::from_secs(1) - quiet };
+        if let Some(history) = self.history_mut() {
+            history.written_by.0 = Some(latest);
+        }
+    }
 
     fn encode(&self) -> Bytes {
         crate::idempotency::assert_whole(&self.idempotency_records);

@@ -127,6 +127,9 @@ pub trait Stored: Serialize + DeserializeOwned {
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
         unwrap(Self::KIND, VERSION, bytes)
     }
+
+    /// Is told the store's date on the object that it has just been decoded from.
+    fn note_date(&mut self, _: crate::Timestamp) {}
 }
 
 pub(crate) fn wrap(kind: [u8; 4], version: u8, body: &impl Serialize) -> Bytes {

@@ -18,6 +18,8 @@
 //! - A group lies in an object that a span later than all of its own names, so it needs no name itself.
 //! - A span ends no later than the `until` of any archive in which it has a run.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::parse;
@@ -35,8 +37,11 @@ const GROUP_ENTRIES: usize = 16;
 pub struct History {
     /// The time of the record's transaction. It is kept even if nothing else is.
     pub written_at: Timestamp,
-    /// No later than the store's date on the record. It lets a listing tell a visit from a write.
+    /// As far after `written_at` as the store's date on the record is known to be after the transaction.
+    /// It lets a listing tell a visit from a write.
     pub quiet_until: Timestamp,
+    #[serde(skip)]
+    pub written_by: WrittenBy,
     /// While this is in the future, a note will bring a visitor to expire the history.
     pub visit_due: Timestamp,
     /// Oldest first.
@@ -45,6 +50,17 @@ pub struct History {
     /// The transactions after this moment and up to that one changed no page. Whoever made a state hears of
     /// no such transaction, so it must not count as that state's end.
     pub unchanged: Option<(Moment, TxId)>,
+}
+
+/// The transaction of a record as it was read, and the latest time that the store's date allows for it. Unlike a
+/// stamp, that is never too early. It is no part of the record, so it never makes two of them differ.
+#[derive(Clone, Copy, Debug, Default, Eq)]
+pub struct WrittenBy(pub Option<Moment>);
+
+impl PartialEq for WrittenBy {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -232,7 +248,11 @@ impl Closed {
 
 impl History {
     pub(crate) fn quiet(&self) -> Quiet {
-        Quiet::within(self.quiet_until.since(self.written_at_or(self.quiet_until)))
+        Quiet::within(self.proven_quiet())
+    }
+
+    pub(crate) fn proven_quiet(&self) -> Duration {
+        self.quiet_until.since(self.written_at_or(self.quiet_until))
     }
 
     /// `None` if it is empty.

@@ -5,8 +5,8 @@ mod layout;
 
 pub use self::layout::{Layout, Place, Shard};
 use crate::{
-    ArchiveId, AtHome, Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, SearchId,
-    TermId, Timestamp,
+    ArchiveId, AtHome, Cell, DatabaseName, DoubtedTimes, Epoch, LayerId, LayerRef, PackId, PartId,
+    SearchId, TermId, Timestamp,
 };
 
 pub const FLEET: &str = "fleet";
@@ -30,6 +30,7 @@ pub const LAYERS: &str = "layers/";
 pub const SEARCHES: &str = "searches/";
 pub const ARCHIVES: &str = "archives/";
 pub const ARCHIVE_CUTOFF: &str = "archives/cutoff";
+pub const CLOCKS: &str = "clocks/";
 /// Only a backup has these, and it can do without them.
 pub const BACKUP: &str = "backup/";
 pub const BACKUP_SOURCE: &str = "backup/source";
@@ -52,6 +53,7 @@ pub const ROOTS: &[&str] = &[
     LAYERS,
     SEARCHES,
     ARCHIVES,
+    CLOCKS,
 ];
 
 /// A copy of one revision of the rules in [`POLICY`].
@@ -213,6 +215,17 @@ pub fn part_of(name: &DatabaseName, key: &str) -> Option<PartId> {
 /// Of a pack's key, an overflow object's or a jump's.
 pub fn number_of(key: &str) -> Option<u64> {
     key.rsplit(['-', '/']).next()?.parse().ok()
+}
+
+/// They sort by their ends.
+pub fn doubted_times(DoubtedTimes { from, to }: DoubtedTimes) -> String {
+    format!("{CLOCKS}{:014}-{:014}", to.since_1970().as_secs(), from.since_1970().as_secs())
+}
+
+pub fn doubted_times_of(key: &str) -> Option<DoubtedTimes> {
+    let (to, from) = key.strip_prefix(CLOCKS)?.split_once('-')?;
+    let time = |text: &str| Some(std::time::Duration::from_secs(text.parse().ok()?).into());
+    Some(DoubtedTimes { from: time(from)?, to: time(to)? })
 }
 
 pub fn backup(number: u64) -> String {

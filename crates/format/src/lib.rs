@@ -52,7 +52,7 @@ pub use database::{
 };
 pub use envelope::{Damage, Format, Stored, appended, is_intact};
 pub use forks::{ForkId, Forks, PinUse};
-pub use history::{Closed, History, Manifest, Run, RunRef, Span, StoredRun};
+pub use history::{Closed, History, Manifest, Run, RunRef, Span, StoredRun, WrittenBy};
 pub use idempotency::{
     Age, IdempotencyBlock, IdempotencyRecord, KeyScope, MAX_REPLY_BYTES, RequestKey, Step,
 };
@@ -61,7 +61,7 @@ pub use key_table::ReplyPlace;
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer};
 pub use life::Life;
 pub use lines::{LINE_BYTES, Lines};
-pub use moment::{BadTime, Moment, Point, Timestamp};
+pub use moment::{BadTime, DoubtedTimes, Moment, Point, Timestamp};
 pub use name::{BadName, DatabaseName};
 pub use object::{AtHome, NewObject, NewSection, ObjectRef, PART_BYTES, PartId, SectionRef};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};

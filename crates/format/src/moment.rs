@@ -73,6 +73,25 @@ impl FromStr for Timestamp {
     }
 }
 
+/// Times around which stamps may be on the wrong side of their commits' true times. Both ends are whole seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DoubtedTimes {
+    pub from: Timestamp,
+    pub to: Timestamp,
+}
+
+impl DoubtedTimes {
+    /// The least that includes these two, in either order.
+    pub fn between(one: Timestamp, other: Timestamp) -> Self {
+        let second = |it: Timestamp, more| Duration::from_secs(it.since_1970().as_secs() + more);
+        Self { from: second(one.min(other), 0).into(), to: second(one.max(other), 1).into() }
+    }
+
+    pub fn joined_with(self, other: Self) -> Self {
+        Self { from: self.from.min(other.from), to: self.to.max(other.to) }
+    }
+}
+
 /// A transaction, and when it was committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {

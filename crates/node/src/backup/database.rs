@@ -16,7 +16,7 @@
 use bytes::Bytes;
 use futures::future::join_all;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, TxId, keys,
+    Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, Timestamp, TxId, keys,
 };
 use roost_protocol::ownership;
 
@@ -223,12 +223,15 @@ impl<'a> Copier<'a> {
             let creation = read_creation(&self.backup.original.store, WHY, &record.name).await;
             record.is_void_if_empty = creation != Creation::Confirmed;
         }
+        let is_asleep = record.owner.is_none();
         ownership::begin_epoch(&mut record);
         record.epoch = Epoch(record.epoch.0 + EPOCH_LEAD);
         // These are held against terms' records, and the target has none.
         (record.owner, record.serial, record.wakes) = (None, 0, 0);
         // Only the present is copied, and the target has no note that would bring a visitor.
         let History { written_at, quiet_until, .. } = *record.history();
+        // An owner's log may have ended the quiet, with a stamp that does not show it.
+        let quiet_until = if is_asleep { quiet_until } else { Timestamp::UNKNOWN };
         record.set_history(History { written_at, quiet_until, ..History::default() });
         record
     }

@@ -73,7 +73,8 @@ async fn find_and_claim(
     let home = may_claim.then(|| Home::of(term, &account.database));
     let wake = Wake { term, account, home, began: term.tasks.now(), knows_format };
     if term.service.config.format >= Format::V4 {
-        term.service.backend.clock.is_set.cancelled().await;
+        // An earlier term's reading may be from before the pause that ended that term.
+        term.service.backend.clock.until_read_since(term.began).await;
     }
     loop {
         let mut steps = Steps::begin(&term.service.tasks);

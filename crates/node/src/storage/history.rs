@@ -13,11 +13,12 @@ use futures::future::{ready, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_breaks::broken;
 use roost_format::{
-    ArchiveCutoff, ArchiveId, Changes, Closed, Damage, DatabaseName, DatabaseRecord, History,
-    Manifest, Moment, Point, Run, RunRef, Span, StoredRun, Timestamp, keys,
+    ArchiveCutoff, ArchiveId, Changes, Closed, Damage, DatabaseName, DatabaseRecord, DoubtedTimes,
+    History, Manifest, Moment, Point, Run, RunRef, Span, StoredRun, Timestamp, keys,
 };
 use roost_protocol::retention::{MOST_STAMP_ERROR, entry_with};
 
+use super::doubted_times;
 use super::record::{COMMITS_PER_TURN, is_new_to, pack_pages, read_record};
 use super::store::Store;
 use crate::request::{Damaged, Extent, Failure};
@@ -121,7 +122,35 @@ impl<'a> HistoryReader<'a> {
 
     /// The state at `point`, given a record with all that was committed up to `now`. It keeps that
     /// record's version. `memory_for` grants the memory for a replay.
+    ///
+    /// A time at which a clock was wrong is refused, unless every commit is from before that, or the time is
+    /// a commit's own stamp, as `roost history` shows them.
     pub async fn state_at<M>(
+        self,
+        tasks: &Tasks,
+        (latest, history): (DatabaseRecord, &History),
+        point: Point,
+        now: Timestamp,
+        memory_for: impl Fn(usize) -> Result<M, Failure> + Copy,
+    ) -> Result<DatabaseRecord, Failure> {
+        let by_stamps =
+            |latest, point| self.by_stamps(tasks, (latest, history), point, now, memory_for);
+        let Point::At(at) = point else { return by_stamps(latest, point).await };
+        let doubted = doubted_times::around(self.store, self.why, at).await;
+        let Some(doubted) = doubted.filter(|it| it.from <= history.written_at_or(now)) else {
+            return by_stamps(latest, point).await;
+        };
+        let just_before = match by_stamps(latest.clone(), Point::At(at - Timestamp::TICK)).await {
+            Ok(state) => Some(state.txid),
+            Err(Failure::BadRequest { code, .. }) if code == Failure::HISTORY_EXPIRED => None,
+            Err(failure) => return Err(failure),
+        };
+        let state = by_stamps(latest, point).await?;
+        let is_a_stamp = at == history.written_at || just_before != Some(state.txid);
+        if is_a_stamp { Ok(state) } else { Err(self.doubted(doubted)) }
+    }
+
+    async fn by_stamps<M>(
         self,
         tasks: &Tasks,
         (latest, history): (DatabaseRecord, &History),
@@ -264,6 +293,15 @@ impl<'a> HistoryReader<'a> {
             "Transaction {} of {} is dated {}, and it is only {now}. A clock has been wrong, so no time \
              can name a state: use a txid. Nothing changed.",
             newest.txid, self.name, newest.at
+        );
+        Failure::bad_request("BAD_REQUEST", message)
+    }
+
+    fn doubted(self, DoubtedTimes { from, to }: DoubtedTimes) -> Failure {
+        let message = format!(
+            "A clock was wrong between {from} and {to}, so no time between those can name a state of {}: use \
+             another time, or a txid. Nothing changed.",
+            self.name
         );
         Failure::bad_request("BAD_REQUEST", message)
     }

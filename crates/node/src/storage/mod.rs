@@ -1,6 +1,7 @@
 //! The bucket, and what a node keeps of it: the client, the caches, and a database's stored pages.
 
 pub(crate) mod cache;
+pub(crate) mod doubted_times;
 pub(crate) mod history;
 pub(crate) mod image;
 mod inherited;

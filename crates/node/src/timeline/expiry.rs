@@ -116,10 +116,19 @@ impl Expired {
 
 impl Backend {
     /// Has a record that is about to be swapped in say how long its database has had no write.
+    ///
+    /// A deletion may rest on that, and a stamp can be too early by any pause that its node missed. So the stamp
+    /// counts only for the time in which this node has watched the store's clock, and the record's date for the rest.
     pub(super) fn note_quiet(&self, record: &mut DatabaseRecord) {
-        if let Some(history) = record.history_mut() {
-            history.quiet_until = history.quiet_until.max(self.clock.passed() - MOST_STAMP_ERROR);
-        }
+        let txid = record.txid;
+        let Some(history) = record.history_mut() else { return };
+        // First, so that a reading which shows a jump cannot count here and not below.
+        let now = self.clock.at_least();
+        let by_stamp = history.written_at.max(self.clock.trusted_since()) + MOST_STAMP_ERROR;
+        let by_date = history.written_by.0.filter(|it| it.txid == txid);
+        let written_by = by_date.map_or(by_stamp, |it| it.at.min(by_stamp));
+        let quiet = now.since(written_by.max(history.written_at));
+        history.quiet_until = history.written_at + quiet;
     }
 
     /// Sets the time of the record's next visit, unless one is coming or none is needed. If it returns

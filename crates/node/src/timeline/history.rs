@@ -50,7 +50,7 @@ impl Unsaved {
     /// For the transaction after these, which follow `base`. Stamps only rise, so a time names one state.
     pub fn next_stamp(&self, backend: &Backend, base: &History) -> Stamp {
         let last = self.newest.map_or(base.written_at, |newest| newest.at);
-        let at = backend.clock.now().max(last + Timestamp::TICK);
+        let at = backend.clock.stamp_after(last);
         Stamp { at, is_kept: !backend.cluster.retain().keeps_nothing() }
     }
 
@@ -173,7 +173,7 @@ impl Unsaved {
             }
             history.replace_with(Span::new(new, at));
         }
-        History { written_at: at, ..history }
+        History { written_at: at, quiet_until: Timestamp::UNKNOWN, ..history }
     }
 }
 

@@ -70,6 +70,7 @@ impl<'a> Change<'a> {
                 None => Self::Cutoff(ArchiveCutoff::decode(bytes)?.0),
             },
             Some(layout::SEARCHES) => DeferredSearch::decode(bytes).map(|_| Self::Search)?,
+            _ if keys::doubted_times_of(key).is_some() => Self::Fleet,
             _ => return Err(Damage::Misplaced),
         })
     }

@@ -641,6 +641,45 @@ fn a_commit_just_after_a_pause_that_both_clocks_missed_has_the_right_time() {
     });
 }
 
+/// Version 1 is written just after a pause that both of its node's clocks missed. Returns the time of version 0.
+async fn write_after_a_hidden_pause(stage: &Stage) -> Timestamp {
+    stage.write_version(0, 100).await;
+    let began = stage.written_at().await;
+    stage.sim.sleep(seconds(130)).await;
+    let host = stage.host(stage.running()[0]).unwrap();
+    let unseen = [host.freeze(None), host.stop_clock()];
+    stage.sim.sleep(seconds(300)).await;
+    drop(unseen);
+    stage.write_version(1, 100).await;
+    began
+}
+
+#[test]
+fn a_time_within_a_pause_that_both_clocks_missed_is_refused_and_times_around_it_are_not() {
+    play(1, keeping(DAY_S), async |stage| {
+        let began = write_after_a_hidden_pause(&stage).await;
+        let after = async |count| stage.version_as_of(Point::At(began + seconds(count))).await;
+        assert_eq!(after(134).await, Err("BAD_REQUEST".into()));
+        stage.sim.sleep(seconds(100)).await;
+        assert_eq!(after(300).await, Err("BAD_REQUEST".into()));
+        assert_eq!([after(30).await, after(460).await], [Ok(0), Ok(1)]);
+        assert_eq!(stage.version_as_of(Point::At(stage.written_at().await)).await, Ok(1));
+    });
+}
+
+/// An open bug: see journal/bugs/time_is_inexact.md.
+#[test]
+#[should_panic(expected = "the state is too late")]
+fn a_time_within_a_hidden_pause_is_refused_even_if_the_node_died_just_after_it() {
+    play_seeds(1, 1, keeping(DAY_S), async |stage| {
+        let (began, machine) = (write_after_a_hidden_pause(&stage).await, stage.running()[0]);
+        stage.crash(machine);
+        stage.grow(1).await;
+        let version = stage.version_as_of(Point::At(began + seconds(300))).await;
+        assert!(version != Ok(1), "the state is too late");
+    });
+}
+
 /// Version 1 is stamped ten minutes ahead. Returns its transaction, and a time at which it was the latest.
 async fn write_after_a_fast_clock(stage: &Stage) -> (TxId, Point) {
     stage.write_versions(1, 100, 0).await;
@@ -665,9 +704,7 @@ fn no_time_names_a_state_while_the_stamps_are_ahead() {
     });
 }
 
-/// An open bug: see journal/bugs/store_clock_sticks_in_stamps.md.
 #[test]
-#[should_panic(expected = "the state is too early")]
 fn no_time_names_a_wrong_state_once_the_clock_has_caught_up_with_the_stamps() {
     play_seeds(1, 1, keeping(DAY_S), async |stage| {
         let (_, time) = write_after_a_fast_clock(&stage).await;

@@ -101,6 +101,32 @@ fn an_expiry_of_history_is_no_write_but_a_write_after_it_is() {
 }
 
 #[test]
+fn a_write_just_after_a_pause_that_both_clocks_missed_is_not_taken_for_an_old_one() {
+    for restarts in [false, true] {
+        play(1, Config { format: Format::V4, ..sleepy() }, move |stage| async move {
+            stage.run(0, &FIRST_ROW).await;
+            let host = stage.host(VIA).unwrap();
+            let unseen = [host.freeze(None), host.stop_clock()];
+            stage.sim.sleep(seconds(4000)).await;
+            drop(unseen);
+            stage.run(0, &["INSERT INTO t VALUES (2)"]).await;
+            if restarts {
+                stage.crash(VIA);
+                stage.start(VIA);
+            }
+            // Each read writes the record again, and only the second comes after ten idle minutes.
+            for (pause, count) in [(100, 0), (700, 1)] {
+                stage.sim.sleep(seconds(pause)).await;
+                stage.run(0, &["SELECT roost_epoch()"]).await;
+                stage.until_asleep(0).await;
+                stage.sim.sleep(seconds(3)).await;
+                assert_eq!(idle_for(&stage, seconds(600)).await.len(), count);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_write_that_races_the_deletion_of_an_idle_database_is_never_lost() {
     const DATABASES: usize = 24;
     for (format, crashes) in [(Format::V3, false), (Format::V3, true), (Format::V4, true)] {

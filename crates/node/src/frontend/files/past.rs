@@ -90,9 +90,9 @@ pub(super) async fn state_at(
     let why = Purpose::Background(account);
     let reader = HistoryReader { store: &frontend.store, why, name: &account.database };
     let clock = &frontend.service.backend.clock;
-    // A node that has just joined has only its own clock, by which a sound stamp may seem to lie ahead.
-    if matches!(point, Point::At(_)) && !clock.is_set.is_cancelled() {
-        let set = frontend.tasks.within(frontend.config.patience, clock.is_set.cancelled());
+    // A clock may have jumped or stood still since the last reading, and only the next one shows that.
+    if matches!(point, Point::At(_)) {
+        let set = frontend.tasks.within(frontend.config.patience, clock.read_again());
         let late = || Failure::retry("The bucket's clock could not be read in time");
         Box::pin(set).await.ok_or_else(late)?;
     }

@@ -121,7 +121,9 @@ impl Store {
     ) -> Result<Option<(T, Version)>, Damaged> {
         let found = self.get_checked(why, key, None, |bytes| T::decode(bytes)).await;
         let Some((object, decoded)) = found else { return Ok(None) };
-        Ok(Some((decoded.map_err(Damaged::at(key))?, object.version)))
+        let mut decoded = decoded.map_err(Damaged::at(key))?;
+        object.date.inspect(|&date| decoded.note_date(date.into()));
+        Ok(Some((decoded, object.version)))
     }
 
     /// What `check` makes of part of an object that some record says is there, and that never changes.
