@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{RemoteHandle, join_all};
 use futures::{FutureExt, StreamExt, stream};
-use roost_format::{CopiedRecords, DatabaseName, Stored, keys};
+use roost_format::{CopiedRecords, DatabaseName, EPOCH_LEAD, Stored, keys};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::WHY;
@@ -28,8 +28,9 @@ impl Fingerprint {
     /// layer without the history that lies behind it in the same object.
     pub const OBJECTS_ARE_WHOLE: Self = Self(u128::from_be_bytes(*b"objects in whole"));
 
+    /// It includes the lead, so that a copy which may have a smaller one is looked at again.
     pub fn of(name: &DatabaseName, Version(original): &Version, Version(copy): &Version) -> Self {
-        Self(xxh3_128(format!("{name}/{original}/{copy}").as_bytes()))
+        Self(xxh3_128(format!("{name}/{original}/{copy}/{EPOCH_LEAD}").as_bytes()))
     }
 
     /// Its last bit says whether the record stands for a database.

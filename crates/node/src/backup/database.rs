@@ -16,7 +16,8 @@
 use bytes::Bytes;
 use futures::future::join_all;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, Epoch, History, LayerRef, Stored, Timestamp, TxId, keys,
+    Damage, DatabaseName, DatabaseRecord, EPOCH_LEAD, Epoch, History, LayerRef, Stored, Timestamp,
+    TxId, keys,
 };
 use roost_protocol::ownership;
 
@@ -30,10 +31,6 @@ use crate::storage::record::{Creation, is_marked, read_creation, read_record};
 use crate::storage::store::Written;
 use crate::world::Condition;
 
-/// A backup's epochs are this far ahead of the original's. So `roost_epoch()` still fences after a
-/// restore, whatever the original went on to do, and no node in the target takes a key of the original's.
-/// The repair of a database can add the milliseconds since 1970 to its epoch, and this is far more.
-pub(super) const EPOCH_LEAD: u64 = 1 << 43;
 /// A try is lost if a merge drops a layer before it has been copied. The layers that were copied stay.
 const TRIES: usize = 20;
 
@@ -159,7 +156,9 @@ impl<'a> Copier<'a> {
         record.stand_alone();
         if let (Some(old), Condition::Matches(version)) = (&held.record, &held.when) {
             let is_tidy = held.objects.iter().all(|key| old.names_key(key));
-            if is_tidy && !old.rests_on_marker() && is_same_state(old, &record) {
+            // Earlier releases gave a lead that a repair in the original could overtake.
+            let has_lead = old.epoch.0 + EPOCH_LEAD / 2 > record.epoch.0;
+            if is_tidy && has_lead && !old.rests_on_marker() && is_same_state(old, &record) {
                 progress.outcome.fingerprint = fingerprint(version);
                 return Ok(true);
             }

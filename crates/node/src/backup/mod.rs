@@ -24,9 +24,9 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
-use roost_format::{DatabaseName, Epoch, keys};
+use roost_format::{DatabaseName, EPOCH_LEAD, Epoch, keys};
 
-use self::database::EPOCH_LEAD;
+use self::database::Outcome;
 use self::passes::copy_all;
 pub use self::source::Address;
 use self::target::Target;

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use roost_format::{LayerRef, Tenant};
+use roost_format::{LayerRef, Tenant, TxId};
 use roost_protocol::scheduler::memory::Charge;
 use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
 
@@ -23,11 +23,17 @@ pub(super) fn check_target(
     match replacement.kind {
         AdminKind::Fork if database.exists() => Err(Failure::database_exists(&database.name)),
         AdminKind::Restore if !database.exists() => Err(Failure::no_database(&database.name)),
-        AdminKind::DeleteAt(txid) if database.exists() && database.engine.txid() != txid => {
+        AdminKind::DeleteAt(txid) if database.exists() && !is_latest(database, txid) => {
             Err(Failure::database_changed(&database.name, txid))
         }
         _ => Ok(()),
     }
+}
+
+/// The wake that this request caused may have skipped from `txid`, which is no change.
+fn is_latest(database: &OpenDatabase, txid: TxId) -> bool {
+    let (latest, image) = (database.engine.txid(), database.timeline.image());
+    latest == txid || latest == image.record.txid && image.record.skipped_from() == Some(txid)
 }
 
 /// An import or a fork writes all live replies again, so it must read those that were left in layers.

@@ -68,7 +68,7 @@ impl<'a> HistoryReader<'a> {
             None => self.span_with(history, point).await,
             Some(oldest) => {
                 let span = self.span_with(history, Point::TxId(oldest.txid)).await?;
-                Ok(span.filter(|span| point.includes(span.same_since)))
+                Ok(span.filter(|span| point.is_within(span.same_since, span.first.txid)))
             }
         }
     }
@@ -174,7 +174,8 @@ impl<'a> HistoryReader<'a> {
         let mut history = history.clone();
         loop {
             if point.includes(newest)
-                || history.open.is_none() && point.includes(history.same_since(newest))
+                || history.open.is_none()
+                    && point.is_within(history.same_since(newest), newest.txid)
             {
                 return Ok(latest);
             }

@@ -290,6 +290,7 @@ fn swap_bytes(record: &DatabaseRecord) -> u64 {
 async fn take(writer: &Writer, record: &mut DatabaseRecord, when: Condition) -> Option<Version> {
     let own_earlier = (record.owner == Some(writer.term)).then_some(record.serial);
     (record.owner, record.serial) = (Some(writer.term), writer.wal.serials.lock().issue());
+    record.skip_txids_if_restored();
     record.wakes += 1;
     record.epoch = record.epoch.max(writer.wal.epochs.lock().last(&record.name));
     let written = swap(&writer.backend, Purpose::InTurn, record, when).await;

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{Either, join, join_all, join3, select};
-use roost_format::{Format, Point, TxId, keys};
+use roost_format::{DatabaseRecord, EPOCH_LEAD, Epoch, Format, Point, Stored, TxId, keys};
 use roost_layout as layout;
 use roost_node::backup::{Stopped, Totals};
 use roost_node::{Account, Caller, Config, Inspector, Node, Retention};
@@ -505,9 +505,58 @@ fn epochs_rise_through_repairs_on_both_sides_of_a_restore() {
     });
 }
 
+#[test]
+fn an_unchanged_copy_with_an_earlier_releases_lead_is_given_the_full_one() {
+    play(1, sleepy(), async |stage| {
+        let backup = fill(&stage, 1).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        let full = backup.audit.record(&name(0)).unwrap();
+        let epoch = Epoch(full.epoch.0 - EPOCH_LEAD + (1 << 24));
+        let earlier = DatabaseRecord { epoch, ..full.clone() }.encode();
+        backup.bucket.tamper(&keys::database(&name(0)), |_| Some(earlier.into()));
+        back_up(&stage, &backup, false).await.unwrap();
+        let stored = backup.bucket.bytes(&keys::database(&name(0)));
+        assert_eq!(DatabaseRecord::decode(&stored).unwrap().epoch, full.epoch);
+    });
+}
+
+#[test]
+fn in_a_restored_fleet_the_backups_txid_names_its_state_and_the_next_names_none() {
+    play(1, Config { format: Format::V4, ..sleepy() }, async |stage| {
+        let backup = fill(&stage, 2).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        let txids = [sound_txid(&backup, 0).await, sound_txid(&backup, 1).await];
+        start_and_run(&stage, &backup, Machine(20), "DELETE FROM blobs").await;
+        let work = async move |node: Node| {
+            let ([first, second], by) =
+                ([0, 1].map(|it| Account::own(&name(it))), Caller::ANY_WRITER);
+            let lost = node.restore(&first, Point::TxId(txids[0].next()), by, None).await;
+            assert!(format!("{lost:?}").contains("HISTORY_EXPIRED"), "{lost:?}");
+            node.restore(&first, Point::TxId(txids[0]), by, None).await?;
+            node.delete_at(&second, by, None, txids[1]).await
+        };
+        backup.call(Machine(20), work).await.unwrap();
+        assert_eq!(contents(&backup, 0).await, contents(&stage, 0).await);
+    });
+}
+
 /// An open bug: see journal/bugs/txid_wrong_in_a_deploy.md.
 #[test]
 #[should_panic(expected = "a txid has come again")]
+fn a_name_that_the_backup_lacks_gives_no_txid_that_the_original_gave() {
+    play(1, sleepy(), async |stage| {
+        let backup = stage.on_an_empty_bucket();
+        back_up(&stage, &backup, false).await.unwrap();
+        stage.write(0, ROW).await;
+        start_and_run(&stage, &backup, Machine(20), "CREATE TABLE t (x)").await;
+        assert!(
+            sound_txid(&backup, 0).await > sound_txid(&stage, 0).await,
+            "a txid has come again"
+        );
+    });
+}
+
+#[test]
 fn a_restored_fleet_gives_no_txid_that_the_original_gave() {
     play(1, sleepy(), async |stage| {
         let backup = fill(&stage, 1).await;
