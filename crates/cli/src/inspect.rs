@@ -38,7 +38,13 @@ pub async fn run(Args { db, connection, direct }: Args, output: Output) -> Resul
         }
         None => connection.open()?.get(&format!("db/{db}/record")).await?,
     };
-    output.show(&outline, || format!("{}\n\n{}", record(&outline), layers(&outline.layers)))
+    let text = || format!("{}\n\n{}", record(&outline), layers(&outline.layers));
+    if !outline.is_being_deleted {
+        return output.show(&outline, text);
+    }
+    let mut json = serde_json::json!(outline);
+    json["deleted"] = serde_json::Value::Null;
+    output.show(&json, text)
 }
 
 fn record(it: &Outline) -> String {
@@ -60,6 +66,12 @@ fn record(it: &Outline) -> String {
     let facts = [
         Some(("name", it.name.to_string())),
         it.deleted.then(|| ("deleted", "yes, as of the last checkpoint".to_owned())),
+        it.is_being_deleted.then(|| {
+            (
+                "deleted",
+                "not known: a deletion may still land. To settle it, leave out --bucket".to_owned(),
+            )
+        }),
         Some(("owner", owner)),
         Some(("epoch", format!("{} (revision {})", it.epoch, it.revision))),
         Some(("transaction", format!("{}{in_log}", it.txid))),

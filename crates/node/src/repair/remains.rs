@@ -20,9 +20,9 @@ use crate::runtime::steps::Steps;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::is_marked;
 use crate::storage::store::Written;
-use crate::timeline::{Backend, NewContents, Spill, Writer, inherit, marker};
+use crate::timeline::{Backend, NewContents, Spill, Writer, announce_deletion_if, inherit, marker};
 use crate::wal::recovery::Unreadable;
-use crate::world::Condition;
+use crate::world::{Condition, Version};
 
 /// More claims than any database sees between two losses, and in thousands, more commits.
 const LEAST_JUMP: u64 = 1 << 30;
@@ -159,6 +159,20 @@ impl Remains {
             Lost::Record => lost_owner::ask_every_term(writer, account).await?,
         };
         lost_owner::fence(writer, account, &unrecorded).await
+    }
+
+    /// If the record names an owner that has been [waited out](Self::wait_out_owner), no claim could land. The
+    /// announcement then goes in beside that owner's name, so that a listing asks this node all the same.
+    pub async fn announce_deletion(&mut self, writer: &Writer, account: &Account) {
+        if self.lost == Lost::Record || predecessor(&self.record, writer.term).is_none() {
+            return;
+        }
+        let is_judged = |_: &_, version: &Version| self.when == Condition::Matches(version.clone());
+        if let Some((_, version)) =
+            announce_deletion_if(&writer.backend.store, account, is_judged).await
+        {
+            self.when = Condition::Matches(version);
+        }
     }
 
     /// `None` if the last `epoch` and `txid` are known.

@@ -131,6 +131,9 @@ impl Salvager<'_> {
         };
 
         remains.wait_out_owner(writer, &account).await?;
+        if replacement.kind.is_deletion() {
+            remains.announce_deletion(writer, &account).await;
+        }
         let jump = remains.jump(backend, &account).await?;
         let last_epoch = jump.as_ref().map_or(remains.record.epoch, |jump| jump.marker.jumped_to);
         quotas

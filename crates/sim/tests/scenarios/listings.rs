@@ -11,7 +11,7 @@ use roost_sim::check::Moment;
 use roost_sim::world::{BucketFault, Machine, Refuser, Requests};
 use serde_json::json;
 
-use crate::damage::REMOVE;
+use crate::damage::{REMOVE, replace_the_node};
 use crate::repeats::batch;
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds};
 
@@ -133,6 +133,53 @@ fn a_listing_settles_a_deletion() {
 #[test]
 fn a_listing_settles_the_deletion_of_a_damaged_database() {
     list_after_each_stall(Change::DeleteDamaged, keys::DATABASES, 20);
+}
+
+/// The bucket holds each write in turn of the deletion of a database whose dead owner's log has lost a pack.
+fn list_after_a_deletion_with_no_claim(deleter_dies: bool) {
+    for writes in 0..2 {
+        play_seeds(1, 1, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            stage.sim.sleep(seconds(15)).await;
+            let pack = stage.bucket.keys(layout::PACKS).remove(0);
+            replace_the_node(&stage, || stage.bucket.tamper(&pack, REMOVE)).await;
+            stage.sim.sleep(seconds(15)).await;
+            let (deleter, record) =
+                (stage.running()[0], || stage.bucket.bytes(&keys::database(&name(0))));
+            let before = record();
+            let stall = async {
+                while writes > 0 && record() == before {
+                    stage.sim.sleep(ROUND_TRIP / 10).await;
+                }
+                stage.bucket.inject(Some(deleter), BucketFault::StallWritesUnder(keys::DATABASES))
+            };
+            let delete = async |node: Node| {
+                node.delete(&Account::own(&name(0)), Caller::ANY_WRITER, None).await
+            };
+            let (_, stall) = join(stage.call(deleter, delete), stall).await;
+            if deleter_dies {
+                stage.crash(deleter);
+                stage.grow(1).await;
+            }
+            let first = stage.is_listed(stage.running()[0]).await;
+            drop(stall);
+            stage.sim.sleep(seconds(15)).await;
+            let later = stage.is_listed(stage.running()[0]).await.unwrap();
+            assert!(first != Ok(!later), "the deletion landed after the listing");
+        });
+    }
+}
+
+#[test]
+fn a_listing_settles_the_deletion_of_a_database_whose_log_is_damaged() {
+    list_after_a_deletion_with_no_claim(false);
+}
+
+/// An open bug: see journal/bugs/look_does_not_settle_a_504.md.
+#[test]
+#[should_panic(expected = "the deletion landed after the listing")]
+fn a_listing_settles_that_deletion_even_if_its_node_has_died() {
+    list_after_a_deletion_with_no_claim(true);
 }
 
 #[test]
