@@ -30,15 +30,15 @@ pub(super) struct Room {
 /// Records that are committed with a request's own or not at all, each as a transaction with no pages.
 #[derive(Default)]
 pub(super) struct Companions {
-    pub records: Vec<IdempotencyRecord>,
-    /// Otherwise they follow the request's own.
-    pub go_first: bool,
+    /// No failover keeps the request's own without these.
+    pub before: Vec<IdempotencyRecord>,
+    pub after: Vec<IdempotencyRecord>,
 }
 
 impl Companions {
     /// The request's own transaction, if the `latest` stays so until then.
     pub fn own_txid(&self, latest: TxId) -> TxId {
-        self.records.iter().filter(|_| self.go_first).fold(latest.next(), |txid, _| txid.next())
+        self.before.iter().fold(latest.next(), |txid, _| txid.next())
     }
 }
 
@@ -94,7 +94,9 @@ impl OpenDatabase {
         if now >= deadline {
             return Err(Failure::retry("The request ran out of time"));
         }
-        let replies = || companions.records.iter().chain([&idempotency_record]).map(|it| &it.reply);
+        let Companions { before, after } = companions;
+        let replies =
+            || before.iter().chain(&after).chain([&idempotency_record]).map(|it| &it.reply);
         let holder = memory.holder().clone();
         let reply_bytes = replies().map(|reply| reply.len()).sum();
         if !charges.admits(&holder, append.footprint(), reply_bytes) {
@@ -118,8 +120,6 @@ impl OpenDatabase {
             drop(memory);
             charges.set_writes(append.footprint());
         };
-        let Companions { records, go_first } = companions;
-        let (before, after) = if go_first { (records, Vec::new()) } else { (Vec::new(), records) };
         for record in before {
             let log = |txid, changes| push(record, txid, changes, None);
             self.engine.publish_nothing(log).map_err(|_| ExecuteError::Closed)?;

@@ -103,8 +103,7 @@ impl OpenDatabase {
         let is_overtaken = |shown: &_| write.page_bytes() == 0 && *shown < self.engine.txid();
         let older = executed.shown.and(executed.shown.max(oldest_shown)).filter(is_overtaken);
         if let Some(shown) = older {
-            companions.go_first |= companions.records.is_empty();
-            companions.records.push(first.record_of_older_rows(&executed.reply, shown));
+            companions.before.push(first.record_of_older_rows(&executed.reply, shown));
         }
         let records = (first.record(executed.reply.clone()), companions);
         let room =

@@ -61,7 +61,9 @@ impl Update {
         }
         // A failover may keep only the first of the commits. Either way the caller is then on the
         // list, which may cost it an `ON`, but no row.
-        let companions = Companions { records, go_first: offs.has(caller) };
+        let (before, after) =
+            if offs.has(caller) { (records, Vec::new()) } else { (Vec::new(), records) };
+        let companions = Companions { before, after };
         Ok(Some((Box::new(Self { offs, _held: held }), companions)))
     }
 
