@@ -28,7 +28,7 @@ impl Identity {
     /// A record with no scope may be an earlier release's, of this very request.
     pub fn has_left(self, record: &IdempotencyRecord) -> bool {
         [self.hash, self.marked_hash()].contains(&record.request)
-            && self.scope.zip(record.scope()).is_none_or(|(own, found)| own == found)
+            && self.scope.zip(record.scope()).is_none_or(|(own, found)| own.may_be(found))
     }
 
     pub fn record(self, reply: Bytes) -> IdempotencyRecord {

@@ -1061,11 +1061,35 @@ fn a_keyed_begin_whose_client_has_gone_holds_up_no_writer() {
 }
 
 #[test]
+fn no_failover_can_keep_an_overtaken_commit_without_the_txid_of_its_rows() {
+    play(1, sleepy(), async |stage| {
+        stage.must(&[CREATE]).await;
+        stage.must(&["PRAGMA foreign_keys = OFF"]).await;
+        let baton = stage.must(&["BEGIN", "SELECT * FROM t"]).await["baton"].take();
+        stage.must(&[INSERT]).await;
+        let request =
+            batch(Some("k"), &baton, &["SELECT * FROM t", "COMMIT", "PRAGMA foreign_keys = ON"]);
+        let reply = stage.ask(async move |node| node.respond(request).await).await.unwrap();
+        stage.until_asleep(0).await;
+        let blocks = stage.audit.record(&name(0)).unwrap().idempotency_records;
+        let records = Vec::from_iter(blocks.iter().flat_map(|block| block.unpack().unwrap()));
+        let own = records.iter().find(|it| it.reply == reply.body).unwrap();
+        let of_its_rows = records.iter().find(|it| it.key == own.key.of_older_rows(&own.reply));
+        assert!(of_its_rows.unwrap().txid < own.txid);
+    });
+}
+
+#[test]
 fn an_admin_and_a_databases_token_never_share_a_reply() {
     let admitted = Admitted { signer: Some(Signer([1; 4])), is_suspendable: false, pauses: 0 };
-    for admin_is_first in [false, true] {
-        let [first, second] = [!admin_is_first, admin_is_first].map(|has_tenant| Caller {
+    let [admin, named, database, prefix] =
+        [(false, None), (true, None), (true, Some(false)), (true, Some(true))];
+    for kinds in
+        [[admin, named], [named, admin], [database, admin], [database, prefix], [prefix, database]]
+    {
+        let [first, second] = kinds.map(|(has_tenant, has_prefix)| Caller {
             has_tenant,
+            has_prefix,
             admitted: Some(admitted),
             ..Caller::ANY_WRITER
         });
@@ -1079,6 +1103,8 @@ fn an_admin_and_a_databases_token_never_share_a_reply() {
             stage.until_asleep(0).await;
             assert_eq!(told(&insert(second).await), KEY_REUSED);
             assert_eq!(insert(first).await, reply);
+            // As a node of an earlier release passes it on.
+            assert_eq!(insert(Caller { has_prefix: None, ..first }).await, reply);
 
             let delete = async |caller| {
                 stage.ask(async move |node| node.delete(&account(0), caller, Some("d")).await).await
