@@ -43,6 +43,6 @@ impl Identity {
     /// Under which its refusal is kept, if another request has its key.
     pub fn as_reuse(self) -> Self {
         let hash = self.marked_hash();
-        Self { key: self.key.of_reuse(hash), hash, scope: None }
+        Self { key: self.key.of_reuse(hash), hash, ..self }
     }
 }

@@ -1101,10 +1101,10 @@ fn an_admin_and_a_databases_token_never_share_a_reply() {
             let reply = insert(first).await;
             stage.replace_the_owner(0).await;
             stage.until_asleep(0).await;
-            assert_eq!(told(&insert(second).await), KEY_REUSED);
-            assert_eq!(insert(first).await, reply);
             // As a node of an earlier release passes it on.
             assert_eq!(insert(Caller { has_prefix: None, ..first }).await, reply);
+            assert_eq!(told(&insert(second).await), KEY_REUSED);
+            assert_eq!(insert(first).await, reply);
 
             let delete = async |caller| {
                 stage.ask(async move |node| node.delete(&account(0), caller, Some("d")).await).await
