@@ -3,7 +3,6 @@
 //! A stamp cannot wait for a reading, so it is wrong if a clock has jumped or stood still since the last one. The
 //! next reading shows that, and the node then [publishes](doubted_times) the times that can no longer name a state.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -24,6 +23,7 @@ use crate::world::{Instant, Object};
 const SLOW_READING: Duration = Duration::from_secs(3);
 /// Between two readings, however many requests ask for one. Each swaps the term's record.
 const LEAST_PAUSE: Duration = Duration::from_millis(500);
+const PUBLISHED_WITHIN: Duration = Duration::from_secs(30);
 
 pub(crate) struct StoreClock {
     tasks: Tasks,
@@ -31,8 +31,8 @@ pub(crate) struct StoreClock {
     checks: Mutex<Checks>,
     /// Asks for a reading before its usual time.
     wanted: Notify,
-    /// Tells that [`Checks::done_until`] has moved.
-    checked: Notify,
+    /// Tells of a new reading, or that [`Checks::done_until`] has moved.
+    changed: Notify,
 }
 
 /// What has come of holding each reading against the one before.
@@ -63,7 +63,7 @@ impl StoreClock {
             reading: RwLock::default(),
             checks: Mutex::default(),
             wanted: Notify::new(),
-            checked: Notify::new(),
+            changed: Notify::new(),
         }
     }
 
@@ -100,22 +100,26 @@ impl StoreClock {
         now.max(last + Timestamp::TICK)
     }
 
-    /// Returns once a reading has been made that began no sooner than `time`, and its doubts are published.
+    /// Returns once a reading has been made that began no sooner than `time`.
     pub async fn until_read_since(&self, time: Instant) {
-        loop {
-            let checked = pin!(self.checked.notified());
-            if self.checks.lock().done_until >= Some(time) {
-                return;
-            }
-            checked.await;
-        }
+        self.until(|| self.reading.read().is_some_and(|it| it.began >= time)).await;
     }
 
-    /// Has the clock read now. It waits for as long as the node has no term.
+    /// Has the clock read now, and any doubts published. It waits for as long as the node has no term.
     pub async fn read_again(&self) {
         let asked = self.tasks.now();
         self.wanted.notify_one();
-        self.until_read_since(asked).await;
+        self.until(|| self.checks.lock().done_until >= Some(asked)).await;
+    }
+
+    async fn until(&self, is_done: impl Fn() -> bool) {
+        loop {
+            let changed = self.changed.notified();
+            if is_done() {
+                return;
+            }
+            changed.await;
+        }
     }
 
     /// A `previous` reading counts only within its term. A node whose pause got it sealed has committed nothing since.
@@ -130,14 +134,23 @@ impl StoreClock {
             checks.unpublished
         };
         *self.reading.write() = Some(reading);
+        self.changed.notify_waiters();
         if let Some(times) = unpublished {
-            doubted_times::publish(store, times).await;
+            // A write that keeps failing must not stop the readings. The next one tries again.
+            if self
+                .tasks
+                .within(PUBLISHED_WITHIN, doubted_times::publish(store, times))
+                .await
+                .is_none()
+            {
+                return;
+            }
             let mut checks = self.checks.lock();
             checks.unpublished.take_if(|it| *it == times);
             checks.published = Some(times);
         }
         self.checks.lock().done_until = Some(reading.began);
-        self.checked.notify_waiters();
+        self.changed.notify_waiters();
     }
 
     /// Runs for as long as the term, which began to write its entry among the members at `began`.

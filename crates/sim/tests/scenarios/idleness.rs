@@ -107,7 +107,7 @@ fn a_write_just_after_a_pause_that_both_clocks_missed_is_not_taken_for_an_old_on
             stage.run(0, &FIRST_ROW).await;
             let host = stage.host(VIA).unwrap();
             let unseen = [host.freeze(None), host.stop_clock()];
-            stage.sim.sleep(seconds(4000)).await;
+            stage.sim.sleep(seconds(900)).await;
             drop(unseen);
             stage.run(0, &["INSERT INTO t VALUES (2)"]).await;
             if restarts {
