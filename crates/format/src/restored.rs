@@ -16,15 +16,18 @@ const TXID_LEAD: u64 = 1 << 36;
 const REPAIRED_FROM: TxId = TxId(1 << 50);
 
 impl DatabaseRecord {
-    /// For a claim. It changes only a record that a backup wrote, and that no node has claimed.
+    /// Whether a backup or a conversion wrote it, and no node has claimed it. A repair's counts no claim either.
+    pub fn is_untouched_copy(&self) -> bool {
+        self.wakes == 0 && (self.replaced < self.txid || self.txid < REPAIRED_FROM)
+    }
+
+    /// For a claim. It changes only a backup's [untouched copy](Self::is_untouched_copy).
     ///
     /// The original may have been restored too, and have skipped from this same `txid` after the backup.
     /// So each restore skips more than the one before.
     pub fn skip_txids_if_restored(&mut self) {
         let (from, restores) = (self.txid, self.epoch.0 / EPOCH_LEAD);
-        // A repair can leave a record that counts no claim, too.
-        let is_repaired = self.replaced == from && from >= REPAIRED_FROM;
-        if self.wakes > 0 || restores == 0 || from == TxId(0) || is_repaired {
+        if !self.is_untouched_copy() || restores == 0 || from == TxId(0) {
             return;
         }
         let to = TxId(from.0.saturating_add(restores * TXID_LEAD));

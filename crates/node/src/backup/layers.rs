@@ -6,7 +6,8 @@
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
 use roost_format::{
-    AtHome, Damage, DatabaseName, DatabaseRecord, LayerId, LayerRef, PART_BYTES, keys,
+    AtHome, Damage, DatabaseName, DatabaseRecord, EPOCH_LEAD, Epoch, LayerId, LayerRef, PART_BYTES,
+    keys,
 };
 use tokio::sync::Semaphore;
 
@@ -122,7 +123,8 @@ impl<'a> Layers<'a> {
     /// Moves most of a record that its log has made too large to a new layer. Returns that layer's size.
     pub async fn spill(&self, record: &mut DatabaseRecord) -> Result<u64, Stopped> {
         let Inspector { tasks, store, .. } = self.target;
-        let id = LayerId::drawn(record.epoch, tasks.random());
+        // If the run is killed now, a layer of a later epoch than the old record's would pass for damage.
+        let id = LayerId::drawn(Epoch(record.epoch.0 - EPOCH_LEAD), tasks.random());
         let secret = record.life.is_some().then(|| tasks.secret());
         let Some(layer) = record.spill_if_oversized(id, secret) else { return Ok(0) };
         store.write_layer(WHY, &record.name, &layer).await;

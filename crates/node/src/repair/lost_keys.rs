@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::{
-    Age, CreationMarker, Damage, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord,
-    RequestKey,
+    Age, CreationMarker, Damage, DatabaseRecord, Epoch, Format, IdempotencyBlock,
+    IdempotencyRecord, RequestKey, Verdicts,
 };
 use roost_protocol::idempotency::LIFETIME;
 use roost_protocol::scheduler::Account;
@@ -73,20 +73,32 @@ pub(crate) async fn refusal(
         return Ok(None);
     };
     let (written, stamp) = (Duration::from_millis(notice.request), notice.request as u32);
-    let is_over = backend.clock.now().since_1970().saturating_sub(written) > NOTICE_LASTS;
+    let age = backend.clock.now().since_1970().saturating_sub(written);
     // A client that has sent only one copy would take a stamp as leave to send another.
-    let refusal = || if call.is_in_doubt { in_doubt() } else { Failure::keys_lost(stamp) };
-    Ok((!is_over && key.stamp() != stamp).then(refusal))
+    let refusal = || if call.is_in_doubt { in_doubt() } else { keys_lost_for(age, stamp) };
+    Ok((age <= NOTICE_LASTS && key.stamp() != stamp).then(refusal))
+}
+
+/// A proxy may have sent a copy that its client knows nothing of. The notice's `age` lets that client see
+/// whether its call began after the loss, so that no such copy can have lost its record.
+fn keys_lost_for(age: Duration, stamp: u32) -> Failure {
+    let mut failure = Failure::keys_lost(stamp);
+    if let Failure::BadRequest { message, .. } = &mut failure {
+        *message = format!("{message} No key of the last {} ms was lost.", age.as_millis());
+    }
+    failure
 }
 
 fn in_doubt() -> Failure {
     Failure::unknown("Damage has taken the record of whether an earlier attempt applied")
 }
 
-/// What takes the place of a creation marker that is lost.
+/// What takes the place of a creation marker that is lost. That may have said that forks share the layers.
 pub(super) fn marker_with_notice(backend: &Backend) -> CreationMarker {
     let replacements = vec![(NOTICE, backend.clock.now().since_1970().as_secs())];
-    CreationMarker { replacements, ..CreationMarker::default() }
+    let verdicts =
+        Verdicts { has_lent: backend.cluster.format() >= Format::V4, ..Verdicts::default() };
+    CreationMarker { replacements, verdicts, ..CreationMarker::default() }
 }
 
 /// Comes before anything that settles a replacement under a client's key.

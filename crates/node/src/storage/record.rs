@@ -24,6 +24,9 @@ pub(crate) const COMMITS_PER_TURN: usize = 128;
 /// Compressing this many pages takes about a millisecond.
 const PAGES_PER_TURN: usize = 64;
 
+/// Every release has given a backup's epochs at least this [lead](roost_format::EPOCH_LEAD).
+const LEAST_BACKUP_LEAD: u64 = 1 << 24;
+
 /// What a name's creation marker says of its first claim.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Creation {
@@ -63,6 +66,23 @@ pub(crate) async fn read_record(
     record_or_mark(store, why, name, found, is_marked(store, why, name)).await
 }
 
+/// A backup's record has no pins. If someone has put it in the place of a lost one, forks may still share
+/// the layers, so those must stay as they do after any loss of a record. In a restored fleet, whose own
+/// epochs have the same lead, this makes no request.
+async fn keep_forks_if_from_a_backup(store: &Store, why: Purpose<'_>, record: &mut DatabaseRecord) {
+    let Some(life) = record.life.as_mut().filter(|it| it.forks.lost_up_to.is_none()) else {
+        return;
+    };
+    if record.epoch.0.saturating_sub(store.unused_epoch().await.0) < LEAST_BACKUP_LEAD {
+        return;
+    }
+    let key = keys::creation_marker(&record.name);
+    let marker = store.get_checked(why, &key, None, |it| CreationMarker::of(it)).await;
+    if !matches!(marker, Some((_, Ok(it))) if !it.verdicts.has_lent) {
+        life.forks.lost_up_to = Some(record.epoch);
+    }
+}
+
 /// What to make of what a read of the record has `found`.
 pub(crate) async fn record_or_mark(
     store: &Store,
@@ -79,7 +99,10 @@ pub(crate) async fn record_or_mark(
     }
     match found {
         Some((record, version)) => {
-            let record = store.expect_record_of(name, record).map_err(Damaged::at(&key))?;
+            let mut record = store.expect_record_of(name, record).map_err(Damaged::at(&key))?;
+            if record.is_untouched_copy() && record.epoch.0 > LEAST_BACKUP_LEAD {
+                Box::pin(keep_forks_if_from_a_backup(store, why, &mut record)).await;
+            }
             Ok((record, Condition::Matches(version)))
         }
         None => Ok((DatabaseRecord::unused(name.clone()), Condition::Absent)),

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use crate::damage::FLIP_FIRST;
 use crate::repeats::{NEW, batch};
-use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
+use crate::stage::{ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy};
 
 const OPERATOR: Machine = Machine(9);
 const LARGE: Effect = Effect::Row { bytes: 400_000 };
@@ -156,6 +156,50 @@ fn a_fork_is_whole_in_a_backup_without_its_parent_and_can_be_forked_there() {
     });
 }
 
+#[test]
+fn no_repair_of_a_parent_that_has_forgotten_its_fork_takes_that_forks_layers() {
+    for is_put_back in [false, true] {
+        play_seeds(1, 1, crate::forks::sharing(), move |stage| async move {
+            let (backup, key) = (fill(&stage, 1).await, keys::database(&name(0)));
+            back_up(&stage, &backup, false).await.unwrap();
+            stage.fork(0, 1).await;
+            stage.until_asleep(0).await;
+            assert_eq!(stage.audit.record(&name(1)).unwrap().loans().count(), 1);
+            if is_put_back {
+                stage.bucket.tamper(&key, |_| Some(backup.bucket.bytes(&key)));
+            } else {
+                stage.bucket.tamper(&key, FLIP_FIRST);
+                stage.bucket.tamper(&keys::creation_marker(&name(0)), FLIP_FIRST);
+            }
+            stage.delete(0).await.unwrap();
+            stage.sim.sleep(seconds(900)).await;
+            sound_txid(&stage, 1).await;
+        });
+    }
+}
+
+#[test]
+fn a_run_that_is_killed_after_a_spill_leaves_no_layer_of_a_later_epoch_than_its_record() {
+    play(1, sleepy(), async |stage| {
+        let backup = fill(&stage, 1).await;
+        back_up(&stage, &backup, false).await.unwrap();
+        let before = backup.bucket.keys(layout::LAYERS).len();
+        stage.run(0, &["CREATE TABLE t AS SELECT randomblob(3000000)"]).await;
+        stage.crash(stage.owner(0));
+        let records = roost_sim::world::Requests::WritesUnder(layout::RECORDS);
+        let _stuck = backup.bucket.inject(None, BucketFault::Hang(records));
+        assert!(stage.back_up(OPERATOR, &backup, false, seconds(20)).await.is_none());
+        let (layers, record) =
+            (backup.bucket.keys(layout::LAYERS), backup.audit.record(&name(0)).unwrap());
+        assert!(layers.len() > before);
+        assert!(
+            layers
+                .iter()
+                .all(|key| keys::part_of(&name(0), key).unwrap().layer.epoch <= record.epoch)
+        );
+    });
+}
+
 /// A run that has listed every name when `change` begins, and reads no changed database until that has ended.
 async fn back_up_around(stage: &Stage, backup: &Fleet, change: impl Future) -> Totals {
     let stall = backup.bucket.inject(None, BucketFault::StallUnder(layout::LAYERS));
@@ -191,7 +235,7 @@ fn contents_that_move_to_a_name_which_a_run_has_passed_are_in_the_backup_at_ever
                 stage.fork(0, 1).await;
                 stage.delete(0).await.unwrap();
                 if is_reused {
-                    stage.write(0, ROW).await;
+                    stage.run(0, &["CREATE TABLE later (x)"]).await;
                 }
             };
             let watch = async {
@@ -311,7 +355,8 @@ fn a_backup_has_none_of_the_history_and_begins_its_own() {
         backup.request(Machine(20), pipeline(0, sql.to_string())).await.unwrap();
         let ask = async |it: Node| it.history(&Account::own(&name(0))).await;
         let extent = backup.call(Machine(20), ask).await.unwrap();
-        assert_eq!((extent.oldest.txid, extent.newest.txid), (copied, copied.next()));
+        let skipped = TxId(copied.0 + (1 << 36));
+        assert_eq!((extent.oldest.txid, extent.newest.txid), (skipped, skipped.next()));
     });
 }
 
