@@ -72,6 +72,23 @@ def test_a_write_that_is_known_to_be_new_gets_a_stamped_key_once_keys_are_lost(
     assert db.execute(COUNT).rows == [(1,)]
 
 
+@pytest.mark.parametrize("was_lost_meanwhile", [False, True])
+def test_a_write_whose_key_was_lost_between_two_copies_of_a_proxy_does_not_apply_again(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database, was_lost_meanwhile: bool
+) -> None:
+    kept_ms = 0 if was_lost_meanwhile else 600_000
+    message = f"after-0123abcd- No key of the last {kept_ms} ms was lost."
+    proxy.faults = [
+        faults.Fault(forwards=was_lost_meanwhile, status=409, code="KEYS_LOST", message=message)
+    ]
+    if was_lost_meanwhile:
+        with pytest.raises(roost.OutcomeUnknown):
+            proxied.database(db.name).execute(INSERT)
+    else:
+        proxied.database(db.name).execute(INSERT)
+    assert db.execute(COUNT).rows == [(1,)]
+
+
 def test_a_fleet_that_was_never_reached_has_executed_nothing() -> None:
     client = roost.Client("http://127.0.0.1:1", deadline_s=0.5)
     with client, pytest.raises(roost.NotExecuted, match="UNREACHABLE"):

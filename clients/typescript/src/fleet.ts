@@ -51,6 +51,7 @@ const LONGEST_PAUSE_MS = 2000;
 const PROMPT_RETRIES = 100;
 const PROMPT_RETRIES_PER_ANSWER = 0.1;
 const KEY_STAMP = /after-[0-9a-f]{8}-/;
+const KEYS_KEPT_MS = /No key of the last (\d+) ms was lost/;
 
 /** The nodes that a client knows. It keeps to one of them until that one fails. */
 export class Fleet {
@@ -209,6 +210,9 @@ class Copies {
       this.#leadMs = nodeTimeMs - sentMs;
       return true;
     }
+    // If this call is older than the loss, a proxy's own copy of it may have applied.
+    const keptMs = code === "KEYS_LOST" && KEYS_KEPT_MS.exec(message)?.[1];
+    if (keptMs && this.ageMs() > Number(keptMs)) this.#isInDoubt = true;
     // The node cannot tell a repeat from a new request, but we know that no copy of ours has run.
     const stamp = code === "KEYS_LOST" && !this.#isInDoubt && KEY_STAMP.exec(message)?.[0];
     if (!stamp || this.#key.startsWith(stamp)) return false;

@@ -76,6 +76,19 @@ test("a write that is known to be new gets a stamped key once keys are lost", as
   expect(await rows()).toHaveLength(1);
 });
 
+test("a write whose key was lost between two copies of a proxy does not apply again", async () => {
+  const { proxy, db, rows } = await setUp();
+  const problem = (keptMs: number) => ({
+    code: "KEYS_LOST",
+    message: `after-0123abcd- No key of the last ${keptMs} ms was lost.`,
+  });
+  proxy.faults = [{ forwards: true, status: 409, problem: problem(0) }];
+  await expect(db.execute(INSERT)).rejects.toThrow(roost.OutcomeUnknown);
+  proxy.faults = [{ status: 409, problem: problem(600_000) }];
+  await db.execute(INSERT);
+  expect(await rows()).toHaveLength(2);
+});
+
 test("a client whose clock is behind dates its request by the node's", async () => {
   const { proxy, db, rows } = await setUp();
   const now = Date.now.bind(Date);

@@ -29,6 +29,7 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 2.0
 # calls fail at once, all back off.
 PROMPT_RETRIES, PROMPT_RETRIES_PER_ANSWER = 100.0, 0.1
 KEY_STAMP = re.compile(r"after-[0-9a-f]{8}-")
+KEYS_KEPT_MS = re.compile(r"No key of the last (\d+) ms was lost")
 
 
 class Call(NamedTuple):
@@ -117,6 +118,9 @@ class Fleet:
                 dating = {} if now is None else _dating(now - (sent - began))
                 continue
             stamp = KEY_STAMP.search(failure.message) if failure.code == "KEYS_LOST" else None
+            if stamp and was_relayed and (kept := KEYS_KEPT_MS.search(failure.message)):
+                # If this call is older than the loss, a proxy's own copy of it may have applied.
+                in_doubt |= time.time() - began > int(kept[1]) / 1000
             # The node cannot tell a repeat from a new request, but we know that no copy has run.
             if stamp and not in_doubt and not key.startswith(stamp[0]):
                 key = stamp[0] + _new_key()
