@@ -18,3 +18,6 @@ Indexing each step would have cost memory for every commit, and missed the recor
 **Why a transaction that only read is left.** It leaves no record, so after a failover its repeated `COMMIT` is told `TRANSACTION_LOST`. That is true: nothing was committed.
 The successor finds the same bucket whether the first `COMMIT` succeeded or came after the transaction had timed out, so no answer is the first reply in both cases. A flag in the baton would only swap the case that is wrong.
 Recording such a `COMMIT` would make every reader a writer, and give a read-only token a way to change the `txid`. `the_commit_of_a_reader_gets_its_reply_after_a_failover` is expected to fail.
+
+**The proof, checked again.** It stands. Let a reader's `COMMIT` succeed in one history, and in another come after the transaction has timed out. Neither writes to the bucket, so once the owner is dead the two are the same to its successor, whose one answer differs from one of the first replies.
+A write for each such `COMMIT` is the only way out. `TRANSACTION_LOST` is the safe answer of the two: the transaction changed nothing, so running it again applies nothing twice.

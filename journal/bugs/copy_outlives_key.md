@@ -28,3 +28,6 @@ every cache has one. Any bounded summary, such as a Bloom filter, either forgets
 and a time read out of the key would trust a clock that the client never offered. Someone who had not written the first argument checked it, and added the last three points.
 
 **The proof, checked again.** It stands, given that what is kept for a database must be bounded. It does not show more than that: keeping every key for ever would work, at the price that is named above.
+
+**A client whose clock is ahead** is the same case. If it is ahead by some time, a copy that is held for that long bears just the date that a new request from a right clock would. The node could only refuse the first copy, whose date is too far off.
+That would stop today's callers that name a distant time, or whose clocks are fast, and has not been built.

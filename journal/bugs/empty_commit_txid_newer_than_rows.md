@@ -1,6 +1,6 @@
 # empty_commit_txid_newer_than_rows: a write that changed nothing named a later state than its rows
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester. It is another form of [txid_newer_than_reply](txid_newer_than_reply.md).
+**Status:** fixed. **Kind:** wrong answer. **Found by** an independent tester. It is another form of [txid_newer_than_reply](txid_newer_than_reply.md).
 
 **How it showed.** A keyed `CREATE TABLE IF NOT EXISTS` and a `SELECT` showed no rows under txid 3, whose state had one. A wait after that txid missed the row.
 
@@ -12,4 +12,5 @@
 
 **Cost.** A request that is overtaken so takes one more txid.
 
-**Limits.** After a `PRAGMA foreign_keys = ON` that ends an `OFF`, the second record follows the first. If the owner dies with only the first in the bucket, the repeat has its commit's txid.
+**After an `ON`.** With a `PRAGMA foreign_keys = ON` that ends an `OFF`, the second record followed the first, so a failover could keep the first alone. A commit's companions now each have their own side.
+`no_failover_can_keep_an_overtaken_commit_without_the_txid_of_its_rows` checks the order in which they are stored.

@@ -49,3 +49,7 @@ While a cache spoils every copy of the marker, each attempt gets a new stamp, so
 `a_repeat_gets_its_first_reply_once_its_damaged_database_is_restored` is expected to fail.
 
 A wall clock that is over ten minutes ahead of the replacing node's ends a notice early.
+
+**A proxy's own copy.** Our clients took a new key whenever no attempt of theirs was in doubt. But a proxy may have sent a copy unasked, which applied before the damage. The refusal now says how old the notice is.
+A client whose call is older than that, and whose reply may have come through a proxy, reports an unknown outcome. It compares two lengths of time, so its clock need not be right.
+See `test_a_write_whose_key_was_lost_between_two_copies_of_a_proxy_does_not_apply_again`, and its twin in TypeScript. An owner of an earlier release gives no age.

@@ -12,4 +12,7 @@
 
 **Cost.** A restored fleet's epochs do not fit in 32 bits. They stay below 2^53 through a thousand restores.
 
-**Limits.** A backup does not rewrite a database that has not changed, so what an earlier release copied keeps its smaller lead. A repair by a node of an earlier release counts from zero.
+**Earlier copies.** A backup did not rewrite a database that had not changed, so what an earlier release had copied kept its smaller lead. A run now rewrites such a record: `an_unchanged_copy_with_an_earlier_releases_lead_is_given_the_full_one`.
+To find them, the first run of this release reads every database's records once, which is four reads for each.
+
+**Limits.** A repair by a node of an earlier release counts from zero. That is its own code, which nothing stored can change.

@@ -12,4 +12,9 @@
 
 **Cost.** A restored fleet that loses its `settings` with no node running needs a new backup. So does one whose backup was begun before its first node started.
 
-**What is left.** Two fleets that an earlier release restored, or that another tool copied, still pass for each other. So do two restored fleets before a backup that has no `settings`.
+**Copies.** Two fleets that an earlier release restored, or that another tool copied, still had one lineage. A copy has every byte of its original, so nothing stored can tell them apart. A backup now records its fleet's place in `backup/source`, and refuses a run from any other.
+Another address passes for the same store if it gives `fleet` the same date, so a proxy or a second host name needs nothing. The test is `a_copy_of_a_fleet_cannot_write_its_backup_and_another_address_of_its_store_can`.
+It costs a run two reads. A fleet that has moved needs a new backup, or that object deleted.
+Recording the terms that a run has seen was rejected: a copy that is made after the last run has them all.
+
+**What is left.** A backup that has no `backup/source`, because only earlier releases have written it, goes to the first related fleet that runs there. Each of two copies is as good a successor of what it holds as the other.

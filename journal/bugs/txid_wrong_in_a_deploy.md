@@ -13,10 +13,12 @@
 **Cost.** None.
 
 **Limits.** No newer node can supply the txid that an older owner leaves out: by the time that it asks, others may have committed.
-After a backup is restored, txids that the original had used come again. `a_restored_fleet_gives_no_txid_that_the_original_gave` is expected to fail.
 
-**Why a lead does not mend that, as it does for epochs.** The backup cannot know how far the original went, so a lead must cover all that it could have done. A repair takes a txid to the microseconds since 1970, about 2^51.
-Clients in JavaScript read a txid exactly only below 2^53, so there is room for at most four such leads.
+**After a backup is restored,** txids that the original had used came again, so a restore or a conditional deletion could take another state for the one that was meant. A database's first claim there now skips 2^36 for each restore in its past (`format/src/restored.rs`).
+The skipped numbers get `HISTORY_EXPIRED`. The backup's own txid, which a read of the sleeper may have shown, still names that state, in a restore and in a conditional deletion. No layout changes.
+`a_restored_fleet_gives_no_txid_that_the_original_gave` failed before. See also `in_a_restored_fleet_the_backups_txid_names_its_state_and_the_next_names_none`.
+The cost is that such txids do not fit in 32 bits, and that a wait after the backup's txid ends once with no change.
+Giving the lead in the backup itself was rejected: its txids would no longer show how recent it is, nor whether the original has gone back.
 
-**What could.** A restored database could jump to the present in microseconds at its first claim. That trusts a clock, and changes its txid with no commit, where the manual says that it goes on from the backup's.
-Its history would also need a gap for the numbers in between. This has not been built.
+**What is left of that.** Nothing is skipped for a name that is at txid 0 or missing in the backup, since 0 means a database that has never been written: `a_name_that_the_backup_lacks_gives_no_txid_that_the_original_gave` is expected to fail.
+Nor is it before format 4, whose records cannot keep the backup's txid, or if a node of an earlier release claims first.

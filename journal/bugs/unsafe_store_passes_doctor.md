@@ -1,6 +1,6 @@
 # unsafe_store_passes_doctor: `doctor` passed three kinds of store that can lose commits
 
-**Status:** fixed for `doctor`; a node still starts on such a store. **Kind:** lost data. **Found by** the review of `f8073616`, among the limits that the manual admitted.
+**Status:** fixed for the stores that are known by name. **Kind:** lost data. **Found by** the review of `f8073616`, among the limits that the manual admitted.
 
 **How it showed.** `doctor` exited 0 on SeaweedFS with its defaults, which syncs nothing; on any bucket at Tigris, whose default gives stale reads across regions; and on a store that checks a large write's condition some time before the write takes effect.
 
@@ -15,7 +15,12 @@ SeaweedFS and Tigris are recognised by their replies' headers, and Tigris by its
 
 **Cost.** A run moves about 200 MB more. A script that runs `doctor` on a well-configured SeaweedFS or Tigris needs the flag.
 
-**What is left.** The S3 interface does not show SeaweedFS's settings, and a write that is not synced reads back like any other. So a node cannot tell a safe installation from an unsafe one, and refusing both would stop the rolling upgrade of fleets that followed the manual. It logs a warning, and starts.
+**Nodes.** At first a node only logged a warning. The S3 interface does not show SeaweedFS's settings, and a write that is not synced reads back like any other, so a node cannot tell a safe installation from an unsafe one.
+It now refuses both, unless it has `--store-is-configured` or `ROOST_STORE_IS_CONFIGURED=true`. It knows the store by the replies to its probe, before it writes anything else. The look at the bucket's settings would not do: a node waits only 3 s for that, and it needs `fleet` to exist.
+The test is `a_node_starts_on_a_store_that_loses_data_by_default_only_if_it_is_said_to_be_configured`. On a real SeaweedFS 4.48 a node exits with code 1, and serves with the variable.
+The cost is an upgrade step for fleets that followed the manual. Earlier releases ignore the variable, so it can be set first.
+
+**What is left.** The operator's word is not checked, and `roost backup` does not ask for it of its target.
 Nor does a node hold large races, since a fleet that restarts waits for its probe. An unknown store that does not sync passes `doctor`, with `durability` as `unknown`.
 
 Older pages of Tigris's manual offer a header, `X-Tigris-Consistent`, that sends a request to the leader. The present ones make consistency depend on the bucket's kind alone, and the header cannot be tested from one region, so nothing rests on it.
