@@ -1,6 +1,6 @@
 # wrong_key_pops_all: one pop with the wrong key emptied an encrypted session
 
-**Status:** fixed. **Kind:** lost data. **Found by** an independent tester, by reading.
+**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester, by reading.
 
 **How it showed.** `EncryptedSession.pop_item` with another key removed every item, and returned `None`.
 

@@ -287,9 +287,11 @@ async def test_work_that_a_cancelled_node_detached_starts_no_tool(
 @pytest.mark.xfail(
     strict=True, raises=TimeoutError, reason="journal/bugs/nested_saves_count_in_timeout.md"
 )
-def test_a_stalled_save_does_not_count_in_a_steps_timeout(client: roost.Client, name: str) -> None:
+async def test_a_stalled_save_does_not_count_in_a_steps_timeout(
+    client: roost.Client, name: str
+) -> None:
     stalls = list[float]()
     saver = Disturbed(client, lambda _: time.sleep(stalls.pop() if stalls else 0))
-    graph = of(lambda _: in_tasks(lambda: stalls.append(0.6), lambda: None), saver)
+    graph = of(lambda _: in_tasks(lambda: stalls.append(1), lambda: None), saver)
     graph.step_timeout = 0.5
-    graph.invoke({"log": []}, thread(name))
+    await graph.ainvoke({"log": []}, thread(name))

@@ -216,3 +216,17 @@ def test_a_subgraph_that_is_never_saved_takes_no_answer_to_a_later_question(
     for answer in ("no", "yes"):
         graph.invoke(Command(resume=answer), thread(name))
     assert heard == ["no"]
+
+
+def test_a_stored_answer_that_names_no_question_goes_to_none(
+    client: roost.Client, name: str
+) -> None:
+    shop = Shop(saver := RoostSaver(client), name, asks=2)
+    shop.send("yes")
+    # As an earlier release leaves it, or a worker that dies between the answer's two saves.
+    client.database(saver.database_name(name)).execute(
+        "DELETE FROM writes WHERE task = 'plain-answer'"
+    )
+    shop.graph.invoke(None, shop.config)
+    shop.send("no")
+    assert shop.paid == [(["yes", "no"], 9000)]

@@ -261,3 +261,25 @@ test.fails("a subgraph stores only what it adds to its parent's list", async () 
   await graph.invoke({ log: ["more"] }, thread);
   expect((await size()) - before).toBeLessThan(50_000);
 });
+
+test.for(["is never saved", "has its own thread"])(
+  "after an abort, no tool starts in a subgraph that %s",
+  async (kind) => {
+    const [pay, stop, ends] = [step(), new AbortController(), [] as Promise<object>[]];
+    const node = () => {
+      const { run } = Object(graphOf(getConfig()));
+      const plan = () =>
+        sleep(0, stop.abort()).then(() => vi.waitUntil(() => run.isOver && {}, 60_000));
+      const work = () => {
+        ends.push(WORK["a tool that ignores signals"](plan, pay));
+        return ends[0] as Promise<object>;
+      };
+      const builder = new StateGraph(State).addNode("work", work).addEdge(START, "work");
+      if (kind === "is never saved") return builder.compile({ checkpointer: false }).invoke({});
+      return builder.compile().invoke({}, newThread());
+    };
+    await expect(run(node, {}, undefined, { signal: stop.signal })).rejects.toThrow(/abort/i);
+    await expect(ends[0]).rejects.toThrow(/abort/i);
+    expect(pay).not.toHaveBeenCalled();
+  },
+);

@@ -245,3 +245,40 @@ test.for([false, true])(
     expect((await send()).messages).toHaveLength(1);
   },
 );
+
+test("a stored answer that names no question goes to none", async () => {
+  const cashier = new StateGraph(State)
+    .addNode("pay", () => ({ log: [interrupt(5), interrupt(9000)] }))
+    .addEdge(START, "pay");
+  const builder = new StateGraph(State).addNode("sub", cashier.compile()).addEdge(START, "sub");
+  const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
+  await graph.invoke({}, thread);
+  await graph.invoke(new Command({ resume: "yes" }), thread);
+  // As an earlier release leaves it.
+  const database = client.database(await checkpointer.databaseName(thread.configurable.thread_id));
+  await database.execute("DELETE FROM writes WHERE task = 'plain-answer'");
+  await graph.invoke(null, thread);
+  expect(await graph.invoke(new Command({ resume: "no" }), thread)).toEqual({ log: ["yes", "no"] });
+});
+
+test("a task's question that the thread does not show yet takes no answer", async () => {
+  let questions = 0;
+  class Dying extends RoostSaver {
+    override async putWrites(...args: Parameters<RoostSaver["putWrites"]>) {
+      const asks = args[1].some(([channel]) => channel === "__interrupt__");
+      if (asks && ++questions === 2) throw new Death();
+      return super.putWrites(...args);
+    }
+  }
+  const pay = task("pay", async (): Promise<string[]> => [interrupt(5), interrupt(9000)]);
+  const builder = new StateGraph(State)
+    .addNode("node", async () => ({ log: await pay() }))
+    .addEdge(START, "node");
+  const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
+  await graph.invoke({}, thread);
+  const dying = builder.compile({ checkpointer: new Dying(client) });
+  await expect(dying.invoke(new Command({ resume: "yes" }), thread)).rejects.toThrow(Death);
+  expect((await graph.getState(thread)).tasks[0]?.interrupts).toMatchObject([{ value: 5 }]);
+  await graph.invoke(new Command({ resume: "yes" }), thread);
+  expect(await graph.invoke(new Command({ resume: "no" }), thread)).toEqual({ log: ["yes", "no"] });
+});

@@ -6,7 +6,7 @@
  */
 
 import type { RunnableConfig } from "@langchain/core/runnables";
-import type { Proc, StepSignals } from "./private-types.js";
+import type { Loop, Proc, Runner, StepSignals, Task } from "./private-types.js";
 import { Clock } from "./timeouts.js";
 
 // In a config: the attempt that it was made for.
@@ -18,8 +18,9 @@ export function attemptOf(config: RunnableConfig | undefined): Attempt | undefin
 
 export class Attempt {
   readonly clock = new Clock();
-  /** Once its own code has ended, what calls in its context is a queue or a timer that it began. */
-  isAtWork = true;
+  #hasEnded = false;
+  /** How many attempts inside it are running their code, which an abort does not stop. */
+  #inside = 0;
   #endedInTime = false;
   readonly #outer: Attempt | undefined;
   readonly #signal: AbortSignal | undefined;
@@ -29,6 +30,15 @@ export class Attempt {
     this.#outer = outer;
     this.#signal = signal;
     this.#step = step;
+  }
+
+  /** Once this is false, what calls in its context is a queue or a timer that it began. */
+  get isAtWork(): boolean {
+    return !this.#hasEnded || this.#inside > 0;
+  }
+
+  #countInOuter(change: number): void {
+    for (let outer = this.#outer; outer; outer = outer.#outer) outer.#inside += change;
   }
 
   /** Why this attempt, or one around it, has been given up. Undefined if none has. */
@@ -45,10 +55,12 @@ export class Attempt {
   watching(proc: Proc): Proc {
     const code = proc.first ?? proc;
     const invoke: Proc["invoke"] = async (input, config) => {
+      this.#countInOuter(1);
       try {
         return await code.invoke(input, config);
       } finally {
-        this.isAtWork = false;
+        this.#hasEnded = true;
+        this.#countInOuter(-1);
         this.#endedInTime = this.givenUpFor === undefined;
       }
     };
@@ -65,6 +77,28 @@ export class Attempt {
     this.clock.stopDuring(wait);
     return this.#outer?.untimed(wait) ?? wait;
   }
+}
+
+/** A subgraph that is never saved has no guard, but its nodes and tasks are its caller's work. */
+export function countAsWorkOf(caller: Attempt, loop: Loop, runner: Runner): void {
+  const watch = (task: Task): void => {
+    const { proc } = task;
+    const invoke: Proc["invoke"] = async (input, config) => {
+      caller.stopIfGivenUp();
+      return new Attempt(caller, undefined, {}).watching(proc).invoke(input, config);
+    };
+    task.proc = Object.assign(Object.create(proc), { invoke });
+  };
+  const [tick, push] = [runner.tick.bind(runner), loop.acceptPush.bind(loop)];
+  runner.tick = (options) => {
+    Object.values(loop.tasks).forEach(watch);
+    return tick(options);
+  };
+  loop.acceptPush = async (...args) => {
+    const task = await push(...args);
+    if (task) watch(task);
+    return task;
+  };
 }
 
 /** Ends a task whose caller has been given up. The runner ignores it, so that a retry can succeed. */

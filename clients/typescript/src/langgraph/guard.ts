@@ -23,7 +23,7 @@ import { isCommand } from "@langchain/langgraph";
 import { ERROR, INTERRUPT, type PendingWrite } from "@langchain/langgraph-checkpoint";
 import { noteEnd } from "./aborts.js";
 import { Answers } from "./answers.js";
-import { Abandoned, ATTEMPT, Attempt } from "./attempts.js";
+import { Abandoned, ATTEMPT, Attempt, countAsWorkOf } from "./attempts.js";
 import { guardedCallbacks, ToolGate } from "./callbacks.js";
 import { keepUpdates, noteStops, saveUpdatesOnceTaken } from "./commands.js";
 import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./private-types.js";
@@ -44,6 +44,7 @@ export async function runGuarded(
   // A subgraph of another thread is still given its parent's answer.
   if (graph.isRoot) run.hasAnswer = isAnswered || (loop.isNested && graph.parentHasAnswer);
   const guard = graph.usesRoost ? new Guard(graph, loop, runner) : undefined;
+  if (!guard && graph.calledBy) countAsWorkOf(graph.calledBy, loop, runner);
   const tick = runner.tick.bind(runner);
   runner.tick = async (options) => {
     await guard?.beforeStep();
@@ -120,6 +121,7 @@ class Guard {
 
   async beforeStep(): Promise<void> {
     const isFirstStep = this.#answers === undefined;
+    Questions.saveNewAnswer(this.#loop);
     for (const task of Object.values(this.#loop.tasks)) this.#prepare(task);
     if (isFirstStep) this.#claim();
     await this.#settled;

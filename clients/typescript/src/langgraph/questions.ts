@@ -16,6 +16,7 @@
 import { isDeepStrictEqual } from "node:util";
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
 import { interrupt, isCommand, isGraphInterrupt } from "@langchain/langgraph";
+import { INTERRUPT } from "@langchain/langgraph-checkpoint";
 import type { Save } from "./answers.js";
 import { type Loop, NULL_TASK_ID, RESUME, type Task } from "./private-types.js";
 import { wasEdited } from "./resuming.js";
@@ -29,6 +30,8 @@ const PLAIN_ANSWER = "plain-answer";
 // Among those ids: the next question of an edited or replayed subgraph.
 const NEXT = "next";
 
+type Kept = [ids: string[], answer: unknown];
+
 export class Questions {
   /** The ids of those that the plain answer, new or stored, was given to. */
   readonly #answered: Set<string>;
@@ -36,6 +39,8 @@ export class Questions {
   readonly #isNew: boolean;
   readonly #store: (() => Promise<void>) | undefined;
   #isTaken = false;
+  /** The graph that has been given a new answer, until that is saved. */
+  #unsavedIn: Loop | undefined;
   /** The latest change of `#answered`, while it is being saved. */
   #binding: Promise<void> | undefined;
 
@@ -56,24 +61,34 @@ export class Questions {
 
   private constructor(loop: Loop, save: Save) {
     const [given, shown] = [answerOf(loop), loop._pendingInterruptIds()];
-    const write = loop.checkpointPendingWrites.find(([key]) => key === PLAIN_ANSWER);
     this.#isNew = given != null && !isById(given);
-    const kept = this.#isNew ? undefined : (write?.[2] as [string[], unknown] | undefined);
-    const [ids, answer] = kept ?? [[...shown], given];
-    this.#answered = new Set(!kept || loadPlainAnswer(loop, answer) ? ids : []);
-    Object(loop.config.configurable)[OPEN] = shown.size === 0 && ids.length === 0;
+    const kept = this.#isNew ? undefined : loadPlainAnswer(loop);
+    const [ids, answer] = kept ?? [this.#isNew ? [...shown] : [], given];
+    this.#answered = new Set(ids);
+    const isOpen = (this.#isNew || kept) && shown.size === 0 && ids.length === 0;
+    Object(loop.config.configurable)[OPEN] = Boolean(isOpen);
     if (!loop._hasPersistedParent || !(this.#isNew || kept)) return;
     const store = (): Promise<void> =>
       save(PLAIN_ANSWER, [[RESUME, [[...this.#answered], answer]]]);
     this.#store = store;
     this.#holdSavesWhileBinding(loop);
-    if (!this.#isNew) return;
-    // LangGraph may refuse the answer, which a later run must then not find.
-    const takeInput = loop._first.bind(loop);
-    loop._first = async (keys) => {
-      await takeInput(keys);
-      store();
-    };
+    if (this.#isNew) this.#unsavedIn = loop;
+  }
+
+  /** Call it before each step. Until the first, LangGraph may refuse the answer. */
+  static saveNewAnswer(loop: Loop): void {
+    const questions: Questions | undefined = Object(loop.config.configurable)[QUESTIONS];
+    if (!questions || questions.#unsavedIn !== loop) return;
+    questions.#unsavedIn = undefined;
+    // A called task saves its question before its node does, and the thread shows only the node's.
+    const ofNodes = loop.checkpointPendingWrites
+      .filter(([taskId, channel]) => channel === INTERRUPT && taskId in loop.tasks)
+      .flatMap(([, , asked]) => [asked].flat().map((it) => Object(it).id));
+    const unshown = [...questions.#answered].filter((id) => !ofNodes.includes(id));
+    if (unshown.length < questions.#answered.size) {
+      for (const id of unshown) questions.#answered.delete(id);
+    }
+    questions.#store?.();
   }
 
   #openTo(loop: Loop): void {
@@ -135,15 +150,16 @@ export class Questions {
  *
  * LangGraph's copy of the answer is a separate save. If it differs, it is older because a worker
  * died between the two, or newer because an earlier release saved it. So then neither counts, and
- * the question is asked again.
+ * the question is asked again. Nor does that copy count alone, since it names no question.
  */
-function loadPlainAnswer(loop: Loop, answer: unknown): boolean {
+function loadPlainAnswer(loop: Loop): Kept | undefined {
   const writes = loop.checkpointPendingWrites;
+  const kept = writes.find(([key]) => key === PLAIN_ANSWER)?.[2] as Kept | undefined;
   const copy = writes.find(([key, channel]) => key === NULL_TASK_ID && channel === RESUME);
   loop.checkpointPendingWrites = writes.filter((it) => it !== copy);
-  if (copy && !isDeepStrictEqual(copy[2], answer)) return false;
-  loop.checkpointPendingWrites.push([NULL_TASK_ID, RESUME, answer]);
-  return true;
+  if (!kept || (copy && !isDeepStrictEqual(copy[2], kept[1]))) return undefined;
+  loop.checkpointPendingWrites.push([NULL_TASK_ID, RESUME, kept[1]]);
+  return kept;
 }
 
 /** LangGraph takes the id of a task's first question for that of any later one. */

@@ -89,9 +89,10 @@ def bind_questions(loop: PregelLoop, has_own_thread: bool, save: Save) -> bool:
     kept = next((it for key, _, it in writes if key == PLAIN_ANSWER), None)
     is_new = answer is not None and not is_by_id(answer)
     is_open = not shown
-    if kept and not is_new:
-        is_loaded = _load_plain_answer(writes, answer := kept[1])
-        answered, is_open = {*kept[0]} if is_loaded else set(), is_open and not kept[0]
+    if not is_new:
+        kept = _load_plain_answer(writes, kept)
+        ids, answer = kept or ([], None)
+        answered, is_open = {*ids}, is_open and not ids
     notes = {_ASKED_AT + it for it in answered}
     questions = Questions(
         holder=loop,
@@ -142,19 +143,19 @@ def _bind_subgraph(loop: PregelLoop, has_own_thread: bool) -> None:
         questions.answered = questions.answered | {_NEXT}
 
 
-def _load_plain_answer(writes: list[PendingWrite], answer: Any) -> bool:
-    """Gives the loop an earlier run's plain answer, unless that is in doubt.
+def _load_plain_answer(writes: list[PendingWrite], kept: Any) -> Any:
+    """Gives the loop an earlier run's plain answer, and returns our record, unless in doubt.
 
     LangGraph's copy of the answer is a separate save. If it differs, it is older because a worker
     died between the two, or newer because an earlier release saved it. So then neither counts, and
-    the question is asked again.
+    the question is asked again. Nor does that copy count alone, since it names no question.
     """
     copies = [it[2] for it in writes if it[:2] == (NULL_TASK_ID, RESUME)]
     writes[:] = [it for it in writes if it[:2] != (NULL_TASK_ID, RESUME)]
-    if not all(_is_same(it, answer) for it in copies):
-        return False
-    writes.append((NULL_TASK_ID, RESUME, answer))
-    return True
+    if not kept or not all(_is_same(it, kept[1]) for it in copies):
+        return None
+    writes.append((NULL_TASK_ID, RESUME, kept[1]))
+    return kept
 
 
 def _is_same(one: Any, other: Any) -> bool:
