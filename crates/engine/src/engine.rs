@@ -229,6 +229,12 @@ impl Request {
         matches!(self.baton.hold, Hold::Connection { in_transaction: true, .. })
     }
 
+    /// Whether its stream held a connection then, for a transaction or for TEMP objects. If the request is dropped
+    /// as it runs, those are lost.
+    pub fn holds_a_connection(&self) -> bool {
+        matches!(self.baton.hold, Hold::Connection { .. })
+    }
+
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }

@@ -112,7 +112,7 @@ pub(super) async fn run(
                     return Ok(Outcome::SentBack);
                 };
                 // It runs on after a hang-up only if a repeat could find the work done.
-                let runs_on = request.in_transaction() || sql.key_is_clients;
+                let runs_on = request.holds_a_connection() || sql.key_is_clients;
                 let stop =
                     if runs_on { Either::Left(pending()) } else { Either::Right(&mut hang_up) };
                 let (executed, had) = unless(stop, work).await.ok_or_else(hung_up)?;

@@ -6,10 +6,10 @@ use futures::future::{join, join_all};
 use roost_layout as layout;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Machine, Requests, Verb};
+use roost_sim::world::{BucketFault, Cut, Dropped, Machine, Requests, Verb};
 use serde_json::{Value, json};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
 
 const WRITERS: u32 = 16;
 
@@ -132,6 +132,38 @@ fn a_stream_with_temp_objects_puts_a_move_off_until_it_is_closed() {
         }
         send(json!({"type": "close"})).await;
         stage.until(|| stage.audit.owner(&name(0)) == Some(home)).await;
+    });
+}
+
+/// A node that turns to a relay hangs up on its calls, and sends them again. The owner has had no fault.
+#[test]
+fn a_stream_keeps_its_temp_objects_when_its_call_is_sent_again_by_another_way() {
+    play(3, config(), async |stage| {
+        stage.network.set_dropped_calls(Dropped::Reported);
+        stage.run(0, &["CREATE TABLE t(x)"]).await;
+        let (owner, via) = (stage.owner(0), stage.all_but(stage.owner(0))[0]);
+        let send = async |via, baton: Value, sql: &str| {
+            let execute = json!({"type": "execute", "stmt": {"sql": sql}});
+            let body = json!({"baton": baton, "requests": [execute]}).to_string();
+            let reply = stage.request(via, pipeline(0, body)).await.unwrap();
+            let mut reply: Value = serde_json::from_slice(&reply).unwrap();
+            assert_eq!(reply["results"][0]["type"], "ok", "{reply}");
+            reply["baton"].take()
+        };
+        let lodger = send(via, Value::Null, "CREATE TEMP TABLE scratch(x)").await;
+        let writer = send(owner, Value::Null, "BEGIN IMMEDIATE").await;
+        let cut_while_it_waits = async {
+            stage.sim.sleep(ROUND_TRIP).await;
+            let (cuts, mut writer) = (stage.network.split(&[via], &[owner], Cut::Silent), writer);
+            for sql in ["SELECT 1", "SELECT 2", "SELECT 3", "COMMIT"] {
+                stage.sim.sleep(5 * ROUND_TRIP).await;
+                writer = send(owner, writer, sql).await;
+            }
+            cuts
+        };
+        let insert = send(via, lodger, "INSERT INTO t VALUES (1)");
+        let (lodger, _cuts) = join(insert, cut_while_it_waits).await;
+        send(via, lodger, "SELECT * FROM scratch").await;
     });
 }
 
