@@ -278,6 +278,8 @@ impl Frontend {
 
     /// The same for one page of an operator's recount. Only that may give up a damaged ledger, since
     /// the tenant has too much room until all its databases have been measured again.
+    ///
+    /// It measures for half of the time that is left, or until it has two, and returns how many of the `names` that made.
     pub async fn recount_page(
         self: &Arc<Self>,
         quota: &StorageQuota,
@@ -285,16 +287,29 @@ impl Frontend {
         is_first: bool,
         by: Caller,
         payer: Option<&Tenant>,
-    ) -> Result<(), Failure> {
+        deadline: Instant,
+    ) -> Result<usize, Failure> {
+        let halfway = self.tasks.now() + (deadline - self.tasks.now()) / 2;
+        let mut measured = 0;
+        let measure = async {
+            let each = stream::iter(names.clone()).map(|name| self.charge_of(quota, name));
+            let (mut each, mut charges) = (each.buffered(MEASURED_AT_ONCE), Vec::new());
+            while (measured < 2 || self.tasks.now() < halfway)
+                && let Some(charge) = each.try_next().await?
+            {
+                charges.extend(charge);
+                measured += 1;
+            }
+            Ok(charges)
+        };
+        let charges = self.by(deadline, measure).await;
         let mut marks = Vec::from_iter(is_first.then(|| statement(MARK, [])));
-        marks.extend(for_each_of(&names, UNMARK));
-        let charges = stream::iter(names).map(|name| self.charge_of(quota, name));
-        let charges = charges.buffered(MEASURED_AT_ONCE).try_concat().await;
+        marks.extend(for_each_of(&names[..measured], UNMARK));
         let charges = charges.map(|charges| [marks, charges].concat());
         // The ledger is tried all the same: a damaged database cannot be restored without it.
         let statements = charges.clone().unwrap_or_else(|_| vec![statement(READ, [text("")])]);
         self.policy.authorize(by, payer)?;
-        match run(self, quota, statements).await {
+        match self.by(deadline, run(self, quota, statements)).await {
             Err(Failure::Damaged(_)) => {
                 self.policy.authorize(by, payer)?;
                 self.delete(&Account::own(&quota.ledger()), by, None, None).await?;
@@ -303,14 +318,33 @@ impl Frontend {
                         "The ledger was damaged, and is now empty. Recount from the start.";
                     return Err(Failure::Damaged(message.into()));
                 }
-                run(self, quota, charges?).await.map(drop)
+                self.by(deadline, run(self, quota, charges?)).await.map(|_| measured)
             }
-            other => other.and(charges).map(drop),
+            other => other.and(charges).map(|_| measured),
         }
     }
 
     /// Ends an operator's recount, with the names that the ledger charges for and that no page had.
-    pub async fn recount_unlisted(self: &Arc<Self>, quota: &StorageQuota) -> Result<(), Failure> {
+    /// What it has done by the `deadline` stays done.
+    pub async fn recount_unlisted(
+        self: &Arc<Self>,
+        quota: &StorageQuota,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        self.by(deadline, self.recount_marked(quota)).await
+    }
+
+    /// For a step that can be repeated.
+    async fn by<T>(
+        &self,
+        deadline: Instant,
+        step: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let ended = self.tasks.within(deadline - self.tasks.now(), Box::pin(step)).await;
+        ended.unwrap_or_else(|| Err(Failure::retry("The recount did not finish in time")))
+    }
+
+    async fn recount_marked(self: &Arc<Self>, quota: &StorageQuota) -> Result<(), Failure> {
         loop {
             let marked = vec![statement(MARKED, [integer(MEASURED_AT_ONCE as u64)])];
             let left = names(&run(self, quota, marked).await?[0]);

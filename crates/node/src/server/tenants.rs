@@ -92,11 +92,16 @@ impl Node {
             deleted: true,
             ..Default::default()
         };
-        let Listing { mut databases, next, .. } = self.list_in_turn(&query, deadline).await?;
-        databases.extend(own);
-        self.0.frontend.recount_page(&quota, databases, is_first, by, payer).await?;
+        let Listing { databases, next, .. } = self.list_in_turn(&query, deadline).await?;
+        let names = Vec::from_iter(own.into_iter().chain(databases));
+        let page =
+            self.0.frontend.recount_page(&quota, names.clone(), is_first, by, payer, deadline);
+        let measured = page.await?;
+        if measured < names.len() {
+            return Ok(Some(names[measured - 1].clone()));
+        }
         if next.is_none() {
-            self.0.frontend.recount_unlisted(&quota).await?;
+            self.0.frontend.recount_unlisted(&quota, deadline).await?;
         }
         Ok(next)
     }

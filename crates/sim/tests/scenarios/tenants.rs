@@ -497,6 +497,34 @@ fn a_refund_is_made_however_long_the_ledger_does_not_answer() {
 }
 
 #[test]
+fn a_recount_on_a_slow_bucket_ends_each_page_in_time_and_misses_no_database() {
+    const DATABASES: usize = 200;
+    play_seeds(1, 1, sleepy(), async |stage| {
+        join_all((0..DATABASES).map(|database| stage.sql(database, &[CREATE]))).await;
+        stage.until(|| (0..DATABASES).all(|it| stage.audit.owner(&name(it)).is_none())).await;
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        let recount = async {
+            let (mut next, mut pages) = (None, 0);
+            while pages == 0 || next.is_some() {
+                let after = next.take();
+                let page = async |node: Node| {
+                    node.recount(&tenant(), after, Caller::ANY_WRITER, None).await
+                };
+                let (ended, took) = stage.timed(stage.call(Machine(0), page)).await;
+                assert!(took <= seconds(20), "it outlasts its 20 s: {took:?}");
+                (next, pages) = (ended.unwrap(), pages + 1);
+            }
+        };
+        let slow = BucketFault::SlowRoute { by: Duration::from_millis(1400), over: seconds(1) };
+        let slow = stage.bucket.inject(None, slow);
+        recount.await;
+        drop(slow);
+        let stored = stage.call(Machine(0), async |node: Node| node.stored(&tenant()).await).await;
+        assert_eq!(stored.unwrap().unwrap().databases, DATABASES as u64);
+    });
+}
+
+#[test]
 fn a_recount_that_finds_the_ledger_damaged_on_a_later_page_has_to_begin_again() {
     play(1, config(), async |stage| {
         stage.edit(Machine(0), quota(Some(LIMIT), None)).await;

@@ -12,7 +12,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, DiskFault, Machine, Refuser, Requests};
 
-use crate::stage::{ROW, Stage, config, name, play, seconds, with_and_without_history};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds, with_and_without_history};
 use crate::upgrade::of_format_4;
 
 /// The database holds five, twice each.
@@ -287,6 +287,54 @@ fn a_small_fork_whose_steps_are_each_slow_ends_in_time() {
         let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
         let fork = async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, None).await;
         let (_, (ended, took)) = join(stalls, stage.timed(stage.call(Machine(0), fork))).await;
+        assert!(took < seconds(22), "it outlasts its 20 s: {ended:?} after {took:?}");
+    });
+}
+
+/// Holds up the claim of the second database for 15 s, and stalls the writes `under` a prefix once it `is_time`.
+async fn claim_slowly_and_then_stall(
+    stage: &Stage,
+    under: &'static str,
+    is_time: impl Fn() -> bool,
+) {
+    let record = keys::database(&name(1)).leak();
+    let stall = stage.bucket.inject(None, BucketFault::StallWritesUnder(record));
+    stage.sim.sleep(seconds(15)).await;
+    drop(stall);
+    while !is_time() {
+        stage.sim.sleep(ROUND_TRIP / 10).await;
+    }
+    let _stall = stage.bucket.inject(None, BucketFault::StallWritesUnder(under));
+    stage.sim.sleep(seconds(30)).await;
+}
+
+#[test]
+fn so_does_a_small_import_that_writes_a_layer() {
+    play(2, small(), async |stage| {
+        stage.write(0, Effect::Blob { bytes: 300_000 }).await;
+        let file = finish(begin_export(&stage, Machine(0), 0).await).await.unwrap();
+        stage.write(1, ROW).await;
+        stage.until_asleep(1).await;
+        let layers = || stage.bucket.keys(roost_layout::LAYERS).len();
+        let (before, record) = (layers(), keys::database(&name(1)).leak());
+        let stalls = claim_slowly_and_then_stall(&stage, record, || layers() > before);
+        let ((), (_, took)) = join(stalls, stage.timed(import(&stage, Machine(0), &file))).await;
+        assert!(took < seconds(22), "it outlasts its 20 s: {took:?}");
+    });
+}
+
+#[test]
+fn so_does_a_fork_whose_refusal_must_be_bound_to_its_key() {
+    play(2, small(), async |stage| {
+        join(stage.write(0, ROW), stage.write(1, ROW)).await;
+        stage.until_asleep(1).await;
+        let stalls = claim_slowly_and_then_stall(&stage, roost_layout::LOG, || {
+            stage.audit.owner(&name(1)).is_some()
+        });
+        let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
+        let fork =
+            async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, Some("k")).await;
+        let ((), (ended, took)) = join(stalls, stage.timed(stage.call(Machine(0), fork))).await;
         assert!(took < seconds(22), "it outlasts its 20 s: {ended:?} after {took:?}");
     });
 }

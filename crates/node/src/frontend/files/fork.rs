@@ -75,7 +75,7 @@ impl Frontend {
             };
             replace(&frontend, &to, replacement, copy).await
         };
-        confirm(self, target, replacement, in_background(self, work).await).await.map(drop)
+        confirm(self, target, replacement, in_background(self, work).await, arrived).await.map(drop)
     }
 }
 

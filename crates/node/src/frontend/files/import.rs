@@ -88,7 +88,7 @@ impl Frontend {
             hash.update(&chunk);
             spool.write(spool.len_bytes(), &chunk).await.map_err(|_| disk_failed())?;
         }
-        let hash = hash.finalize();
+        let (hash, arrived) = (hash.finalize(), self.tasks.now());
         let replacement =
             Replacement::new(caller, &account.tenant, key, AdminKind::Import, hash.as_bytes());
         let print =
@@ -122,7 +122,9 @@ impl Frontend {
             (Err(_), Some(refusal)) if *refusal != Failure::outlived_key() => {
                 Err(refusal.clone().into())
             }
-            (ended, _) => Ok(confirm(self, &target, replacement, ended).await.map(drop)?),
+            (ended, _) => {
+                Ok(confirm(self, &target, replacement, ended, arrived).await.map(drop)?)
+            }
         }
     }
 }

@@ -77,7 +77,7 @@ impl Frontend {
         let key = self.request_keys(key);
         // No database has this name, so no other request has this hash.
         let stand_in = Replacement::new(caller, &account.tenant, key, AdminKind::Fork, b"");
-        match confirm(self, account, stand_in, Err(refusal.clone())).await.err() {
+        match confirm(self, account, stand_in, Err(refusal.clone()), self.tasks.now()).await.err() {
             Some(failure) if failure == Failure::key_reused() => {
                 Failure::unknown("The body is too large for this node, and its key has been used")
             }
@@ -94,7 +94,7 @@ async fn ask(
     ask_as_of(frontend, account, what, frontend.tasks.now()).await
 }
 
-/// For a step of a transfer that has moved no data since it `arrived`, and so still has its first deadline.
+/// For a step of a transfer whose deadline runs from when it `arrived`.
 async fn ask_as_of(
     frontend: &Arc<Frontend>,
     account: &Account,
@@ -140,10 +140,13 @@ async fn confirm(
     account: &Account,
     replacement: Replacement,
     ended: Result<Option<TxId>, Failure>,
+    arrived: Instant,
 ) -> Result<Option<TxId>, Failure> {
     match ended {
         Err(refusal) if refusal.is_final() && !replacement.key.is_made_up() => {
-            let answer = ask(frontend, account, AdminOp::Refuse(replacement, refusal)).await?;
+            let answer =
+                ask_as_of(frontend, account, AdminOp::Refuse(replacement, refusal), arrived)
+                    .await?;
             conclude(&account.database, &answer)
         }
         ended => ended,

@@ -49,7 +49,8 @@ impl Frontend {
             };
             replace(&frontend, &own, replacement, read).await
         };
-        let txid = confirm(self, account, replacement, in_background(self, work).await).await?;
+        let txid =
+            confirm(self, account, replacement, in_background(self, work).await, arrived).await?;
         txid.ok_or_else(|| Failure::unknown("The database's owner gave a senseless answer"))
     }
 }

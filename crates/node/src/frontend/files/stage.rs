@@ -21,6 +21,7 @@ use roost_protocol::scheduler::tuning::transfers::SLICE_HALVINGS;
 
 use super::export::Snapshot;
 use super::limits::size_buffer;
+use super::stalls::allowance;
 use super::{MAX_UNWATCHED, ask, ask_as_of, conclude, stay, watch_key};
 use crate::cluster::admin::{AdminOp, Answer, Contents, Origin, Pin, Replacement};
 use crate::frontend::Frontend;
@@ -29,7 +30,7 @@ use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
 use crate::storage::pages::Stretch;
 use crate::storage::store::LayerWritten;
-use crate::world::{BoxFuture, Runtime};
+use crate::world::{BoxFuture, Instant, Runtime};
 
 /// Each costs a failover or a move of the target at just the wrong time.
 pub(super) const MAX_TRIES: usize = 3;
@@ -94,11 +95,14 @@ pub(super) async fn replace<S: Into<Source>, F: Future<Output = Result<S, Failur
             Answer::Ready(pin) => pin,
             ended => return conclude(name, &ended),
         };
-        let mut stage = Stage::new(frontend, account, pin);
+        let mut stage = None;
         let write = async {
             let source = read(pin.epoch).await?.into();
             match source {
-                Source::Pages(pages) => stage.write(pages).await,
+                Source::Pages(pages) => {
+                    let as_of = began + allowance(pages.most_pages * PAGE_BYTES);
+                    stage.insert(Stage::new(frontend, account, pin, as_of)).write(pages).await
+                }
                 Source::Lent(contents) => Ok(contents),
             }
         };
@@ -111,15 +115,17 @@ pub(super) async fn replace<S: Into<Source>, F: Future<Output = Result<S, Failur
             Either::Right((settled, _)) => return conclude(name, &settled?),
         };
         // From here on the layers may be named, and are not this node's to delete.
-        let written = std::mem::take(&mut stage.unoffered);
-        let moved_at = if written.is_empty() { began } else { frontend.tasks.now() };
+        let written =
+            stage.as_mut().map(|it| std::mem::take(&mut it.unoffered)).unwrap_or_default();
+        let as_of = stage.as_ref().map_or(began, Stage::swaps_as_of);
         let swap = AdminOp::Replace(replacement, contents.into());
-        let answer = ask_as_of(frontend, account, swap, moved_at).await;
+        let answer = ask_as_of(frontend, account, swap, as_of).await;
         // Any other ending says that no attempt has been applied, or ever can be.
         if !matches!(
             answer,
             Ok(Answer::Done | Answer::Restored(_)) | Err(Failure::OutcomeUnknown(_))
-        ) {
+        ) && let Some(stage) = &mut stage
+        {
             stage.unoffered = written;
         }
         match answer? {
@@ -147,8 +153,10 @@ struct Stage<'a> {
     pin: Pin,
     was_written_once: bool,
     next: LayerId,
-    /// Asks the owner when the first layer is ready. False if the epoch is over.
-    is_announced: Shared<BoxFuture<'a, Result<bool, Failure>>>,
+    /// Calls to the owner end as a request would that had arrived then.
+    as_of: Instant,
+    /// Tells the owner when the first layer is ready, and gives the time of its answer. `None` if the epoch is over.
+    announced: Shared<BoxFuture<'a, Result<Option<Instant>, Failure>>>,
     writes: FuturesUnordered<BoxFuture<'a, Result<(LayerId, LayerWritten), Halt>>>,
     most_at_once: Arc<AtomicUsize>,
     /// Layers that no record can ever name. They are deleted when this is dropped, since
@@ -157,22 +165,32 @@ struct Stage<'a> {
 }
 
 impl<'a> Stage<'a> {
-    fn new(frontend: &'a Arc<Frontend>, account: &'a Account, pin: Pin) -> Self {
+    fn new(frontend: &'a Arc<Frontend>, account: &'a Account, pin: Pin, as_of: Instant) -> Self {
         let next = LayerId::drawn(pin.epoch, frontend.tasks.random());
         let announce = async move {
-            Ok(matches!(ask(frontend, account, AdminOp::Announce(pin)).await?, Answer::Ready(_)))
+            let answer = ask_as_of(frontend, account, AdminOp::Announce(pin), as_of).await?;
+            Ok(matches!(answer, Answer::Ready(_)).then(|| frontend.tasks.now()))
         };
-        let (is_announced, writes) = (announce.boxed().shared(), FuturesUnordered::new());
+        let (announced, writes) = (announce.boxed().shared(), FuturesUnordered::new());
         Self {
             frontend,
             account,
             pin,
             was_written_once: true,
             next,
-            is_announced,
+            as_of,
+            announced,
             writes,
             most_at_once: Arc::default(),
             unoffered: Vec::new(),
+        }
+    }
+
+    /// The deadline stands still while layers are written, since their progress is what limits that.
+    fn swaps_as_of(&self) -> Instant {
+        match self.announced.peek() {
+            Some(&Ok(Some(announced))) => self.as_of + (self.frontend.tasks.now() - announced),
+            _ => self.as_of,
         }
     }
 
@@ -273,12 +291,12 @@ impl<'a> Stage<'a> {
         let secret = (service.cluster.format() >= Format::V4).then(|| tasks.secret());
         let layer =
             NewLayer::new(self.next, secret, pages, Vec::new()).in_parts_of(config.part_bytes);
-        let (reference, is_announced) = (layer.reference, self.is_announced.clone());
+        let (reference, announced) = (layer.reference, self.announced.clone());
         self.unoffered.push(reference);
         let most_at_once = self.most_at_once.clone();
         most_at_once.fetch_max(self.writes.len() + 1, Relaxed);
         self.writes.push(Box::pin(async move {
-            is_announced.await?.then_some(()).ok_or(Halt::EpochOver)?;
+            announced.await?.ok_or(Halt::EpochOver)?;
             // Giving this write up is harmless, since nothing will name the layer then.
             let write = store.write_layer(Purpose::Background(account), name, &layer);
             let layers = || most_at_once.load(Relaxed);

@@ -23,6 +23,11 @@ pub(super) fn stalled() -> Failure {
     Failure::retry("Reading the database stalled")
 }
 
+/// How much later than a small transfer one of so many bytes gives up.
+pub(super) fn allowance(bytes: usize) -> Duration {
+    STALL_PER_MIB * (bytes >> 20) as u32
+}
+
 impl Frontend {
     /// By when the bucket must first answer a transfer. A transfer that is past its request's deadline
     /// has come so far by making progress, and gets a new one.
@@ -32,7 +37,7 @@ impl Frontend {
 
     pub(super) fn deadline_runs_from(&self, arrived: Instant) -> Instant {
         let now = self.tasks.now();
-        if now < arrived + self.config.patience { arrived } else { now }
+        if now < arrived + self.config.patience { arrived.min(now) } else { now }
     }
 
     /// Fails if no background read for `account` has moved by the time `due`, or later for as long
@@ -44,7 +49,7 @@ impl Frontend {
         file_bytes: usize,
         work: impl Future<Output = T>,
     ) -> Result<T, Failure> {
-        let limit = STALLED.min(self.config.patience + STALL_PER_MIB * (file_bytes >> 20) as u32);
+        let limit = STALLED.min(self.config.patience + allowance(file_bytes));
         let (watch, began) = (self.store.headways.watch(account, Verb::Get), self.tasks.now());
         let (mut work, mut due) = (pin!(work), due.unwrap_or(began + limit));
         loop {
