@@ -25,6 +25,12 @@ const COPY_TIME: Duration = Duration::from_secs(300);
 /// A copy that arrived after its key's ten minutes would be applied again. The rest is slack, for
 /// one that is slow to arrive.
 const REPEAT_TIME: Duration = Duration::from_secs(480);
+/// When a long request that has had no answer is sent once more, and when that copy is given up. The copies share
+/// the node's link with the first, if that is at work, so they do not last. All end within [`REPEAT_TIME`].
+const SPARE_COPIES: [(Duration, Duration); 2] = [
+    (Duration::from_secs(60), Duration::from_secs(90)),
+    (Duration::from_secs(300), Duration::from_secs(470)),
+];
 const MAX_PATIENCE: Duration = Duration::from_secs(240);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// The fourth. By then a person wonders.
@@ -70,6 +76,24 @@ pub enum Miss {
     TooLate(Error, Option<SystemTime>),
     /// A refusal that may have come through a proxy, which may have sent another copy before.
     Relayed(Box<Miss>),
+}
+
+impl Miss {
+    fn binds_its_key(&self) -> bool {
+        match self {
+            Self::Final(error) => binds_its_key(error),
+            Self::Relayed(refusal) => refusal.binds_its_key(),
+            _ => false,
+        }
+    }
+
+    fn why(self) -> String {
+        match self {
+            Self::NotSent(why) | Self::NotExecuted(why) | Self::InDoubt(why) => why,
+            Self::Final(error) | Self::TooLate(error, _) => error.message,
+            Self::Relayed(refusal) => refusal.why(),
+        }
+    }
 }
 
 /// It reads two clocks, since the steady one stops while a machine is suspended and a key goes on ageing.
@@ -306,7 +330,11 @@ impl Client {
         progress: &ProgressBar,
         may_be_under_way: impl AsyncFn() -> bool,
     ) -> std::result::Result<T, Miss> {
-        let mut answer = std::pin::pin!(async { self.json(self.send(request).await?).await });
+        let exchange = |request| async move { self.json(self.send(request).await?).await };
+        // An upload cannot be cloned.
+        let spare = request.try_clone();
+        let copy = || spare.as_ref()?.try_clone().map(exchange);
+        let mut answer = std::pin::pin!(with_spare_copies(exchange(request), copy));
         let (mut position, mut moved) = (progress.position(), Instant::now());
         while moved.elapsed() < COPY_TIME {
             match timeout(Duration::from_secs(1), &mut answer).await {
@@ -393,6 +421,38 @@ impl Client {
     }
 }
 
+/// A node that copies a large database is as silent as a proxy that has lost the request or its reply. So the
+/// `first` copy is kept, and others are sent beside it under the same key, of which at most one applies.
+async fn with_spare_copies<T, F: Future<Output = std::result::Result<T, Miss>>>(
+    first: F,
+    copy: impl Fn() -> Option<F>,
+) -> std::result::Result<T, Miss> {
+    let (began, has_spare) = (Stopwatch::start(), Cell::new(false));
+    let settles =
+        |ended: &std::result::Result<T, Miss>| ended.as_ref().err().is_none_or(Miss::binds_its_key);
+    let spares = async {
+        for (from, until) in SPARE_COPIES {
+            began.until(from).await;
+            let Some(spare) = copy() else { break };
+            has_spare.set(true);
+            tokio::select! {
+                biased;
+                () = began.until(until) => {}
+                ended = spare => if settles(&ended) { return ended },
+            }
+        }
+        std::future::pending().await
+    };
+    let ended = tokio::select! {
+        ended = first => ended,
+        ended = spares => ended,
+    };
+    match ended {
+        Err(miss) if has_spare.get() && !miss.binds_its_key() => Err(Miss::InDoubt(miss.why())),
+        ended => ended,
+    }
+}
+
 fn in_doubt(why: &str) -> Error {
     let message =
         format!("the request may or may not have applied; look before you repeat it ({why})");
@@ -442,6 +502,39 @@ mod tests {
         assert!(!is_all_sent(&progress));
         progress.inc(1);
         assert!(is_all_sent(&progress));
+    }
+
+    /// Each copy takes so many seconds, and then succeeds or is not executed. Also returns the seconds that passed.
+    async fn send_with_spares(
+        first: (u64, bool),
+        spare: (u64, bool),
+    ) -> (std::result::Result<(), Miss>, u64) {
+        let send = async |(seconds, succeeds): (u64, bool)| {
+            sleep(Duration::from_secs(seconds)).await;
+            succeeds.then_some(()).ok_or(Miss::NotExecuted("busy".into()))
+        };
+        let began = Instant::now();
+        (with_spare_copies(send(first), || Some(send(spare))).await, began.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_spare_copy_stands_in_for_a_long_request_that_a_proxy_swallowed() {
+        assert!(matches!(send_with_spares((3600, false), (5, true)).await, (Ok(()), 65)));
+        assert!(matches!(send_with_spares((3600, false), (100, true)).await, (Ok(()), 400)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spare_copies_do_not_end_a_request_that_is_at_work() {
+        for spare in [(1, false), (900, true)] {
+            assert!(matches!(send_with_spares((900, true), spare).await, (Ok(()), 900)));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_is_not_called_unexecuted_once_a_spare_copy_may_have_applied() {
+        let refused_after = async |seconds| send_with_spares((seconds, false), (900, true)).await.0;
+        assert!(matches!(refused_after(50).await, Err(Miss::NotExecuted(_))));
+        assert!(matches!(refused_after(100).await, Err(Miss::InDoubt(_))));
     }
 
     /// The first attempt's reply is lost, and the second succeeds. Each takes so many minutes.
