@@ -1,6 +1,6 @@
 # gave_up_then_peers_died: a node that had given up as unwell was late to take over from its dead peers
 
-**Status:** fixed, but for silent peers in a fleet of over seven nodes. **Kind:** other broken promise. **Found by** an independent tester.
+**Status:** fixed, but for many silent peers on a very slow route. **Kind:** other broken promise. **Found by** an independent tester.
 
 **How it showed.** With a route that added 1.3 s, writes waited 28 and 32 s. The simulator showed 24.6.
 
@@ -15,4 +15,8 @@
 **Peers that vanish** refuse nothing, and that took 37 s: 15 to outwait them in races, 10 for the jury and the join, and then an ordinary failover.
 Now a node that gave up looks at its peers' logs as soon as none answers (`failover/last_alive.rs`). If none moves while its own writes get through for 2.8 s, it seals them. That gave 21.6 s, and joining at once too gave 16.5.
 `…_when_its_peers_machines_vanish` tests it, and `a_node_that_has_given_up_and_is_then_cut_off_seals_nobody_though_the_bucket_stalls` the opposite.
-Such a node pings its peers twice a second, and behind a partition it looks at their logs every ten seconds or so. It does neither if it has over six peers, whose load it could not bear.
+Such a node pings its peers twice a second, and behind a partition it looks at their logs every ten seconds or so.
+
+**More than six peers.** It first did none of that for them, since it could not bear their load. But it joined and sealed them all the same, only later: after 45.6 s with eight peers and a route that adds 1.3 s.
+Now it judges up to 24, and looks less often if they are many. That case takes about 22 s, since eight seals share its route, and `so_does_one_that_had_eight_peers_and_a_slower_route` is expected to fail.
+With 1 s added it is in time: `so_does_one_that_had_eight_peers`. Peers beyond 24 wait for an ordinary failover after that.

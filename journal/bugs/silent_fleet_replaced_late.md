@@ -13,6 +13,7 @@ The takeover itself has [fewer steps](../takeover-steps.md) too.
 
 **Test.** `a_fleet_that_falls_silent_is_soon_replaced_at_new_addresses_over_a_slow_route` in the simulator's `failover.rs` failed before. Its requests to the bucket take 0.8 s, and the seals now end after 16.3 s, so little slack is left. Real nodes were not run again.
 
-**Not built.** A shorter wait would let a node that is cut off join and take databases. Looking at the silent terms' logs during that wait would save two more round trips.
+**Looking while it waits.** A newcomer that has heard from no peer at all by the end of its first attempt looks at their logs, as [a node that gave up](gave_up_then_peers_died.md) does, and seals them if none moves while its own writes land.
+`so_is_one_whose_route_adds_over_a_second`, in the simulator's `failover.rs`, took 23.3 s before. The cost is two looks at each log by a node that starts behind a partition.
 
-**The test of what is left.** `so_is_one_whose_route_adds_over_a_second`, in the simulator's `failover.rs`, is expected to fail. Its databases are back after 23 s.
+**Not built.** A shorter wait for the jury would let a node that is cut off join and take databases. With over 24 silent terms a newcomer does not look, since hundreds of newcomers would do little else.

@@ -1,6 +1,6 @@
 # three_nodes_all_cut: three nodes that were all cut from each other stayed ready, and each served only its own databases
 
-**Status:** fixed for up to seven nodes. **Kind:** hang. **Found by** an independent tester.
+**Status:** fixed for up to seven nodes, and for up to 25 if the side that clients reach has a quarter of them. **Kind:** hang. **Found by** an independent tester.
 
 **How it showed.** Nobody was sealed, and some databases took no write for as long as the cut lasted.
 
@@ -17,4 +17,12 @@ In the other, some seals left a side with no clients as the majority, which then
 We feared that one node that is cut off would now seal four sound ones. In 60 runs on slow and throttled buckets none did.
 `a_minority_that_clients_reach_carries_on_if_a_small_fleet_has_no_majority` tests it.
 
-**What is left.** Eight or more nodes with no majority among them still seal nobody, since a small side could not bear the load. `of_eight_nodes_that_are_all_cut_from_each_other_one_carries_on` is expected to fail.
+**One side, and all at once.** Seals that came one by one were what could leave a side with no clients as the majority. Now there are two turns, 3 s apart: that of the side with the lowest term, and that of all the others.
+Each begins by sealing the lowest term outside its side, and only the node that wins that swap goes on, to seal all the rest together. A side also waits 3 s after it has seen any term end.
+`of_minorities_that_all_have_clients_only_one_seals_the_others` had needless seals before.
+
+**Up to 25 nodes.** A side with a quarter of the fleet may carry on too, so three zones that lose each other recover: `one_of_three_zones_that_are_cut_from_each_other_carries_on`. It also passed with 8 nodes in each.
+The cost is that the side then has up to four times its load.
+
+**What is left.** A smaller side still seals nobody, on purpose: it could not bear the load, and would lose the databases that it serves now. Nor does a minority of over 25 nodes, where a count is only a sample, and a true majority may need longer for its seals than a minority can wait.
+`of_eight_nodes_that_are_all_cut_from_each_other_one_carries_on` is expected to fail.

@@ -26,6 +26,7 @@ pub mod quarantine;
 pub mod quota;
 pub mod read_lease;
 pub mod rebalance;
+pub mod relapse;
 pub mod retention;
 pub mod rules;
 pub mod scan;

@@ -40,8 +40,11 @@ const TIEBREAK_STEP: Duration = Duration::from_millis(3500);
 /// A node that reaches under half of the fleet leaves the others this long to seal it. With the
 /// counts that must follow, that outlasts [`ISOLATION_IF_HEARD`].
 pub const MAJORITY_GOES_FIRST: Duration = Duration::from_secs(7);
-/// The turns that follow are spread over this. It can be short, since each node reads its own record when its turn comes.
-const MINORITIES_TURNS: Duration = Duration::from_secs(4);
+/// The minority with the fleet's lowest term goes this long before the others. It can be short, since each node
+/// reads its own record when its turn comes.
+const MINORITYS_TURN: Duration = Duration::from_secs(3);
+/// In a fleet of up to so many nodes, even a lone one may carry on.
+const MOST_FOR_ANY_MINORITY: usize = 7;
 
 /// What came of asking a peer how it is, directly and through others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -266,6 +269,12 @@ pub fn is_majority(ours: &[TermId], theirs: &[TermId]) -> bool {
         || ours.len() == theirs.len() && ours.iter().min() < theirs.iter().min()
 }
 
+/// Whether a side of `ours` nodes may take over from `theirs`, though it is no majority. Under a quarter of a
+/// larger fleet could not bear the load, and is left to serve its own databases.
+pub fn may_carry_on(ours: usize, theirs: usize) -> bool {
+    ours + theirs <= MOST_FOR_ANY_MINORITY.max(4 * ours)
+}
+
 /// Whether a random sample shows which side of a split is the larger, whatever the `unasked` would say.
 ///
 /// Its lead must be three standard deviations of a sample from an even split (drawn without replacement). So a
@@ -291,6 +300,8 @@ pub struct Tiebreak {
     reached_at: Option<Instant>,
     /// How many turns pass before those of nodes that have only older requests.
     late_turns: u32,
+    /// The fewest open terms that a count has found, and when it first found so few.
+    fewest_terms: (usize, Instant),
 }
 
 /// The requests that clients have brought to this node.
@@ -302,7 +313,13 @@ pub struct Demand {
 
 impl Tiebreak {
     pub fn new(ours: TermId, theirs: TermId, now: Instant) -> Self {
-        Self { began: now, has_lower_term: ours < theirs, reached_at: None, late_turns: 2 }
+        Self {
+            began: now,
+            has_lower_term: ours < theirs,
+            reached_at: None,
+            late_turns: 2,
+            fewest_terms: (usize::MAX, now),
+        }
     }
 
     /// For a link that loses only large messages. Finding that out has taken as long as a turn.
@@ -321,9 +338,11 @@ impl Tiebreak {
         by_new_request.is_some_and(|turn| now >= turn) || has_clients && now >= by_old_request
     }
 
-    /// For a node whose side, `ours`, is no majority. Sides with lower terms go first.
+    /// For a node whose side, `ours`, is no majority. The side with the lowest term goes first. All the
+    /// others then try to seal that term, so the bucket picks one of them.
     ///
     /// It cannot tell whether `theirs` reach each other. If they do they will seal it, so it waits for that.
+    /// It also waits after any term has ended, since another side may have begun to seal.
     pub fn is_our_minoritys_turn(
         &mut self,
         (ours, theirs): (&[TermId], &[TermId]),
@@ -331,9 +350,12 @@ impl Tiebreak {
         now: Instant,
     ) -> bool {
         self.note(demand);
-        let lower = theirs.iter().filter(|&it| Some(it) < ours.iter().min()).count();
-        let delay = MINORITIES_TURNS * lower as u32 / theirs.len().max(1) as u32;
-        let turn = self.began + MAJORITY_GOES_FIRST + delay;
+        if ours.len() + theirs.len() < self.fewest_terms.0 {
+            self.fewest_terms = (ours.len() + theirs.len(), now);
+        }
+        let delay = MINORITYS_TURN * u32::from(theirs.iter().min() < ours.iter().min());
+        let turn =
+            (self.began + MAJORITY_GOES_FIRST + delay).max(self.fewest_terms.1 + MINORITYS_TURN);
         now >= turn && (demand.under_way > 0 || self.reached_at.is_some())
     }
 

@@ -4,6 +4,9 @@
 //! A *jury* speaks for the fleet: the terms that follow the joiner's on the ring. So an attempt costs the same in
 //! a fleet of any size, and attempts that fail cannot add up to a flood. The jury stays the same from one
 //! attempt to the next, or a node on the smaller side of a split would get in by trying often.
+//!
+//! A node that was sealed for being out of reach must also be in touch with its sealer, while that lives. The
+//! rest of its side may not have been sealed yet, and would let it in. They could then outvote the sealer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -72,26 +75,51 @@ impl Renewals {
     }
 }
 
+impl Cluster {
+    /// The open terms at other addresses, once round the ring from after `term`.
+    pub fn others_after(&self, term: TermId) -> Vec<Arc<Peer>> {
+        let view = self.roster.view();
+        let others = view.following(term).filter(|peer| peer.member.address != self.config.address);
+        others.cloned().collect()
+    }
+}
+
 /// Returns once most of the living jurors can reach this node, and no other member answers at its address.
-pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, joiner: Joiner) {
+/// `cut_off_from` names the node that sealed its last term for being out of reach. That node is returned
+/// if it is still out of touch, and counts as dead only because its record has not been renewed.
+///
+/// It calls `when_turned_away` after each attempt that fails, once the jury has had time to answer.
+pub(crate) async fn wait_until_reachable(
+    cluster: &Arc<Cluster>,
+    us: &Member,
+    joiner: Joiner,
+    cut_off_from: Option<&str>,
+    mut when_turned_away: impl FnMut(),
+) -> Option<Arc<Peer>> {
     let (began, mut renewals) = (cluster.tasks.now(), Renewals::default());
     let mut may_be_early = joiner == Joiner::JustStarted;
     loop {
         let view = cluster.roster.view();
-        let others = view.following(us.term).filter(|peer| peer.member.address != us.address);
-        let jury = Vec::from_iter(others.take(JURORS).cloned());
-        let dead = jury.iter().filter(|peer| !renewals.is_alive(cluster, peer.member.term));
-        let dead = Vec::from_iter(dead.cloned());
+        let others = cluster.others_after(us.term);
+        let jury = &others[..JURORS.min(others.len())];
+        let mut is_alive = |peer: &Arc<Peer>| renewals.is_alive(cluster, peer.member.term);
+        let (living, dead): (Vec<_>, Vec<_>) = jury.iter().cloned().partition(&mut is_alive);
+        let sealer = others.iter().find(|peer| Some(&*peer.member.name) == cut_off_from);
+        let is_sealer_alive = sealer.is_some_and(is_alive);
         // With this node, they make more than half.
-        let needed = (jury.len() - dead.len()).div_ceil(2);
+        let needed = living.len().div_ceil(2);
         let same_address = view.ring.iter().filter(|peer| peer.member.address == us.address);
         let is_taken = join_all(same_address.map(|peer| is_held_by_another(cluster, &peer.member)));
         let is_taken = is_taken.await.contains(&true);
-        if !is_taken
-            && do_pings_arrive(cluster, us, &jury, needed, joiner).await
+        let arrive =
+            async { !is_taken && do_pings_arrive(cluster, us, &living, needed, joiner).await };
+        let (is_reached, is_in_touch) =
+            join(arrive, is_in_touch(cluster, us, sealer, &living)).await;
+        if is_reached
+            && (is_in_touch || !is_sealer_alive)
             && (joiner != Joiner::WasCutOff
                 || needed == 0
-                || do_large_messages_pass(cluster, us, &jury).await)
+                || do_large_messages_pass(cluster, us, &living).await)
         {
             // While this node was cut off it found everyone unreachable, and it has not probed since.
             view.ring.iter().for_each(|peer| peer.unreachable.store(false, Ordering::Relaxed));
@@ -100,7 +128,10 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, jo
                 peer.unreachable.store(true, Ordering::Relaxed);
                 cluster.roster.suspect(peer);
             }
-            return;
+            return sealer.filter(|_| !is_in_touch).cloned();
+        }
+        if cluster.tasks.now() - began >= ANSWER_LIMIT {
+            when_turned_away();
         }
         if is_taken {
             tracing::error!(
@@ -121,7 +152,9 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, jo
             Some(due) => cluster.tasks.sleep(due - now).await,
             None => cluster.tasks.sleep_about(pause).await,
         }
-        let records = join_all(jury.iter().map(|peer| cluster.read_term(peer.member.term)));
+        let sealer = sealer.filter(|sealer| !jury.iter().any(|juror| Arc::ptr_eq(juror, sealer)));
+        let records =
+            join_all(jury.iter().chain(sealer).map(|peer| cluster.read_term(peer.member.term)));
         join(records, refresh(cluster)).await;
     }
 }
@@ -156,6 +189,22 @@ async fn do_pings_arrive(
     let answers: FuturesUnordered<_> = jury.iter().map(|peer| confirms(&peer.member)).collect();
     let confirmed = answers.filter(|&yes| std::future::ready(yes)).take(needed).count();
     cluster.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed)
+}
+
+/// Whether the `sealer`, if there is one, passes a ping back, or a juror passes one on to it.
+async fn is_in_touch(
+    cluster: &Arc<Cluster>,
+    us: &Member,
+    sealer: Option<&Arc<Peer>>,
+    jury: &[Arc<Peer>],
+) -> bool {
+    let Some(Peer { member: sealer, .. }) = sealer.map(Arc::as_ref) else { return true };
+    let relays = jury.iter().map(|juror| &juror.member).filter(|&juror| juror != sealer);
+    let ways = relays.take(PEERS_FOR_A_DECISION).map(|relay| (sealer, relay)).chain([(us, sealer)]);
+    let pongs: FuturesUnordered<_> =
+        ways.map(|(to, relay)| ping(cluster, to, Some(relay))).collect();
+    let any_passes = pongs.any(|pong| std::future::ready(pong.is_ok()));
+    cluster.tasks.within(ANSWER_LIMIT, any_passes).await == Some(true)
 }
 
 async fn do_large_messages_pass(cluster: &Arc<Cluster>, us: &Member, peers: &[Arc<Peer>]) -> bool {

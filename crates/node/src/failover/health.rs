@@ -21,6 +21,7 @@ use roost_protocol::health::{
 use tokio::sync::Notify;
 
 use super::Failover;
+use super::last_alive::{seal_if_silent, sound_out_a_silent_fleet};
 use super::seal::Leads;
 use super::seal::seal;
 use crate::cluster::envelope::ask;
@@ -83,11 +84,29 @@ impl Monitor {
 ///
 /// Each wait may last for minutes, in which another fault can begin. So they come in turn, with the
 /// sprints last, and all are repeated until they pass in one go.
-pub(crate) async fn until_fit_to_join(failover: &Arc<Failover>, us: &Member, joiner: Joiner) {
+pub(crate) async fn until_fit_to_join(
+    failover: &Arc<Failover>,
+    us: &Member,
+    joiner: Joiner,
+    cut_off_from: Option<&str>,
+) {
     let Monitor { state, changed } = &failover.health;
+    let mut is_newcomer = joiner == Joiner::JustStarted;
+    let mut turned_away = || {
+        if std::mem::take(&mut is_newcomer) {
+            sound_out_a_silent_fleet(failover, us.term);
+        }
+    };
     for attempt in 1.. {
         until(changed, || failover.health.is_clear().then_some(())).await;
-        wait_until_reachable(&failover.cluster, us, joiner).await;
+        // A stall of the bucket stops renewals too, and must not let a sealed side back in.
+        if let Some(sealer) =
+            wait_until_reachable(&failover.cluster, us, joiner, cut_off_from, &mut turned_away)
+                .await
+            && !seal_if_silent(failover, &[sealer], us.term).await
+        {
+            continue;
+        }
         let mut sprints = Sprint::of_every_commit(us.term);
         sprints.extend(state.lock().gave_up_over.clone());
         let run = |sprint| race(failover, sprint, Rules::TO_JOIN, PEERS_FOR_A_DECISION);

@@ -1,4 +1,4 @@
-//! Sealing the peers of a node that gave up as unwell, if all of them have died since.
+//! Sealing the peers of a node that has just started, or gave up as unwell, if all of them have fallen silent.
 //!
 //! Such a node has no term, and so no [watch](super::watch). It would first have to outwait its silent peers in
 //! every race and in its jury, then join, and only then begin to look at their logs. So it looks at once, and asks
@@ -13,9 +13,8 @@ use roost_protocol::health::Rules;
 
 use super::Failover;
 use super::seal::{Leads, seal};
-use super::watch::MOST_FOR_A_MINORITY;
 use crate::cluster::probe::ping;
-use crate::cluster::roster::Peer;
+use crate::cluster::roster::{NEIGHBOURS, Peer};
 use crate::storage::store::{Sprint, Sprinter};
 use crate::wal::{Look, look};
 use crate::world::Runtime;
@@ -27,27 +26,60 @@ const SILENCE: Duration = Duration::from_millis(2800);
 const LONGEST_WRITE: Duration = Duration::from_millis(1400);
 /// A look costs dozens of reads, and peers that are alive behind a partition may stay so for hours.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
+/// With more peers than this it looks less often.
+const LOOKED_AT_EACH_TIME: usize = 6;
+/// It judges no more peers than this. Any others are left to its watch, or to other newcomers.
+const MOST_JUDGED: usize = NEIGHBOURS;
+/// While one of so many peers answers, the others are not pinged.
+const PINGED_FIRST: usize = 3;
 
-/// Returns once all peers have been found dead, and their seals have begun. `given_up` is this node's last term.
-pub(crate) async fn until_last_alive(failover: &Arc<Failover>, given_up: TermId) {
-    let Failover { cluster, config, tasks, .. } = &**failover;
-    let dead = loop {
-        let mut peers = cluster.roster.open_terms();
-        peers.retain(|peer| peer.member.address != config.address);
-        if !(1..MOST_FOR_A_MINORITY).contains(&peers.len())
+/// Returns once the peers have been found dead, and their seals have begun. `own` is this node's last term.
+pub(crate) async fn until_last_alive(failover: &Arc<Failover>, own: TermId) {
+    let Failover { cluster, tasks, .. } = &**failover;
+    loop {
+        let mut peers = cluster.others_after(own);
+        peers.truncate(MOST_JUDGED);
+        if peers.is_empty()
+            || does_any_answer(failover, &peers[..PINGED_FIRST.min(peers.len())]).await
             || does_any_answer(failover, &peers).await
         {
             tasks.sleep(PING_EVERY).await;
-        } else if let Some(dead) = leads_if_all_are_silent(failover, &peers, given_up).await {
-            break dead;
+        } else if seal_if_silent(failover, &peers, own).await {
+            return;
         } else {
-            tasks.sleep(LOOK_AGAIN).await;
+            tasks.sleep(LOOK_AGAIN * peers.len().div_ceil(LOOKED_AT_EACH_TIME) as u32).await;
         }
-    };
+    }
+}
+
+/// For a process that has just started, and has failed to join. If no peer has said anything at all, it looks at
+/// their logs while it waits for its jury.
+pub(super) fn sound_out_a_silent_fleet(failover: &Arc<Failover>, own: TermId) {
+    let (peers, sealer) = (failover.cluster.others_after(own), failover.clone());
+    // Hundreds of newcomers would do little but look at logs.
+    if (1..=MOST_JUDGED).contains(&peers.len())
+        && peers.iter().all(|peer| peer.heard_at.lock().is_none())
+    {
+        failover.tasks.spawn(Runtime::Log, async move {
+            seal_if_silent(&sealer, &peers, own).await;
+        });
+    }
+}
+
+/// Begins the seals of all these `peers`, unless one answers or its log moves.
+pub(super) async fn seal_if_silent(
+    failover: &Arc<Failover>,
+    peers: &[Arc<Peer>],
+    own: TermId,
+) -> bool {
+    let Some(dead) = leads_if_all_are_silent(failover, peers, own).await else { return false };
     for (term, leads) in dead {
         let sealer = failover.clone();
-        tasks.spawn(Runtime::Log, async move { seal(&sealer, term, Reason::Silent, leads).await });
+        failover
+            .tasks
+            .spawn(Runtime::Log, async move { seal(&sealer, term, Reason::Silent, leads).await });
     }
+    true
 }
 
 async fn does_any_answer(Failover { cluster, tasks, .. }: &Failover, peers: &[Arc<Peer>]) -> bool {
@@ -60,13 +92,13 @@ async fn does_any_answer(Failover { cluster, tasks, .. }: &Failover, peers: &[Ar
 async fn leads_if_all_are_silent(
     failover: &Failover,
     peers: &[Arc<Peer>],
-    given_up: TermId,
+    own: TermId,
 ) -> Option<Vec<(TermId, Leads)>> {
     let (Failover { cluster, tasks, .. }, began) = (failover, failover.tasks.now());
     let records = peers.iter().map(|peer| cluster.roster.record(peer.member.term));
     let records = records.collect::<Option<Vec<_>>>()?;
     let firsts = join_all(records.iter().map(|record| look(cluster, record, None))).await;
-    keep_writing(failover, given_up).await;
+    keep_writing(failover, own).await;
     let look_again = async |rank: usize| {
         let (term, first) = (records[rank].member.term, firsts[rank].sighting);
         let (second, record) =
@@ -90,6 +122,10 @@ async fn keep_writing(Failover { store, tasks, .. }: &Failover, term: TermId) {
         store.run_sprint(&sprint, &Sprinter::new(limit, (u32::MAX, rules.retry_gap()))).await;
     };
     while progress < SILENCE {
+        // A further write would add seconds on a slow bucket, for the sake of a moment.
+        if SILENCE - progress < PING_EVERY {
+            return tasks.sleep(SILENCE - progress).await;
+        }
         let began = tasks.now();
         join(
             join_all(Sprint::of_every_commit(term).into_iter().map(&run)),

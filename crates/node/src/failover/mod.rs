@@ -1,6 +1,7 @@
 //! Ending a term: noticing that a peer, or this node, has failed, sealing its log, and sweeping up
 //! what its successors leave. The searches for garbage that outlives a sweep are here too.
 
+mod absence;
 mod count;
 mod erase;
 pub(crate) mod health;
@@ -23,6 +24,7 @@ use crate::config::Config;
 use crate::database::Service;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
+pub(crate) use absence::stay_out_after_relapses;
 pub(crate) use last_alive::until_last_alive;
 pub(crate) use scrub::scrub;
 pub(crate) use seal::{drain, resign, seal_predecessors};

@@ -48,9 +48,6 @@ const JUDGE_EVERY: Duration = Duration::from_millis(50);
 pub(super) const READ_EVERY: Duration = Duration::from_secs(1);
 /// With more terms in doubt each is read less often, or a fleet that restarts would do little else.
 const READS_PER_ROUND: usize = 4;
-/// In a fleet of up to so many nodes, a minority that nobody has sealed may carry on. In a larger one it
-/// could not bear the load, so each side is left to serve its own databases.
-pub(super) const MOST_FOR_A_MINORITY: usize = 7;
 
 /// This node, for as long as its term lasts.
 struct Watcher {
@@ -62,6 +59,23 @@ struct Watcher {
     /// The terms that it is looking into, or is sealing as a result.
     busy: Mutex<BTreeSet<TermId>>,
     longest_pause: Arc<Mutex<LongestPause>>,
+    /// Held by the one inquiry that seals for a minority.
+    carrying_on: tokio::sync::Mutex<()>,
+}
+
+/// What an inquiry knows of a split of the fleet.
+struct Split {
+    tiebreak: Tiebreak,
+    /// The latest count, if it found that this node's side is a minority whose turn has come.
+    minority: Option<Arc<Sides>>,
+    /// Some count has found this node on a smaller side.
+    was_outnumbered: bool,
+}
+
+enum Verdict {
+    Seal(Reason, Box<Leads>),
+    /// This node's side is no majority, and is to seal all the others.
+    CarryOn(Reason, Arc<Sides>),
 }
 
 impl Watcher {
@@ -89,6 +103,7 @@ pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
         counts: Counts::default(),
         busy: Mutex::default(),
         longest_pause: Arc::default(),
+        carrying_on: tokio::sync::Mutex::default(),
     };
     let rescues =
         see_seals_through(&watcher.failover, watcher.id, &watcher.busy, || read_gap(&watcher));
@@ -207,12 +222,36 @@ fn is_our_turn(watcher: &Watcher, subject: &Peer, since: Instant) -> bool {
 async fn look_into(watcher: &Watcher, peer: Arc<Peer>) {
     let verdict = unless(peer.over.cancelled(), gather_evidence(watcher, &peer)).await.flatten();
     peer.suspected.store(false, Ordering::Relaxed);
-    if let Some((reason, leads)) = verdict {
-        seal(&watcher.failover, peer.member.term, reason, leads).await;
+    match verdict {
+        Some(Verdict::Seal(reason, leads)) => {
+            seal(&watcher.failover, peer.member.term, reason, *leads).await;
+        }
+        Some(Verdict::CarryOn(reason, sides)) => carry_on(watcher, reason, &sides.theirs).await,
+        None => {}
     }
 }
 
-async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Leads)> {
+/// Seals all the other sides for a minority.
+///
+/// Other minorities may be about to do the same. So each begins with the lowest term, and only the node that
+/// wins that swap goes on. It then seals the rest at once: one by one, it could leave a side that no client
+/// reaches as the majority of those that are still open.
+async fn carry_on(watcher: &Watcher, reason: Reason, theirs: &[TermId]) {
+    let (failover, roster) = (&watcher.failover, &watcher.failover.cluster.roster);
+    let Ok(_alone) = watcher.carrying_on.try_lock() else { return };
+    let Some(lowest) = theirs.iter().min().and_then(|&term| roster.peer(term)) else { return };
+    let (first, seal) = (lowest.member.term, |term| seal(failover, term, reason, Leads::default()));
+    let seal_the_rest = async {
+        lowest.over.cancelled().await;
+        let note = roster.record(first).and_then(|record| record.seal_note.clone());
+        if note.is_some_and(|note| note.by == failover.config.name) {
+            join_all(theirs.iter().copied().filter(|&term| term != first).map(seal)).await;
+        }
+    };
+    join(Box::pin(seal(first)), seal_the_rest).await;
+}
+
+async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<Verdict> {
     let (failover, subject) = (&watcher.failover, peer.member.term);
     // A peer that answers is left to its watchers. In a stall, everyone would look into everyone.
     let is_cleared = |found| match found {
@@ -235,7 +274,8 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let suspicion = Mutex::new(Suspicion::new(first, start).allowing_for(pause));
     let tiebreak = Tiebreak::new(watcher.id, subject, began);
     let is_padded = padding_for(&failover.cluster, peer) > 0;
-    let tiebreak = Mutex::new(if is_padded { tiebreak.found_late() } else { tiebreak });
+    let tiebreak = if is_padded { tiebreak.found_late() } else { tiebreak };
+    let split = Mutex::new(Split { tiebreak, minority: None, was_outnumbered: false });
     let (rehearsed, (tell_newest, newest)) = (Rehearsed::default(), oneshot::channel());
     let rehearsal = async {
         if let (Probe::Unreachable, Ok(Some(newest))) = (first, newest.await) {
@@ -245,7 +285,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     };
     // Whoever answers at its address now, or was asked to take over, is the first in line.
     if first == Probe::Gone && peer.member.address == failover.config.address {
-        return Some((Reason::Gone, Leads::default()));
+        return Some(Verdict::Seal(Reason::Gone, Box::default()));
     }
     let line_opens = if first.is_over() { began + RANK_STEP } else { began };
 
@@ -265,7 +305,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
             // Silence will convict a dead peer, and a slow one will answer. Among many, that is waited for.
             let is_due = !watcher.is_in_a_large_fleet() || suspicion.lock().has_log_moved();
             if is_due && is_our_turn(watcher, peer, began) && suspicion.lock().is_unreachable() {
-                let count = is_outnumbered(watcher, peer, &tiebreak, start);
+                let count = is_outnumbered(watcher, peer, &split, start);
                 let (outnumbered, ()) = join(count, ask_who_hears(watcher, peer, &suspicion)).await;
                 suspicion.lock().handle_count(outnumbered);
             }
@@ -309,15 +349,22 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
                 let verdict = suspicion.lock().verdict(progress(), failover.config.lease);
                 match verdict {
                     Some(Reason::Refusing)
-                        if !refuses_alone(watcher, peer, &tiebreak, start).await =>
+                        if !refuses_alone(watcher, peer, &split, start).await =>
                     {
                         watcher.tasks.sleep(count_gap(watcher) / 2).await;
                     }
                     // With any other verdict the log has moved on since the last look.
                     Some(reason @ (Reason::Silent | Reason::Unleased)) => {
-                        return Some((reason, Leads { rehearsed: rehearsed.clone(), ..leads }));
+                        let leads = Leads { rehearsed: rehearsed.clone(), ..leads };
+                        return Some(Verdict::Seal(reason, leads.into()));
                     }
-                    Some(reason) => return Some((reason, Leads::default())),
+                    Some(reason @ (Reason::Isolated | Reason::Refusing)) => {
+                        return Some(match split.lock().minority.take() {
+                            Some(sides) => Verdict::CarryOn(reason, sides),
+                            None => Verdict::Seal(reason, Box::default()),
+                        });
+                    }
+                    Some(reason) => return Some(Verdict::Seal(reason, Box::default())),
                     None => {}
                 }
                 let may_look =
@@ -450,10 +497,10 @@ async fn listen_to_log(watcher: &Watcher, peer: &Peer, suspicion: &Mutex<Suspici
 async fn refuses_alone(
     watcher: &Watcher,
     peer: &Peer,
-    tiebreak: &Mutex<Tiebreak>,
+    split: &Mutex<Split>,
     start: Reading,
 ) -> bool {
-    is_outnumbered(watcher, peer, tiebreak, start).await
+    is_outnumbered(watcher, peer, split, start).await
         && matches!(probe(&watcher.failover.cluster, peer).await, Probe::Refused | Probe::Gone)
 }
 
@@ -465,7 +512,7 @@ fn count_gap(watcher: &Watcher) -> Duration {
 async fn is_outnumbered(
     watcher: &Watcher,
     subject: &Peer,
-    tiebreak: &Mutex<Tiebreak>,
+    split: &Mutex<Split>,
     start: Reading,
 ) -> bool {
     // Answers come through the threads that are behind, so their silence may be our own.
@@ -484,11 +531,14 @@ async fn is_outnumbered(
     let (sides, ()) = join(watcher.counts.count(cluster, watcher.id, padding), ask_subject).await;
     expect_seals(watcher, 0);
     let Sides { ours, theirs } = &*sides;
-    if ours.len() == 1 && *theirs == [term] {
-        return tiebreak.lock().is_our_turn(*cluster.demand.lock(), watcher.tasks.now());
-    }
-    let is_small = ours.len() + theirs.len() <= MOST_FOR_A_MINORITY;
-    if is_small && theirs.contains(&term) && !suspicion::is_majority(ours, theirs) {
+    split.lock().minority = None;
+    let is_majority = suspicion::is_majority(ours, theirs);
+    let wins = if ours.len() == 1 && *theirs == [term] {
+        split.lock().tiebreak.is_our_turn(*cluster.demand.lock(), watcher.tasks.now())
+    } else if is_majority || watcher.is_in_a_large_fleet() {
+        // In a large fleet a count is only a sample, and a majority may need long for its seals.
+        !ours.contains(&term) && !subject.is_reachable() && is_majority
+    } else {
         let now = watcher.tasks.now();
         // Peers that reach this node have no reason to seal it, and neither can they while the bucket stalls.
         let is_heard = |&it: &TermId| {
@@ -497,15 +547,18 @@ async fn is_outnumbered(
         let could_be_sealed = !theirs.iter().any(is_heard)
             && watcher.wal.log.progress().progress_since(start) >= MAJORITY_GOES_FIRST;
         let demand = *cluster.demand.lock();
-        let is_our_turn = tiebreak.lock().is_our_minoritys_turn((ours, theirs), demand, now);
-        return is_our_turn
+        let split = &mut *split.lock();
+        let carries_on = split.tiebreak.is_our_minoritys_turn((ours, theirs), demand, now)
             && could_be_sealed
-            && cluster
-                .read_term(watcher.id)
-                .await
-                .is_some_and(|(own, _)| own.state == TermState::Open);
-    }
-    !ours.contains(&term) && !subject.is_reachable() && suspicion::is_majority(ours, theirs)
+            && theirs.contains(&term)
+            && suspicion::may_carry_on(ours.len(), theirs.len());
+        (split.minority, split.was_outnumbered) = (carries_on.then(|| sides.clone()), true);
+        carries_on
+    };
+    // A smaller side may only seem to have become the majority, having heard of others' seals before its own.
+    let may_be_sealed = split.lock().was_outnumbered;
+    wins && (!may_be_sealed
+        || cluster.read_term(watcher.id).await.is_some_and(|(own, _)| own.state == TermState::Open))
 }
 
 fn read_gap(watcher: &Watcher) -> Duration {

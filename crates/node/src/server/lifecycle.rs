@@ -7,6 +7,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::join;
 use roost_format::Reason;
+use roost_protocol::relapse::Relapses;
 use tokio_util::sync::CancellationToken;
 
 use super::Server;
@@ -24,7 +25,8 @@ impl Server {
         let _let_go = LetGo(&self.service);
         let listed = failover::seal_predecessors(&self.failover, first_listing);
         let ((), mut next) = join(listed, Reserved::new(&self.cluster)).await;
-        health::until_fit_to_join(&self.failover, next.member(), Joiner::JustStarted).await;
+        health::until_fit_to_join(&self.failover, next.member(), Joiner::JustStarted, None).await;
+        let mut relapses = Relapses::default();
         while !self.is_draining() {
             let term = Term::begin(&self.service, next).await;
             let id = term.id;
@@ -43,6 +45,7 @@ impl Server {
                 unless(listed.over.cancelled(), unless(term.tasks.ended(), look_again)).await;
             }
             term.tasks.end();
+            let lasted = self.tasks.now() - term.began;
             let between_terms = self.tasks.subgroup();
             between_terms.spawn(Runtime::Log, failover::follow_suspects(self.failover.clone()));
             if self.is_draining() {
@@ -59,6 +62,8 @@ impl Server {
                 Some(Reason::Unwell) => Joiner::GaveUp,
                 _ => Joiner::LostItsTerm,
             };
+            let was_out_of_reach = matches!(reason, Some(Reason::Isolated | Reason::Refusing));
+            let cut_off_from = by.as_deref().filter(|_| was_out_of_reach);
             let (code, reason) = (reason.map(Reason::label), reason.map(tracing::field::display));
             tracing::warn!(term = %id, reason, code, by, "this term was sealed; starting afresh");
             self.tasks.spawn(Runtime::Background, failover::sweep_own(self.service.clone(), id));
@@ -72,7 +77,11 @@ impl Server {
             }
             (_, next) =
                 join(membership::refresh(&self.cluster), Reserved::new(&self.cluster)).await;
-            let is_fit = health::until_fit_to_join(&self.failover, next.member(), joiner);
+            let is_fit = async {
+                failover::stay_out_after_relapses(&self.failover, &mut relapses, id, lasted).await;
+                health::until_fit_to_join(&self.failover, next.member(), joiner, cut_off_from)
+                    .await;
+            };
             unless(is_last_alive.cancelled(), is_fit).await;
             between_terms.end();
         }

@@ -313,9 +313,7 @@ fn a_fleet_that_falls_silent_is_soon_replaced_at_new_addresses_over_a_slow_route
     replace_a_silent_fleet(Duration::from_millis(700));
 }
 
-/// See journal/bugs/silent_fleet_replaced_late.md.
 #[test]
-#[should_panic(expected = "the databases are back late")]
 fn so_is_one_whose_route_adds_over_a_second() {
     replace_a_silent_fleet(Duration::from_millis(1200));
 }

@@ -18,6 +18,7 @@ use crate::stage::{
 
 const DATABASES: usize = 12;
 const SICK: Machine = Machine(0);
+const SLOWER: Duration = Duration::from_millis(1300);
 const LASTS: Duration = Duration::from_secs(90);
 
 fn faults() -> [BucketFault; 7] {
@@ -64,6 +65,52 @@ fn a_node_whose_own_route_fails_hands_over_once_and_returns_when_it_works() {
             assert!(stage.sim.times_reached("node: a request to the bucket is overdue") > 0);
         });
     }
+}
+
+/// Gives the sick node a route that fails only while it has databases, until it has given up so many terms.
+async fn relapse(stage: &Stage, times: usize) {
+    for _ in 0..times {
+        stage.until(|| stage.has_settled()).await;
+        let seals = stage.times(Moment::SealBegun);
+        let _fault = stage.bucket.inject(Some(SICK), BucketFault::Hang(Requests::LargeWrites));
+        while stage.times(Moment::SealBegun) == seals {
+            write_for(stage, seconds(1)).await;
+        }
+    }
+}
+
+#[test]
+fn a_node_that_keeps_falling_ill_stays_out_for_longer_and_then_returns() {
+    for nodes in [3, 4] {
+        play(nodes, sleepy(), async |stage| {
+            relapse(&stage, 4).await;
+            assert!(write_for(&stage, seconds(12)).await < seconds(2));
+            assert!(!stage.node(SICK).unwrap().is_ready(), "it took its databases back at once");
+            assert!(stage.sim.eventually(seconds(20), || stage.has_settled()).await);
+            stage.read_back(DATABASES).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_that_stays_out_returns_at_once_if_some_or_all_of_its_peers_die() {
+    for deaths in [1, 3] {
+        play(4, sleepy(), move |stage| async move {
+            relapse(&stage, 5).await;
+            stage.all_but(SICK).into_iter().take(deaths).for_each(|peer| stage.crash(peer));
+            let is_back = || stage.node(SICK).unwrap().is_ready();
+            assert!(stage.sim.eventually(seconds(15), is_back).await);
+            stage.read_back(DATABASES).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_that_stays_out_takes_over_in_time_when_its_peers_machines_vanish() {
+    play(4, sleepy(), async |stage| {
+        relapse(&stage, 5).await;
+        outlive_all_peers(&stage, Some(Cut::Silent)).await;
+    });
 }
 
 #[test]
@@ -210,18 +257,33 @@ fn nodes_whose_request_threads_are_all_stuck_serve_soon_after_those_run_again() 
 
 #[test]
 fn a_node_that_has_just_given_up_takes_over_in_time_when_its_peers_die() {
-    lose_the_peers_of_a_node_that_gave_up(None);
+    lose_the_peers_of_a_node_that_gave_up(3, None);
 }
 
 #[test]
 fn a_node_that_has_just_given_up_takes_over_in_time_when_its_peers_machines_vanish() {
-    lose_the_peers_of_a_node_that_gave_up(Some(Cut::Silent));
+    lose_the_peers_of_a_node_that_gave_up(3, Some(Cut::Silent));
+}
+
+#[test]
+fn so_does_one_that_had_eight_peers() {
+    play(9, config(), async |stage| {
+        let _slow = slow_until_it_gives_up(&stage, seconds(1)).await;
+        outlive_all_peers(&stage, Some(Cut::Silent)).await;
+    });
+}
+
+/// See journal/bugs/gave_up_then_peers_died.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn so_does_one_that_had_eight_peers_and_a_slower_route() {
+    lose_the_peers_of_a_node_that_gave_up(9, Some(Cut::Silent));
 }
 
 #[test]
 fn a_node_that_has_given_up_and_is_then_cut_off_seals_nobody_though_the_bucket_stalls() {
     play(3, config(), async |stage| {
-        let _slow = slow_until_it_gives_up(&stage).await;
+        let _slow = slow_until_it_gives_up(&stage, SLOWER).await;
         let _cuts = stage.network.split(&[SICK], &stage.all_but(SICK), Cut::Silent);
         for fault in [BucketFault::Stall, BucketFault::StallWritesUnder("log/")].repeat(4) {
             stage.sim.sleep(stage.sim.dice().seconds(1.0..6.0)).await;
@@ -233,9 +295,9 @@ fn a_node_that_has_given_up_and_is_then_cut_off_seals_nobody_though_the_bucket_s
     });
 }
 
-async fn slow_until_it_gives_up(stage: &Stage) -> InForce {
+async fn slow_until_it_gives_up(stage: &Stage, by: Duration) -> InForce {
     stage.write_all(DATABASES, Manner::DOGGED).await;
-    let slow = BucketFault::SlowRoute { by: Duration::from_millis(1300), over: seconds(1) };
+    let slow = BucketFault::SlowRoute { by, over: seconds(1) };
     let slow = stage.bucket.inject(Some(SICK), slow);
     while stage.metric(SICK, "roost_unwell") == 0.0 {
         stage.write_all(DATABASES, Manner::DOGGED).await;
@@ -244,15 +306,20 @@ async fn slow_until_it_gives_up(stage: &Stage) -> InForce {
     slow
 }
 
-fn lose_the_peers_of_a_node_that_gave_up(cut: Option<Cut>) {
-    play(3, config(), move |stage| async move {
-        let _slow = slow_until_it_gives_up(&stage).await;
-        stage.all_but(SICK).into_iter().for_each(|peer| stage.crash(peer));
-        let _cuts = cut.map(|cut| stage.network.split(&[SICK], &[Machine(1), Machine(2)], cut));
-        let took = stage.write_all(DATABASES, Manner { via: Some(SICK), ..Manner::DOGGED }).await;
-        assert!(took < seconds(20), "too late for P5: {took:?}");
-        stage.read_back(DATABASES).await;
+fn lose_the_peers_of_a_node_that_gave_up(nodes: usize, cut: Option<Cut>) {
+    play(nodes, config(), move |stage| async move {
+        let _slow = slow_until_it_gives_up(&stage, SLOWER).await;
+        outlive_all_peers(&stage, cut).await;
     });
+}
+
+async fn outlive_all_peers(stage: &Stage, cut: Option<Cut>) {
+    let peers = stage.all_but(SICK);
+    peers.iter().for_each(|&peer| stage.crash(peer));
+    let _cuts = cut.map(|cut| stage.network.split(&[SICK], &peers, cut));
+    let took = stage.write_all(DATABASES, Manner { via: Some(SICK), ..Manner::DOGGED }).await;
+    assert!(took < seconds(20), "too late for P5: {took:?}");
+    stage.read_back(DATABASES).await;
 }
 
 #[test]
@@ -316,5 +383,36 @@ fn a_node_whose_packs_are_all_held_up_goes_on_serving_reads() {
         stage.sim.within(seconds(60), stage.keep_writing(1, seconds(60), Manner::DOGGED)).await;
         let read = stage.clients.read(&name(0), false, Manner::once_via(Machine(0))).await;
         assert!(read.is_some(), "nothing is served");
+    });
+}
+
+/// Kills an owner whose ring has filled while no node can write a pack.
+async fn lose_an_owner_while_packs_are_held_up(stage: &Stage) -> InForce {
+    let no_packs = stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::PACKS)));
+    stage.sim.within(seconds(40), stage.keep_writing(1, seconds(40), Manner::DOGGED)).await;
+    stage.crash(stage.owner(0));
+    no_packs
+}
+
+#[test]
+fn a_seal_that_waits_for_its_pack_ends_soon_after_packs_can_be_written() {
+    play(3, Config { ring: Ring::of(64), ..config() }, async |stage| {
+        let no_packs = lose_an_owner_while_packs_are_held_up(&stage).await;
+        stage.sim.sleep(seconds(120)).await;
+        drop(no_packs);
+        let took = stage.write_all(1, Manner::DOGGED).await;
+        assert!(took < seconds(20), "too late for P5: {took:?}");
+        stage.read_back(1).await;
+    });
+}
+
+/// See journal/bugs/slow_bucket_is_down.md.
+#[test]
+#[should_panic(expected = "the seal does not end")]
+fn a_seal_ends_though_no_node_can_write_a_pack() {
+    play(3, Config { ring: Ring::of(64), ..config() }, async |stage| {
+        let _no_packs = lose_an_owner_while_packs_are_held_up(&stage).await;
+        let write = stage.sim.within(seconds(20), stage.write_all(1, Manner::DOGGED));
+        assert!(write.await.is_some(), "the seal does not end");
     });
 }

@@ -440,22 +440,20 @@ fn a_minority_that_clients_reach_carries_on_if_a_small_fleet_has_no_majority() {
         play(sides.iter().sum(), config(), move |stage| async move {
             stage.write_all(DATABASES, Manner::DOGGED).await;
             let manner = Manner { via: Some(stage.running()[0]), ..Manner::DOGGED };
-            let _cuts = split_into(&stage, sides);
+            let _cuts = split_into(&stage, sides, Cut::Silent);
             let written = stage.sim.within(seconds(20), stage.write_all(DATABASES, manner)).await;
             assert!(written.is_some(), "too late for P5: {sides:?}");
         });
     }
 }
 
-/// See journal/bugs/sealed_side_seals_the_survivor.md.
 #[test]
-#[should_panic(expected = "the survivor was sealed")]
 fn a_lone_node_that_has_carried_on_is_not_sealed_by_a_side_that_it_sealed() {
     play(7, config(), async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;
         let survivor = stage.running()[0];
         let manner = Manner { via: Some(survivor), ..Manner::DOGGED };
-        let _cuts = split_into(&stage, &[1, 3, 3]);
+        let _cuts = split_into(&stage, &[1, 3, 3], Cut::Silent);
         let written = stage.sim.within(seconds(20), stage.write_all(DATABASES, manner)).await;
         assert!(written.is_some(), "too late for P5");
         let writes = stage.keep_writing(DATABASES, seconds(40), manner);
@@ -467,12 +465,84 @@ fn a_lone_node_that_has_carried_on_is_not_sealed_by_a_side_that_it_sealed() {
     });
 }
 
+/// Clients reach only the first of the `sides`.
+fn carry_on_until_the_split_heals(sides: &'static [usize], cut: Cut) {
+    let nodes = sides.iter().sum();
+    play(nodes, config(), move |stage| async move {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let manner = Manner { via: Some(stage.running()[0]), ..Manner::DOGGED };
+        let cuts = split_into(&stage, sides, cut);
+        let writes = stage.keep_writing(DATABASES, seconds(35), manner);
+        let longest = stage.sim.within(seconds(55), writes).await;
+        assert!(longest.is_some_and(|it| it < seconds(20)), "{sides:?}, {cut:?}: {longest:?}");
+        drop(cuts);
+        assert!(stage.sim.eventually(seconds(20), || stage.has_settled()).await);
+        assert_eq!(stage.times(Moment::SealBegun), (nodes - sides[0]) as u64, "{sides:?}, {cut:?}");
+        stage.read_back(DATABASES).await;
+    });
+}
+
+#[test]
+fn the_smallest_side_carries_on_if_clients_reach_no_other() {
+    for cut in CUTS {
+        for sides in [&[1, 2, 2][..], &[1, 2, 2, 2]] {
+            carry_on_until_the_split_heals(sides, cut);
+        }
+    }
+}
+
+#[test]
+fn one_of_three_zones_that_are_cut_from_each_other_carries_on() {
+    carry_on_until_the_split_heals(&[3, 3, 3], Cut::Refused);
+    carry_on_until_the_split_heals(&[3, 3, 3], Cut::Silent);
+}
+
+#[test]
+fn of_minorities_that_all_have_clients_only_one_seals_the_others() {
+    for (sides, cut) in
+        [(&[1; 7][..], Cut::Silent), (&[1; 5], Cut::Refused), (&[2; 3], Cut::Silent)]
+    {
+        let nodes = sides.iter().sum();
+        play(nodes, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let _cuts = split_into(&stage, sides, cut);
+            let write =
+                |via| stage.write_all(DATABASES, Manner { via: Some(via), ..Manner::DOGGED });
+            stage.sim.within(seconds(20), join_all(stage.running().into_iter().map(write))).await;
+            let mut ready = stage.running();
+            ready.retain(|&machine| stage.node(machine).unwrap().is_ready());
+            let seals = stage.times(Moment::SealBegun) as usize;
+            assert_eq!((ready.len(), seals), (sides[0], nodes - sides[0]), "{sides:?}, {cut:?}");
+            stage.write_all(DATABASES, Manner::once_via(ready[0])).await;
+        });
+    }
+}
+
+/// No record is renewed meanwhile, so the survivor looks as if it had died.
+#[test]
+fn a_stall_of_the_bucket_lets_no_sealed_side_back_in() {
+    for fault in [BucketFault::Stall, BucketFault::Hang(Requests::Writes)] {
+        play(5, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let manner = Manner { via: Some(stage.running()[0]), ..Manner::DOGGED };
+            let _cuts = split_into(&stage, &[1, 2, 2], Cut::Silent);
+            stage.sim.within(seconds(20), stage.write_all(DATABASES, manner)).await;
+            stage.sim.sleep(seconds(5)).await;
+            let stall = stage.bucket.inject(None, fault);
+            stage.sim.sleep(seconds(12)).await;
+            drop(stall);
+            stage.sim.sleep(seconds(30)).await;
+            assert_eq!(stage.times(Moment::SealBegun), 4, "{fault:?}");
+        });
+    }
+}
+
 /// Cuts the running machines, in their order, into sides of these sizes.
-fn split_into(stage: &Stage, sides: &[usize]) -> Vec<InForce> {
+fn split_into(stage: &Stage, sides: &[usize], cut: Cut) -> Vec<InForce> {
     let mut rest = stage.running();
     let cut_off = |&nodes: &usize| {
         let side = Vec::from_iter(rest.drain(..nodes));
-        stage.network.split(&side, &rest, Cut::Silent)
+        stage.network.split(&side, &rest, cut)
     };
     sides.iter().flat_map(cut_off).collect()
 }
