@@ -205,3 +205,30 @@ async fn a_text_that_a_search_table_has_indexed_is_not_changed_behind_its_back()
         }
     }
 }
+
+#[tokio::test]
+async fn a_conversion_may_not_part_a_child_from_its_parent() {
+    const CHILD: &str = "ALTER TABLE c ALTER COLUMN k TO k INTEGER";
+    const PARENT: &str = "ALTER TABLE p ALTER COLUMN k TO k TEXT UNIQUE";
+    for (key, to, parents, child, alter, is_refused) in [
+        ("TEXT PRIMARY KEY", "p", "('007')", "'007'", CHILD, true),
+        ("TEXT UNIQUE", "p(k)", "('007'), ('7')", "'007'", CHILD, true),
+        ("TEXT PRIMARY KEY", "p", "('007'), ('7')", "'7'", CHILD, false),
+        ("INTEGER PRIMARY KEY", "p", "(7)", "'007'", CHILD, false),
+        ("INTEGER UNIQUE", "p(k)", "(7)", "'007'", PARENT, true),
+        ("INTEGER UNIQUE", "p(k)", "(7)", "'7'", PARENT, false),
+    ] {
+        let mut client = client_after(&format!(
+            "CREATE TABLE p (k {key}); CREATE TABLE c (k TEXT, FOREIGN KEY (k) REFERENCES {to});
+            INSERT INTO p VALUES {parents}; INSERT INTO c VALUES ({child}), (NULL)"
+        ))
+        .await;
+        if is_refused {
+            assert!(client.error_of(alter).await.contains("FOREIGN KEY"), "{key}");
+            assert_eq!(client.sql("SELECT quote(k) FROM c LIMIT 1").await, child);
+        } else {
+            client.all_ok(&[alter]).await;
+        }
+        assert_answers(&mut client, "PRAGMA foreign_key_check", "").await;
+    }
+}
