@@ -1,36 +1,37 @@
-//! Giving `PRAGMA defer_foreign_keys` the same meaning in a job's one transaction as in its script.
+//! Giving deferred foreign keys the same meaning in a job's one transaction as in its script. Either a
+//! schema or `PRAGMA defer_foreign_keys` may defer them.
 //!
 //! While keys are deferred SQLite skips `RESTRICT`, so a deferral must end at the script's `COMMIT`, which
 //! the job leaves out. But turning the pragma off also makes SQLite forget the violations that it has
 //! counted, so those that the script's own commits would have refused must be looked for first.
 
+use std::borrow::Cow;
 use std::path::Path;
 
-use super::foreign_keys::{is_pragma, sets, turns_on};
-use super::{controls, dump};
+use super::foreign_keys::{is_pragma, replaced_table, sets, turns_on};
+use super::{controls, dump, guards};
 
 const PRAGMA: &str = "defer_foreign_keys";
-const DEFER: &str = "PRAGMA defer_foreign_keys = ON";
+pub const DEFER: &str = "PRAGMA defer_foreign_keys = ON";
 const FORGET_AND_END: &str = "PRAGMA defer_foreign_keys = OFF";
-const CHECK_AND_END: &str = "PRAGMA roost_end_deferral";
+pub const CHECK_AND_END: &str = "PRAGMA roost_end_deferral";
 
-#[derive(Clone, Copy)]
 pub struct Step<'a> {
-    pub sql: &'a str,
+    pub sql: Cow<'a, str>,
     /// False if the job has added it, and so shows no result for it.
     pub is_in_script: bool,
 }
 
-/// The script's statements, with those that its deferrals need. Its controls must have been rehearsed.
+/// The script's statements, with those that its foreign keys need. Its controls must have been rehearsed.
 pub fn steps<'a>(statements: &[&'a str]) -> rusqlite::Result<Vec<Step<'a>>> {
-    let own = |sql| Step { sql, is_in_script: true };
-    let added = |sql| Step { sql, is_in_script: false };
-    if !statements.iter().any(|sql| sets(sql, PRAGMA)) {
-        return Ok(statements.iter().copied().map(own).collect());
-    }
+    let added = |sql: &str| Step { sql: sql.to_owned().into(), is_in_script: false };
+    let is_work = |sql: &&str| !controls::is_control(sql);
+    let first_work = statements.iter().position(is_work);
+    let last_work = statements.iter().rposition(is_work);
     let sqlite = dump::open(Path::new(":memory:"))?;
     let (mut steps, mut is_deferred, mut keys_are_on) = (Vec::new(), false, true);
-    for &sql in statements {
+    let (mut has_said_on, mut after_next) = (false, None);
+    for (index, &sql) in statements.iter().enumerate() {
         let (was_autocommit, keys_were_on) = (sqlite.is_autocommit(), keys_are_on);
         let mut is_check_due = false;
         if controls::is_control(sql) {
@@ -42,8 +43,10 @@ pub fn steps<'a>(statements: &[&'a str]) -> rusqlite::Result<Vec<Step<'a>>> {
             is_check_due = was_autocommit && !is_deferred;
         } else if is_pragma(sql) && was_autocommit {
             keys_are_on = turns_on(sql, "foreign_keys")?;
-            is_check_due = !keys_are_on;
+            (is_check_due, has_said_on) = (!keys_are_on, keys_are_on);
         }
+        // Before the first there is nothing to check, and after the last the job's own COMMIT checks.
+        is_check_due &= first_work < Some(index) && Some(index) <= last_work;
         let ending = match keys_were_on {
             true => is_check_due.then_some(CHECK_AND_END),
             // The job may have had to leave the keys on, and has then counted what the script would not.
@@ -53,7 +56,13 @@ pub fn steps<'a>(statements: &[&'a str]) -> rusqlite::Result<Vec<Step<'a>>> {
             steps.push(added(ending));
             steps.extend(is_deferred.then(|| added(DEFER)));
         }
-        steps.push(own(sql));
+        // The job lets the DROP of a rebuild ignore the table's children, which the script did not ask for.
+        let rebuilt = replaced_table(&statements[index..]).filter(|_| has_said_on);
+        let (before, after) = rebuilt.map(|table| guards::no_new_orphans(&table)).unzip();
+        steps.extend(before.as_deref().map(added));
+        steps.push(Step { sql: sql.into(), is_in_script: true });
+        let after_rename = std::mem::replace(&mut after_next, after);
+        steps.extend(after_rename.iter().flatten().map(|sql| added(sql)));
     }
     Ok(steps)
 }

@@ -66,7 +66,7 @@ pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
         } else if is_pragma(sql) {
             // SQLite ignores it, but the node would let an ON end the OFF that is in the job's transaction.
             rewritten.extend(latest.filter(|&it| it == OFF).map(|it| (index, it)));
-        } else if latest == Some(ON) && replaces_table(&statements[index..]) {
+        } else if latest == Some(ON) && replaced_table(&statements[index..]).is_some() {
             needed.push(None);
         } else if drops_table(sql) || changes_table(sql) {
             drops_under_on |= drops_table(sql) && latest == Some(ON);
@@ -93,16 +93,15 @@ pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
     }
 }
 
-/// Whether the first statement drops a table, and the second gives its name to another.
-fn replaces_table(statements: &[&str]) -> bool {
-    let [first, second, ..] = statements else { return false };
+/// The table that the first statement drops, if the second gives its name to another.
+pub fn replaced_table(statements: &[&str]) -> Option<String> {
+    let [first, second, ..] = statements else { return None };
     let words = |sql| {
         let words = split::words(sql).filter(|it| *it != ";");
         Vec::from_iter(words.map(|it| unquoted(it).to_ascii_lowercase()))
     };
-    drops_table(first)
-        && matches!(&words(second)[..], [.., rename, to, name]
-            if rename == "rename" && to == "to" && words(first).last() == Some(name))
+    let dropped = drops_table(first).then(|| words(first))?.pop()?;
+    words(second).ends_with(&["rename".into(), "to".into(), dropped.clone()]).then_some(dropped)
 }
 
 fn unquoted(word: &str) -> &str {

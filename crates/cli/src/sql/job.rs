@@ -9,7 +9,8 @@
 //! begins also get a *flag*, in the same transaction, and the run that finishes it takes the flags away.
 //!
 //! Databases are begun in the listing's order, so while a job is unfinished, the first listed database that has
-//! its mark has its flag too. Only that flag counts: a run with `--after` may leave others that it never saw.
+//! its mark has its flag too. Only that flag counts. A run with `--after` sets none, since the run that finishes
+//! the job looks for flags only at the start of the listing.
 
 use std::cell::{Cell, RefCell};
 
@@ -21,7 +22,7 @@ use super::deferral::{self, Step};
 use super::rows::Rows;
 use super::schema::may_hide_a_write;
 use super::stream::{Ran, Stream};
-use super::{foreign_keys, split};
+use super::{foreign_keys, guards, split};
 use crate::client::Client;
 use crate::error::{Error, Exit, Result};
 
@@ -33,8 +34,8 @@ const NAME_DIGITS: usize = 16;
 pub struct Job<'a> {
     pub name: DatabaseName,
     steps: Vec<Step<'a>>,
-    /// The pragmas that begin each of its requests.
-    prelude: Vec<&'static str>,
+    /// The statements that begin each of its requests.
+    prelude: Vec<String>,
     args: &'a [String],
     is_dry_run: bool,
     /// False if the script asks for a read-only transaction.
@@ -80,13 +81,16 @@ impl<'a> Job<'a> {
         let as_written = Vec::from_iter(statements.iter().copied().filter(is_kept));
         let sets_flags = Cell::new(name.is_none());
         let name = name.unwrap_or_else(|| name_for(&as_written, args));
-        let mut prelude = Vec::from_iter(foreign_keys::hoist(&mut statements)?);
+        let mut prelude = Vec::from_iter(foreign_keys::hoist(&mut statements)?.map(String::from));
         let mut steps = deferral::steps(&statements).map_err(Error::failed)?;
-        steps.retain(|step| is_kept(&step.sql));
+        steps.retain(|step| is_kept(&&*step.sql));
         statements.retain(is_kept);
         // A script of nothing else is meant for the databases' other streams.
         if is_dry_run || !statements.iter().all(|sql| foreign_keys::is_pragma(sql)) {
-            prelude.insert(0, foreign_keys::SELF_CONTAINED);
+            prelude.insert(0, foreign_keys::SELF_CONTAINED.into());
+            if steps.iter().any(|step| !step.is_in_script || foreign_keys::is_pragma(&step.sql)) {
+                prelude.splice(..0, guards::owner_knows_pragmas());
+            }
         }
         let problem = match &statements[..] {
             [] => Some("there is nothing in that but BEGIN and COMMIT"),
@@ -111,9 +115,18 @@ impl<'a> Job<'a> {
             && name.bytes().all(|byte| byte.is_ascii_hexdigit())
     }
 
+    /// For a run that begins in the middle of the listing.
+    pub fn set_no_flags(&self) {
+        self.sets_flags.set(false);
+    }
+
+    fn prelude(&self) -> impl Iterator<Item = &str> {
+        self.prelude.iter().map(String::as_str)
+    }
+
     /// False for a lone `VACUUM`.
     fn leaves_marks(&self) -> bool {
-        !self.steps.iter().all(|step| is_vacuum(&step.sql))
+        !self.steps.iter().all(|step| is_vacuum(&&*step.sql))
     }
 
     pub async fn run(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
@@ -161,8 +174,8 @@ impl<'a> Job<'a> {
         sets_flag: bool,
     ) -> Result<Done> {
         let mut stream = Stream::new(client, database);
-        let opening = [&self.prelude[..], &[BEGIN_WRITING]].concat();
-        stream.run(&opening, &[]).await?.error.map_or(Ok(()), Err)?;
+        let opening = Vec::from_iter(self.prelude().chain([BEGIN_WRITING]));
+        stream.run(&opening, &[]).await?.error.map(guards::explain).map_or(Ok(()), Err)?;
         let found = exists(client, database).await;
         if !matches!(found, Ok(true)) {
             stream.close().await;
@@ -181,7 +194,8 @@ impl<'a> Job<'a> {
     async fn vacuum(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
         const HAS_PAGES: &str = "SELECT json(iif(page_count, '1', '')) FROM pragma_page_count";
         let vacuum = self.steps.iter().filter(|_| !self.is_dry_run);
-        let steps = [(HAS_PAGES, &[][..])].into_iter().chain(vacuum.map(|it| (it.sql, self.args)));
+        let steps =
+            [(HAS_PAGES, &[][..])].into_iter().chain(vacuum.map(|it| (&*it.sql, self.args)));
         match Stream::new(client, database).run_steps_and_close(steps).await? {
             Ran { results, error: None } => Ok(Done::Wrote(results.into_iter().skip(1).collect())),
             Ran { error: Some(error), .. } if !error.message.contains("malformed JSON") => {
@@ -253,12 +267,15 @@ impl<'a> Job<'a> {
         if sets_flag {
             mark = format!("{mark}, ('{}', datetime())", self.flag());
         }
+        // Or the script's `changes()` would begin by counting the trial's row.
+        let change_nothing = format!("DELETE FROM {MARKS} WHERE 0");
         let all = [
             BEGIN_WRITING,
             "SAVEPOINT _trial",
             &create,
             &find_flag,
             &trial,
+            &change_nothing,
             "ROLLBACK TO _trial",
             "RELEASE _trial",
         ];
@@ -290,11 +307,13 @@ impl<'a> Job<'a> {
         opening: &[&str],
         closing: &[&str],
     ) -> Result<Ran> {
-        let steps = (self.prelude.iter().chain(opening).map(|sql| (*sql, &[][..])))
-            .chain(self.steps.iter().map(|step| (step.sql, self.args)))
+        let args = |step: &Step| if step.is_in_script { self.args } else { &[] };
+        let steps = (self.prelude().chain(opening.iter().copied()).map(|sql| (sql, &[][..])))
+            .chain(self.steps.iter().map(|step| (&*step.sql, args(step))))
             .chain(closing.iter().map(|sql| (*sql, &[][..])));
         let mut ran = stream.run_steps_and_close(steps).await?;
         ran.results.drain(..self.prelude.len().min(ran.results.len()));
+        ran.error = ran.error.map(guards::explain);
         Ok(ran)
     }
 

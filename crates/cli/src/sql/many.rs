@@ -78,6 +78,9 @@ pub async fn run(
     output: Output,
 ) -> Result<()> {
     let job = Job::new(args.job.clone(), statements, values, args.dry_run)?;
+    if args.after.is_some() {
+        job.set_no_flags();
+    }
     let mut totals = Totals { complete_to: args.after.clone(), ..Totals::default() };
     let work = async {
         run_on_each(client, &job, args, output, &mut totals).await?;
@@ -126,9 +129,10 @@ async fn remove_flags(
         // The flags are in the first databases that have the mark, which this run has passed over.
         let mut names = pin!(names(client, args, None, output).take(MOST_AT_ONCE.into()));
         while let Some(name) = names.try_next().await? {
-            let found = job.look_for_mark(client, &name).await?;
+            // Runs that failed on some of them may have left gaps between the flags.
+            job.look_for_mark(client, &name).await?;
             // Some fleets list by hash, so only equality says that the listing has come to `after`.
-            if name == *after || matches!(found, Some(Done::Before { is_flagged: false })) {
+            if name == *after {
                 break;
             }
         }

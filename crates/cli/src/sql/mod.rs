@@ -5,6 +5,7 @@ mod controls;
 mod deferral;
 pub mod dump;
 mod foreign_keys;
+mod guards;
 mod input;
 mod job;
 mod labelled;

@@ -80,7 +80,6 @@ async fn a_job_has_finished_however_it_was_resumed() {
         }
         job(&[]).await.fails(1, "--after a-1");
         fleet.db(0, "a-2").run(&["ALTER TABLE other RENAME TO notes"]).await;
-        // This run flags a-2, which the last one passes over.
         job(&["--after", "a-1"]).await.fails(1, "--after a-3");
         fleet.db(0, "a-4").run(&["ALTER TABLE other RENAME TO notes"]).await;
         let marks = fleet.db(0, "a-1").run(&["SELECT name FROM _roost_jobs"]).await;
@@ -90,6 +89,9 @@ async fn a_job_has_finished_however_it_was_resumed() {
         }
         job(&last).await.fails(0, "applied to 1 database");
         job(&[]).await.fails(1, "has finished");
+        for name in &names {
+            fleet.roost(&["sql", "-p", name, ADD]).await.fails(1, "has finished");
+        }
         assert_eq!(counts(&fleet, &names).await, [1; 6]);
     }
 }

@@ -1,0 +1,51 @@
+//! Statements that a job adds to its script, to stop where going on would change what the script means.
+//!
+//! A job is one request, so only a statement that fails can stop it. SQL has no `RAISE` outside a trigger,
+//! but the error for a bad JSON path quotes that path, which can therefore carry a message.
+
+use super::deferral::{CHECK_AND_END, DEFER};
+use crate::error::Error;
+
+const MARKER: &str = "roost job: ";
+
+/// They fail on an owner that does not know `roost_end_deferral` and `roost_self_contained`, since SQLite
+/// ignores an unknown pragma. They read nothing, and work both inside a transaction and outside one.
+pub fn owner_knows_pragmas() -> [String; 5] {
+    let message = "the owner of this database runs an earlier release, which would mishandle the \
+        foreign keys of this script; run the job again once every node is upgraded";
+    [
+        "SAVEPOINT _probe".into(),
+        DEFER.into(),
+        CHECK_AND_END.into(),
+        fail_if("(SELECT * FROM pragma_defer_foreign_keys)", message),
+        "RELEASE _probe".into(),
+    ]
+}
+
+/// The statement to run before a table is rebuilt, and those that fail afterwards if it has more orphans.
+pub fn no_new_orphans(parent: &str) -> (String, [String; 2]) {
+    let parent = parent.replace('\'', "''");
+    let orphans = format!(
+        "SELECT count(*) AS orphans FROM main.sqlite_schema AS child \
+         CROSS JOIN pragma_foreign_key_check(child.name, 'main') \
+         WHERE child.type = 'table' AND parent = '{parent}' COLLATE NOCASE AND '{parent}' COLLATE NOCASE \
+         IN (SELECT \"table\" FROM pragma_foreign_key_list(child.name, 'main'))"
+    );
+    let message = "FOREIGN KEY constraint failed: a rebuilt table lacks rows that others refer to";
+    let check =
+        fail_if(&format!("({orphans}) > (SELECT orphans FROM temp._roost_before)"), message);
+    (
+        format!("CREATE TEMP TABLE _roost_before AS {orphans}"),
+        [check, "DROP TABLE temp._roost_before".into()],
+    )
+}
+
+/// Leaves only the guard's own message, if the error is a guard's.
+pub fn explain(error: Error) -> Error {
+    let Some((_, quoted)) = error.message.split_once(MARKER) else { return error };
+    Error { message: quoted.replace('\'', ""), ..error }
+}
+
+fn fail_if(condition: &str, message: &str) -> String {
+    format!("SELECT json_extract('0', iif({condition}, '{MARKER}{message}', '$'))")
+}

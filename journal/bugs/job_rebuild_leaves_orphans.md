@@ -1,0 +1,13 @@
+# job_rebuild_leaves_orphans: a job that rebuilt a parent with foreign keys on committed orphans
+
+**Status:** fixed. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
+
+**How it showed.** A script turned foreign keys on, dropped a parent, and gave its name to a table with fewer rows. The shell refuses that. The job exited 0.
+
+**Cause.** A job lets the `DROP` of a rebuild ignore children even after an `ON`, since [Drizzle's migrations need that](job_refuses_drizzle_migration.md). Nothing checked that the new table had their parents.
+
+**Fix.** Around such a rebuild the job counts that table's orphans, and fails if there are more afterwards. It compares counts so that an older orphan does not stop a migration.
+
+**Test.** `tests/repro/job_rebuild_leaves_orphans.py`, which fails on `76f49bab`.
+
+**Cost.** Two scans of that table's children.

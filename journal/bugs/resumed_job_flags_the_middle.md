@@ -1,0 +1,15 @@
+# resumed_job_flags_the_middle: after several resumptions, a rerun of a job was skipped and exited 0
+
+**Status:** fixed. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
+
+**How it showed.** A job was resumed twice with `--after`, and finished. A later run whose listing began at the database where the first resumption had begun skipped it, and exited 0.
+
+**Cause.** That resumption set [flags](resumed_job_keeps_flags.md) in the middle of the listing, where the last run did not look. That run also stopped looking at the first database with no flag.
+
+**Fix.** A run with `--after` sets no flag, and the run that finishes a job looks at all of the first 512 databases.
+
+**Test.** `tests/repro/resumed_job_flags_the_middle.py`, which fails on `76f49bab`, and `a_job_has_finished_however_it_was_resumed`.
+
+**Cost.** That run reads up to 512 databases in turn, where it read about 17. A job whose very first run had `--after`, and that is finished without it, applies everywhere but exits 1.
+
+**Limits.** A flag still stays if a run with `--keep-going` failed on about the first 500 databases, and the job is then finished with an `--after` beyond it.

@@ -1,0 +1,13 @@
+"""A job turns foreign keys on, drops a parent, and gives its name to a table that lacks one of its rows. SQLite refuses that, and the job committed an orphan.
+A whole copy must still apply, even beside an older orphan and another table's malformed key."""
+import subprocess
+from fleet import BIN, Fleet, verdict
+
+fleet, got = Fleet(nodes=1), {}
+for db, copied in ("part", "id = 1"), ("whole", "1"):
+    fleet.sql(0, db, "CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE c(p REFERENCES P)", "INSERT INTO p VALUES (1), (2)", "CREATE TABLE odd(x REFERENCES c(p))",
+              "PRAGMA foreign_keys = OFF", "INSERT INTO c VALUES (1), (2), (9)", "PRAGMA foreign_keys = ON")
+    script = f"PRAGMA foreign_keys = ON; CREATE TABLE n(id INTEGER PRIMARY KEY); INSERT INTO n SELECT * FROM p WHERE {copied}; DROP TABLE p; ALTER TABLE n RENAME TO p"
+    code = subprocess.run([BIN / "roost", "sql", "--url", f"http://127.0.0.1:{fleet.ports[0]}", "--prefix", db, script]).returncode
+    got[db] = code, len(fleet.sql(0, db, "PRAGMA foreign_key_check(c)")[1][0])
+verdict(got == {"part": (1, 1), "whole": (0, 1)}, f"(exit code, orphans) is {got}")
