@@ -21,6 +21,9 @@ pub struct Stock {
     connection: Connection,
     /// The stream's transaction is gone, and it has not yet ended it.
     is_lost: bool,
+    /// A failure has rolled a transaction back, and the client has not shown that it knows. Its next write
+    /// must then find that transaction lost.
+    pub has_unseen_rollback: bool,
     /// Any number will do, but with no other stream it must never move.
     data_version: Option<String>,
 }
@@ -31,7 +34,7 @@ impl Stock {
         let connection = Connection::open_in_memory().expect("SQLite works");
         let setup = format!("PRAGMA auto_vacuum = {auto_vacuum:?}; PRAGMA user_version = 1");
         connection.execute_batch(&setup).expect("SQLite works");
-        Self { connection, is_lost: false, data_version: None }
+        Self { connection, is_lost: false, has_unseen_rollback: false, data_version: None }
     }
 
     pub fn file(&mut self) -> Vec<u8> {
@@ -62,6 +65,12 @@ impl Stock {
 
     /// Runs a statement that has had this [`outcome`] elsewhere. The error says how the two differ.
     pub fn follow(&mut self, sql: &str, outcome: &str) -> Result<(), String> {
+        self.has_unseen_rollback &=
+            !sql.starts_with("BEGIN") && !matches!(sql, "COMMIT" | "ROLLBACK");
+        if self.has_unseen_rollback && (outcome == LOST || outcome.is_empty() && self.writes(sql)) {
+            (self.has_unseen_rollback, self.is_lost) = (false, true);
+        }
+        let was_open = !self.connection.is_autocommit();
         let expected = match sql {
             _ if self.is_lost => {
                 self.is_lost = !matches!(sql, "COMMIT" | "ROLLBACK");
@@ -70,10 +79,16 @@ impl Stock {
             DATA_VERSION => self.data_version.get_or_insert_with(|| outcome.to_owned()).clone(),
             _ => self.run(sql).unwrap_or_else(|_| FAILED.to_owned()),
         };
+        self.has_unseen_rollback |=
+            was_open && self.connection.is_autocommit() && expected == FAILED;
         if expected == outcome || (expected == FAILED && outcome.starts_with(FAILED)) {
             return Ok(());
         }
         Err(format!("{sql} gave {outcome:.400}, and in stock SQLite {expected:.400}"))
+    }
+
+    fn writes(&self, sql: &str) -> bool {
+        self.connection.prepare(sql).is_ok_and(|statement| !statement.readonly())
     }
 
     pub(crate) fn run(&self, sql: &str) -> rusqlite::Result<String> {

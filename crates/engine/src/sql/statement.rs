@@ -73,7 +73,8 @@ pub fn compile<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c
     let mut statement = compile_afresh(connection, sql)?;
     let asked = connection.context().sandbox.asked;
     let is_rare = asked.optimizes || matches!(statement.kind(), Kind::Unknown | Kind::Schema);
-    if !asked.pragma && !asked.usage.touches_temp() && !is_rare && !statement.is_explain() {
+    let needs_usage = asked.usage.touches_temp() || asked.usage.savepoint.is_some();
+    if !asked.pragma && !needs_usage && !is_rare && !statement.is_explain() {
         statement.cache_as(sql);
     }
     Ok(statement)

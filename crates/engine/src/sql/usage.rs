@@ -19,7 +19,7 @@ pub(super) enum Name {
 }
 
 /// Empty for a statement from the cache. That loses nothing, since a statement that touches a TEMP
-/// object is never cached, and a change of setting empties the cache.
+/// object or a savepoint is never cached, and a change of setting empties the cache.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     /// The setting that it assigns, whatever the value.
@@ -32,6 +32,8 @@ pub struct Usage {
     pub says_leave_no_off: bool,
     /// It is `PRAGMA roost_end_deferral`, which does to deferred foreign keys what a COMMIT would.
     pub ends_deferral: bool,
+    /// A hash of the name of the savepoint that it opens, releases or rolls back to.
+    pub savepoint: Option<u64>,
     pub reads_a_table: bool,
     pub calls_like: bool,
     /// It creates a TEMP object, or inserts into one.
@@ -76,6 +78,7 @@ impl Usage {
                 self.says_leave_no_off |= first.eq_ignore_ascii_case(b"roost_leave_no_off");
                 self.ends_deferral |= first.eq_ignore_ascii_case(b"roost_end_deferral");
             }
+            ffi::SQLITE_SAVEPOINT => self.savepoint = Some(hash(second)),
             ffi::SQLITE_ALTER_TABLE => self.alters_a_table = true,
             // `CREATE TRIGGER temp.name` is announced as a permanent one.
             ffi::SQLITE_CREATE_TRIGGER | ffi::SQLITE_CREATE_TEMP_TRIGGER => {

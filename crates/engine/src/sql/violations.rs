@@ -5,7 +5,7 @@
 //! When one of them is deleted, or gets a parent again, SQLite still takes one off the count. That can
 //! cancel a true violation of any other key.
 
-use super::{Kind, SavepointOp, run_own};
+use super::{Kind, Ran, SavepointOp, run_own};
 use crate::vfs::{Connection, SqliteError, codes};
 
 /// The children of a table that is gone are let be, as they would be with foreign keys off.
@@ -13,10 +13,12 @@ const FIND_VIOLATION: &str = "SELECT 1 FROM pragma_foreign_key_check \
     WHERE parent COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema WHERE type = 'table')";
 
 /// What the open transaction has done to SQLite's count.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Violations {
     /// A SAVEPOINT began it, so a RELEASE may commit it.
     began_with_savepoint: bool,
+    /// If so, the hashes of its open savepoints' names, outermost first.
+    savepoints: Vec<u64>,
     has_uncounted_orphans: bool,
     may_be_undercounted: bool,
 }
@@ -25,6 +27,20 @@ impl Violations {
     /// For a statement that starts in autocommit, and so may begin a transaction.
     pub fn before(kind: Kind) -> Self {
         Self { began_with_savepoint: kind == Kind::Savepoint(SavepointOp::Open), ..Self::default() }
+    }
+
+    pub fn handle_success(&mut self, ran: Ran) {
+        let (Kind::Savepoint(op), Some(name)) = (ran.kind, ran.usage.savepoint) else { return };
+        if op == SavepointOp::Open {
+            self.savepoints.extend(self.began_with_savepoint.then_some(name));
+        } else if let Some(depth) = self.depth_of(name) {
+            self.savepoints.truncate(depth + usize::from(op == SavepointOp::RollBack));
+        }
+    }
+
+    /// Of two savepoints with one name, SQLite takes the inner.
+    fn depth_of(&self, name: u64) -> Option<usize> {
+        self.savepoints.iter().rposition(|&open| open == name)
     }
 
     pub fn handle_ignored_children(&mut self) {
@@ -40,11 +56,14 @@ impl Violations {
 /// Fails as SQLite's own check does, if a statement of this kind could commit a violation that was cancelled.
 /// `PRAGMA roost_end_deferral` also fails for one that SQLite has counted.
 pub fn check_violations(connection: &Connection, kind: Kind) -> Result<(), SqliteError> {
-    let violations = connection.context().sandbox.violations;
-    let ends_deferral = connection.context().sandbox.latest_usage().ends_deferral;
-    let may_commit = kind == Kind::Commit
-        || kind == Kind::Savepoint(SavepointOp::Release) && violations.began_with_savepoint;
+    let context = connection.context();
+    let (violations, usage) = (&context.sandbox.violations, context.sandbox.latest_usage());
+    let ends_deferral = usage.ends_deferral;
+    let depth = usage.savepoint.and_then(|name| violations.depth_of(name));
+    let may_commit =
+        kind == Kind::Commit || kind == Kind::Savepoint(SavepointOp::Release) && depth == Some(0);
     let must_search = (may_commit || ends_deferral) && violations.may_be_undercounted;
+    drop(context);
     if ends_deferral && connection.has_deferred_violations()
         || must_search && run_own(connection, FIND_VIOLATION)?.is_some()
     {

@@ -220,7 +220,9 @@ pub fn run(
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
         reply.set_finite_floats(request.finite_floats);
         let keys = ForeignKeys::new(baton.settings.keys_pragma(), request.expects_keys_off);
-        let mut runner = Runner::new(&connection, status, lost_temp, is_fresh, &overran, keys);
+        let unseen = baton.settings.has_unseen_rollback();
+        let mut runner =
+            Runner::new(&connection, status, lost_temp, unseen, is_fresh, &overran, keys);
         // The node that took the request sets this for that client.
         runner.is_rust_client = request.finite_floats;
         (runner.refused, runner.durable) = (refused, durable.take());
@@ -290,7 +292,9 @@ fn finish(
     let settings = settings.or(Err(ExecuteError::Busy))?;
 
     baton.sequence = baton.sequence.wrapping_add(1);
-    baton.settings = settings.with_keys_pragma(trace.foreign_keys.pragma());
+    baton.settings = settings
+        .with_keys_pragma(trace.foreign_keys.pragma())
+        .with_unseen_rollback(trace.has_unseen_rollback);
     let destination = destination(&ticket, &connection, trace, baton.sequence, &reply)?;
     let shared = &ticket.shared;
     baton.hold = match destination {

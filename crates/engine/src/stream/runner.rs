@@ -11,7 +11,7 @@ use roost_hrana::{
 
 use super::foreign_keys::ForeignKeys;
 use super::leftovers::{Leftovers, Origin};
-use crate::sql::{self, Failure, Intent, Kind, Ran, Transaction};
+use crate::sql::{self, Failure, Intent, Kind, Ran, SavepointOp, Transaction};
 use crate::vfs::{self, Connection, codes};
 use crate::{BadRequest, ExecuteError};
 
@@ -35,6 +35,11 @@ pub struct Trace {
     /// They were gone at some time in the run. So what the connection has, or seems to, is not kept.
     pub disowns_temp: bool,
     pub ended_transaction: bool,
+    /// `OR ROLLBACK` or `RAISE(ROLLBACK)` has ended a transaction, and the client may believe that it is
+    /// still open, since the error is like any other constraint's. Its next write would then commit alone.
+    /// So that write finds the transaction lost, unless the client has first asked whether the stream is in
+    /// autocommit, or has sent a BEGIN, a COMMIT or a ROLLBACK.
+    pub has_unseen_rollback: bool,
     /// Something in the reply may depend on the database.
     pub touched_data: bool,
     /// The last transaction in the state that the client's latest statement saw.
@@ -102,6 +107,7 @@ impl<'a> Runner<'a> {
         connection: &'a Connection,
         status: Status,
         lost_temp: bool,
+        has_unseen_rollback: bool,
         is_fresh: bool,
         overran: &'a [Place],
         foreign_keys: ForeignKeys,
@@ -113,6 +119,7 @@ impl<'a> Runner<'a> {
             lost_temp,
             disowns_temp: lost_temp,
             ended_transaction: false,
+            has_unseen_rollback,
             touched_data,
             shown: None,
             reads_afresh: true,
@@ -217,6 +224,7 @@ impl<'a> Runner<'a> {
                     if is_closing {
                         self.trace.foreign_keys.handle_next_stream();
                     }
+                    self.trace.has_unseen_rollback = false;
                     reply
                         .autocommit(is_closing || self.refusal().is_some() || self.is_autocommit());
                 }
@@ -366,6 +374,9 @@ impl<'a> Runner<'a> {
                 self.may_have_diverged |= self.may_have_rolled_back && !is_guarded;
                 let wanted = (step.condition.as_ref())
                     .is_none_or(|condition| condition.holds(&succeeded, self.is_autocommit()));
+                // A step that runs only in autocommit is meant to commit by itself.
+                self.trace.has_unseen_rollback &=
+                    !wanted || step.condition.as_ref().is_none_or(|it| it.holds(&succeeded, false));
                 succeeded.push(if wanted {
                     Some(reply.step(|rows| {
                         self.execute(&step.statement, stored, rows).inspect_err(|error| {
@@ -666,6 +677,7 @@ impl<'a> Runner<'a> {
             // SQLite asks nothing about a DROP TRIGGER IF EXISTS that finds none, and calls it a read.
             let is_query = is_readonly && kind != Kind::Unknown && !optimizes;
             writes = !controls && !is_query && !statement.is_explain();
+            self.check_rollback_was_seen(kind, writes)?;
             if !is_query {
                 self.need_newest_version()?;
             } else if !controls {
@@ -703,6 +715,7 @@ impl<'a> Runner<'a> {
         let ran = Ran { kind, writes, has_columns, is_in_script, usage };
         if outcome.is_ok() {
             self.leftovers.handle_success(connection, origin, ran);
+            connection.context().sandbox.violations.handle_success(ran);
             let uses_off = origin.has_committed(connection) && !self.is_rust_client;
             self.trace.foreign_keys.handle_success(connection, ran, uses_off);
             if usage.ends_deferral {
@@ -727,6 +740,24 @@ impl<'a> Runner<'a> {
             self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
         }
         outcome
+    }
+
+    /// See [`Trace::has_unseen_rollback`].
+    fn check_rollback_was_seen(&mut self, kind: Kind, writes: bool) -> Result<(), Failure> {
+        if !self.trace.has_unseen_rollback {
+            return Ok(());
+        }
+        // A SAVEPOINT would begin a transaction, which its RELEASE would commit.
+        if writes || kind == Kind::Savepoint(SavepointOp::Open) {
+            self.lose_transaction();
+            return Err(Failure::Invalid(self.transaction_lost()));
+        }
+        self.trace.has_unseen_rollback = !kind.controls_transaction();
+        if kind == Kind::Rollback && self.is_rust_client {
+            // On a local file, Python's `rollback()` would have seen that there is nothing to end.
+            self.own("BEGIN");
+        }
+        Ok(())
     }
 
     /// Until a transaction has a snapshot, another stream's change of schema has all its tables connected
@@ -776,6 +807,7 @@ impl<'a> Runner<'a> {
             }
         };
         if is_as_asked {
+            self.trace.has_unseen_rollback |= transaction.is_rolled_back() && outcome.is_err();
             return outcome;
         }
         if transaction == Transaction::None {
@@ -796,6 +828,7 @@ impl<'a> Runner<'a> {
     fn lose_transaction(&mut self) {
         self.roll_back();
         self.trace.status = Status::LostTransaction;
+        self.trace.has_unseen_rollback = false;
         // Any of them may have been made in it.
         self.trace.lost_temp |= self.connection.context().sandbox.used_temp();
         self.trace.disowns_temp |= self.trace.lost_temp;

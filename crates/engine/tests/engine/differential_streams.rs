@@ -83,6 +83,7 @@ impl Belief {
         if self.is_halted && !is_limit && ![EXPIRED, CLOSED].contains(&outcome) {
             return Err(format!("{sql} ran behind a refusal, and gave {outcome}"));
         }
+        self.may_lose |= outcome == LOST && self.stock.has_unseen_rollback;
         // That query swallows the error that makes SQLite roll back.
         self.may_lose |= is_limit || outcome == LOST && sql.contains("pragma_table_list");
         if [LOST, EXPIRED, CLOSED].contains(&outcome) && !self.may_lose {
@@ -159,6 +160,7 @@ async fn run_seed(seed: u64) -> Result<(), String> {
             belief.follow(sql, outcome).map_err(context)?;
         }
 
+        belief.stock.has_unseen_rollback = false;
         match (stream.in_transaction().await, &mut stream) {
             (Some(is_open), _) if is_open == belief.stock.in_transaction() => {}
             (None, Stream::Socket(socket)) if belief.may_lose => {

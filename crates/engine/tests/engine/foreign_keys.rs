@@ -173,3 +173,19 @@ async fn the_orphans_of_a_drop_cancel_no_other_violation() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn after_a_drop_only_the_release_that_commits_checks_keys() {
+    for inner in [
+        &["SAVEPOINT b", "RELEASE b"][..],
+        &["SAVEPOINT A", "RELEASE a", "SAVEPOINT A", "RELEASE a"],
+        &["SAVEPOINT b", "SAVEPOINT a", "ROLLBACK TO b"],
+    ] {
+        let mut client = family("DEFERRABLE INITIALLY DEFERRED").await.client();
+        client.all_ok(&["SAVEPOINT a", "DROP TABLE t", "CREATE TABLE t(x UNIQUE)"]).await;
+        client.all_ok(&["INSERT INTO child VALUES (9)", "INSERT INTO t VALUES (1)"]).await;
+        client.all_ok(inner).await;
+        assert_eq!(client.sql("RELEASE a").await, "SQLITE_CONSTRAINT", "{inner:?}");
+        client.all_ok(&["INSERT INTO t VALUES (9)", "RELEASE a"]).await;
+    }
+}

@@ -17,6 +17,7 @@ const LOST: &str = "TRANSACTION_LOST";
 const EXPIRED: &str = "STREAM_EXPIRED";
 const CLOSED: &str = "STREAM_CLOSED";
 const SUM: &str = "SELECT sum(x) FROM t";
+const ROLLS_BACK: &str = "INSERT OR ROLLBACK INTO t VALUES (1)";
 
 /// With `t` as in [`TestDatabase::with_table`], and what `setup` makes.
 async fn database(setup: &[&str], limits: Limits) -> Arc<TestDatabase> {
@@ -114,8 +115,40 @@ async fn a_rollback_that_no_statement_reports_is_noticed() {
 #[tokio::test(start_paused = true)]
 async fn a_rollback_that_the_client_asked_for_loses_nothing() {
     let db = TestDatabase::with_table().await;
-    let sql = ["BEGIN", "INSERT OR ROLLBACK INTO t VALUES (1)", "INSERT INTO t VALUES (2)", SUM];
-    assert_eq!(db.client().all(&sql).await, ["", "SQLITE_CONSTRAINT", "", "3"]);
+    let step = json!({"condition": {"type": "is_autocommit"}, "stmt": {"sql": SUM}});
+    for learning in [
+        vec![json!({"type": "get_autocommit"})],
+        vec![json!({"type": "batch", "batch": {"steps": [step]}})],
+        vec![execute("ROLLBACK")],
+        vec![execute("BEGIN"), execute("COMMIT")],
+    ] {
+        let mut client = db.fail_over().client();
+        assert_eq!(client.all(&["BEGIN", ROLLS_BACK]).await, ["", "SQLITE_CONSTRAINT"]);
+        client.send(&learning).await;
+        assert_eq!(client.all(&["INSERT INTO t VALUES (2)", SUM]).await, ["", "3"], "{learning:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_commits_behind_a_rollback_that_its_client_has_not_seen() {
+    let write = "INSERT INTO t VALUES (2)";
+    for (rest, told) in [
+        ([SUM, write, write, "COMMIT"], ["1", LOST, LOST, LOST]),
+        (["SAVEPOINT s", write, "RELEASE s", "ROLLBACK"], [LOST, LOST, LOST, ""]),
+    ] {
+        let sql = [&["BEGIN", ROLLS_BACK], &rest[..]].concat();
+        for per_request in [1, sql.len()] {
+            let (mut client, mut outcomes) = (TestDatabase::with_table().await.client(), vec![]);
+            for request in sql.chunks(per_request) {
+                outcomes.extend(client.all(request).await);
+                if request == [ROLLS_BACK] {
+                    client.db = client.db.fail_over();
+                }
+            }
+            assert_eq!(outcomes[2..], told, "{rest:?}, {per_request}");
+            assert_eq!(client.all(&[SUM, write, SUM]).await, ["1", "", "3"]);
+        }
+    }
 }
 
 /// An R-tree keeps a blob open while it is written, and so keeps SQLite from ending its read.
