@@ -14,10 +14,11 @@ use roost_protocol::scheduler::tuning::cpu::PATIENT_AFTER;
 
 use super::Frontend;
 use super::door::Arrival;
+use crate::cluster::admin::AdminOp;
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Addressee, Call, Ending, Message, Outcome, Work};
-use crate::cluster::probe::note_overdue;
-use crate::cluster::roster::Peer;
+use crate::cluster::probe::{note_overdue, ping};
+use crate::cluster::roster::{Peer, Route};
 use crate::database::{Origin, owner_is_stalled};
 use crate::replies::key_is_busy;
 use crate::request::{Failure, ReadMode};
@@ -394,6 +395,11 @@ async fn forward(
         return Outcome::TermOver;
     }
     let (is_guess, is_held) = (call.addressee == Addressee::Guessed, call.waits_after.is_some());
+    if is_keyless_replacement(&call.work)
+        && !Box::pin(knock(frontend, peer, &route, is_guess)).await
+    {
+        return Outcome::TermOver;
+    }
     let bytes = if let Work::Sql(sql) = &call.work { sql.body.len() } else { 0 };
     let asked = frontend.tasks.now();
     let sent = ask(&frontend.cluster, &peer.member, route.relay.as_deref(), &Message::Call(call));
@@ -422,4 +428,24 @@ async fn forward(
             Outcome::Failed(Failure::unknown("The database's owner was lost"))
         }
     }
+}
+
+fn is_keyless_replacement(work: &Work) -> bool {
+    let Work::Admin(what) = work else { return false };
+    matches!(&**what, AdminOp::Replace(replacement, _) if replacement.key.is_made_up())
+}
+
+/// Whether the peer answers a ping, for which it has as long as [`forward`] gives it for a call.
+///
+/// A damaged database may have lost the record of whether a keyless replacement applied, so one that is in doubt
+/// can never be tried again. It is therefore not sent to a peer that has already fallen silent.
+async fn knock(frontend: &Frontend, peer: &Peer, route: &Route, is_guess: bool) -> bool {
+    let give_up = async {
+        while !is_guess || peer.is_reachable() {
+            frontend.tasks.sleep(SLOW_GUESS).await;
+            note_overdue(&frontend.cluster, peer, 0);
+        }
+    };
+    let pong = ping(&frontend.cluster, &peer.member, route.relay.as_deref());
+    matches!(unless(route.abandoned.cancelled(), unless(give_up, pong)).await, Some(Some(Ok(_))))
 }

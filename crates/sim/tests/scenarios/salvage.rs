@@ -931,9 +931,7 @@ fn a_term_that_was_fenced_without_its_record_is_soon_sealed_once_that_is_put_bac
     });
 }
 
-/// See journal/bugs/salvage_left_in_doubt.md.
 #[test]
-#[should_panic(expected = "the deletion is left in doubt")]
 fn a_keyless_deletion_whose_first_call_went_to_a_frozen_owner_is_carried_out() {
     play(3, config(), async |stage| {
         stage.write(0, ROW).await;
