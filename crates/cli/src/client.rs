@@ -189,7 +189,7 @@ impl Client {
         path: &str,
         attempt: impl AsyncFn(RequestBuilder) -> std::result::Result<T, Miss>,
     ) -> Result<T> {
-        let mut key = self.new_key();
+        let (mut key, first_sent) = (self.new_key(), Instant::now());
         let (mut deadline, mut pause) = (None, FIRST_PAUSE);
         // The start of the first attempt that may have applied.
         let mut in_doubt_since: Option<Stopwatch> = None;
@@ -241,6 +241,11 @@ impl Client {
                     match KeyStamp::named_in(&error.message) {
                         Some(stamp) => self.stamp.set(Some(stamp)),
                         None => return Err(error),
+                    }
+                    // If this call is older than the loss, a proxy's own copy of it may have applied.
+                    let is_older = |kept| first_sent.elapsed() > kept;
+                    if may_have_unseen_copy && keys_kept_for(&error.message).is_some_and(is_older) {
+                        return Err(in_doubt(&error.message));
                     }
                     key = self.new_key();
                     error.message
@@ -453,6 +458,12 @@ async fn with_spare_copies<T, F: Future<Output = std::result::Result<T, Miss>>>(
     }
 }
 
+/// Of the message of `KEYS_LOST`: how long ago the loss was.
+fn keys_kept_for(message: &str) -> Option<Duration> {
+    let (_, rest) = message.split_once("No key of the last ")?;
+    rest.split_once(" ms")?.0.parse().ok().map(Duration::from_millis)
+}
+
 fn in_doubt(why: &str) -> Error {
     let message =
         format!("the request may or may not have applied; look before you repeat it ({why})");
@@ -546,6 +557,24 @@ mod tests {
             if client.turn.get() == 0 { Err(client.silent()) } else { Ok(()) }
         };
         client.persist(Method::PUT, "db/a/file", attempt).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_through_a_proxy_takes_a_new_key_only_if_it_began_after_keys_were_lost() {
+        for (kept_ms, exit) in [(900, Some(Exit::OutcomeUnknown)), (1100, None)] {
+            let url = vec![url("http://127.0.0.1:1").unwrap()];
+            let client =
+                Connection { url, token: None, ca: None, patience: MAX_PATIENCE }.open().unwrap();
+            let attempt = async |_| {
+                sleep(Duration::from_secs(1)).await;
+                let message = format!("after-0123abcd- No key of the last {kept_ms} ms was lost.");
+                let error = Error { code: Failure::KEYS_LOST.into(), ..Error::failed(message) };
+                let refusal = Miss::Relayed(Box::new(Miss::Final(error)));
+                if client.turn.get() == 0 { Err(refusal) } else { Ok(()) }
+            };
+            let ended = client.persist(Method::DELETE, "db/a", attempt).await;
+            assert!(ended.err().map(|error| error.exit) == exit);
+        }
     }
 
     #[tokio::test(start_paused = true)]
