@@ -22,14 +22,15 @@ pub const PEERS: &str = "peers/";
 pub const RULES: &str = "rules/";
 pub const SEARCHES: &str = "searches/";
 pub const ARCHIVES: &str = "archives/";
+pub const CLOCKS: &str = "clocks/";
 pub const FLEET: &str = "fleet";
 pub const POLICY: &str = "policy";
 pub const SETTINGS: &str = "settings";
 pub const PLACEMENT: &str = "placement";
 
-const KINDS: [&str; 17] = [
+const KINDS: [&str; 18] = [
     RECORDS, MARKERS, JUMPS, LAYERS, LOG, PACKS, OVERFLOW, TERMS, MEMBERS, PEERS, RULES, SEARCHES,
-    FLEET, POLICY, SETTINGS, PLACEMENT, ARCHIVES,
+    FLEET, POLICY, SETTINGS, PLACEMENT, ARCHIVES, CLOCKS,
 ];
 
 /// Keys that no fleet writes, in places where a fleet lists its own.
