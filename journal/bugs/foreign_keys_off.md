@@ -69,3 +69,10 @@ A write in the `OFF`'s own request no longer takes it back, since that is how a 
 `roost sql` marks such a script as self-contained, so a dump that is run by the command leaves nothing behind.
 
 **What is left.** The `ON` of another client of the same subject, for which no fix exists, and the eight minutes without a renewal before format 4, which `roost upgrade` ends.
+
+## Telling clients apart
+
+This was weighed by reading, and not built. The record could note the address or the `User-Agent` of an `OFF`, and let only their `ON` end it. Two workers of one application share both, so that would not save them.
+A client whose address has changed could never end its own `OFF`, nor could an operator end it with `roost sql`.
+
+`PRAGMA foreign_keys = 256` was suspected of being read differently from SQLite. This SQLite also takes it for on, as `the_pragmas_value_is_read_as_sqlite_reads_it` checks.

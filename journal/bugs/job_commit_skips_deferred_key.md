@@ -6,7 +6,7 @@
 
 **Cause.** The job checked keys at its script's commits only if the script set `defer_foreign_keys`. A schema can defer them with no pragma.
 
-**Fix.** It checks at every boundary of a transaction that lies between the script's other statements. Statements that the job adds are no longer given the script's arguments, which they refused.
+**Fix.** It checks at every boundary of a transaction that lies between the script's other statements.
 
 **Test.** `tests/repro/job_commit_skips_deferred_key.py`, which fails on `76f49bab`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A job relies on `PRAGMA roost_end_deferral` and `roost_self_contained`. That release knows neither, and SQLite ignores an unknown pragma.
 
-**Fix.** A job whose script needs either begins each request with a probe: it defers keys, ends the deferral, and fails if they are still deferred. Each release knows both pragmas or neither.
+**Fix.** A job whose script needs either begins each request with a probe: it defers keys, ends the deferral, and fails if they are still deferred. Every release that knows the first pragma knows the second.
 The probe is in the job's own request, so it holds whichever node owns the database by then. It also comes before any `OFF`, which a dry run could leave behind on such an owner.
 
 **Test.** `tests/repro/job_in_deploy_lifts_restrict.py`, which fails on `76f49bab`.

@@ -18,4 +18,4 @@ The run that finishes the job removes it, in either order of listing, and under 
 
 **Cost.** A run with `--after` and a `--job` of 16 hexadecimal digits now reads the first databases too.
 
-**Limits.** A flag in the middle stays until the next whole run. If its database is the first marked one that a run lists, because of deletions or a longer prefix, that one run passes for a resumption.
+**Limits.** A flag could stay in the middle of the listing: see [resumed_job_flags_the_middle](resumed_job_flags_the_middle.md).

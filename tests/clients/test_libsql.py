@@ -6,6 +6,8 @@ import libsql
 import pytest
 
 INSERT = "INSERT INTO notes (body) VALUES (?)"
+# A local file would take it.
+REFUSED = "INSERT INTO notes (body) VALUES (zeroblob(500000000))"
 
 
 def connect(node, name, **options):
@@ -149,6 +151,46 @@ def test_executescript_swallows_errors_as_the_readme_warns(clients):
     assert notes(clients[1]) == ["a"]
     with pytest.raises(ValueError, match="nowhere"):
         clients[0].cursor().executescript("SELECT * FROM nowhere;")
+
+
+@pytest.mark.parametrize("script", ["{}", "BEGIN; {}; COMMIT", "PRAGMA foreign_keys = OFF; {}"])
+def test_the_statement_after_a_refused_script_fails_once(clients, script):
+    db = clients[0]
+    db.executescript(script.format(REFUSED))
+    with pytest.raises(ValueError, match="SCRIPT_FAILED"):
+        db.execute(INSERT, ("a",))
+    with pytest.raises(ValueError, match="SQLITE_TOOBIG"):
+        db.cursor().executescript(script.format(REFUSED))
+    with pytest.raises(ValueError, match="SCRIPT_FAILED"):
+        notes(db)
+    db.executescript(script.format(REFUSED))
+    db.cursor().executescript("INSERT INTO notes (body) VALUES ('b')")
+    db.execute(INSERT, ("c",))
+    db.rollback()
+    assert notes(db) == ["b"]
+
+
+@pytest.mark.parametrize("script", ["{}", "{}; COMMIT"])
+def test_a_transaction_does_not_commit_without_its_refused_script(clients, script):
+    db = clients[0]
+    db.execute("CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE)")
+    db.execute("PRAGMA foreign_keys = OFF")
+    db.execute(INSERT, ("a",))
+    db.executescript(script.format("INSERT INTO tags VALUES (1); DELETE FROM notes"))
+    with pytest.raises(ValueError, match="TRANSACTION_LOST"):
+        db.commit()
+    assert notes(db) == []
+
+
+def test_rollback_works_after_a_returning_statement_has_rolled_back(clients):
+    db = clients[0]
+    db.execute(INSERT, ("a",))
+    with pytest.raises(ValueError, match="UNIQUE"):
+        db.execute("INSERT OR ROLLBACK INTO notes (body) VALUES ('a') RETURNING id").fetchall()
+    db.rollback()
+    db.execute(INSERT, ("b",))
+    db.commit()
+    assert notes(db) == ["b"]
 
 
 def test_checkpoints_of_hundreds_of_kilobytes_round_trip(clients):

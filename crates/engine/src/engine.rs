@@ -150,6 +150,7 @@ impl Engine {
             caller,
             endpoint,
             finite_floats: pipeline.finite_floats,
+            drops_errors: pipeline.drops_errors,
             baton,
             requests: Arc::new(pipeline.requests),
             body_hash: xxhash_rust::xxh3::xxh3_64_with_seed(body, seed ^ endpoint as u64)
@@ -187,6 +188,7 @@ pub struct Request {
     pub(crate) caller: Caller,
     pub(crate) endpoint: Endpoint,
     pub(crate) finite_floats: bool,
+    pub(crate) drops_errors: bool,
     pub(crate) baton: Baton,
     pub(crate) requests: Arc<Vec<StreamRequest>>,
     pub(crate) body_hash: u64,

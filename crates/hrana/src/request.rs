@@ -20,6 +20,8 @@ pub struct Pipeline {
     pub requests: Vec<StreamRequest>,
     /// Not part of Hrana. The client cannot read `1e999`, so a statement that gives an infinity must fail.
     pub finite_floats: bool,
+    /// Not part of Hrana. The client may discard the error of a script.
+    pub drops_errors: bool,
 }
 
 impl Pipeline {
@@ -46,6 +48,7 @@ impl Pipeline {
             baton: json.and_then(|it| serde_json::from_str(it).ok()),
             requests: Vec::new(),
             finite_floats: false,
+            drops_errors: false,
         }
     }
 
@@ -57,7 +60,12 @@ impl Pipeline {
             Endpoint::Cursor => {
                 let WireCursor { baton, batch, .. } = json::parse(body)?;
                 // The clients that use cursors have strict JSON parsers.
-                Ok(Self { baton, requests: vec![StreamRequest::Batch(batch)], finite_floats: true })
+                Ok(Self {
+                    baton,
+                    requests: vec![StreamRequest::Batch(batch)],
+                    finite_floats: true,
+                    drops_errors: false,
+                })
             }
         }
     }
@@ -65,8 +73,17 @@ impl Pipeline {
 
 /// Sets a body's [`Pipeline::finite_floats`], so that it reaches the database's owner.
 pub fn with_finite_floats(body: Bytes) -> Bytes {
+    with_ending(body, br#","finite_floats":true}"#)
+}
+
+/// The same for [`Pipeline::drops_errors`].
+pub fn with_drops_errors(body: Bytes) -> Bytes {
+    with_ending(body, br#","drops_errors":true}"#)
+}
+
+fn with_ending(body: Bytes, ending: &[u8]) -> Bytes {
     match body.trim_ascii_end().strip_suffix(b"}") {
-        Some(open) => [open, br#","finite_floats":true}"#].concat().into(),
+        Some(open) => [open, ending].concat().into(),
         None => body,
     }
 }
@@ -210,13 +227,17 @@ struct WirePipeline {
     requests: Vec<StreamRequest>,
     #[serde(default)]
     finite_floats: bool,
+    #[serde(default)]
+    drops_errors: bool,
     #[serde(default, rename = "condition", alias = "txid", alias = "at")]
     _misplaced: Option<Misplaced>,
 }
 
 impl From<WirePipeline> for Pipeline {
-    fn from(WirePipeline { baton, requests, finite_floats, .. }: WirePipeline) -> Self {
-        Self { baton, requests, finite_floats }
+    fn from(
+        WirePipeline { baton, requests, finite_floats, drops_errors, .. }: WirePipeline,
+    ) -> Self {
+        Self { baton, requests, finite_floats, drops_errors }
     }
 }
 

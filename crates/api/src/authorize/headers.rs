@@ -51,6 +51,12 @@ pub fn is_rust_client(headers: &HeaderMap) -> bool {
     headers.get(&LIBSQL_CLIENT).is_some_and(|name| name.as_bytes().starts_with(b"libsql-remote-"))
 }
 
+/// Python's `libsql` wraps the Rust client, and may discard the error of a script.
+pub fn is_python_client(headers: &HeaderMap) -> bool {
+    let prefix = b"libsql-remote-libsql-python-";
+    headers.get(&LIBSQL_CLIENT).is_some_and(|name| name.as_bytes().starts_with(prefix))
+}
+
 /// A misspelt value is refused, since ignoring it would silently give a weaker read.
 pub fn read_mode(headers: &HeaderMap) -> Result<Option<ReadMode>, Problem> {
     let parse = |mode: &HeaderValue| match &*mode.as_bytes().to_ascii_lowercase() {

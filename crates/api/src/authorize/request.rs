@@ -17,7 +17,9 @@ use roost_node::{Account, Attempt, Ruling};
 use serde_json::json;
 
 use super::authorizer::Authorizer;
-use super::headers::{IDEMPOTENCY_KEY, check_in_time, idempotency_key, is_rust_client, read_mode};
+use super::headers::{
+    IDEMPOTENCY_KEY, check_in_time, idempotency_key, is_python_client, is_rust_client, read_mode,
+};
 use super::origins::{self, Origin};
 use super::paths::Route;
 use super::waiting::wait_in;
@@ -155,6 +157,7 @@ impl Authorizer {
                     read,
                     wants_route: headers.contains_key(&ROOST_ROUTE),
                     finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
+                    drops_errors: endpoint != Endpoint::Cursor && is_python_client(headers),
                     attempt: candidate.map_or_else(|| self.begin_attempt(headers), |it| it.attempt),
                 };
                 Job::Sql(pass, sql)

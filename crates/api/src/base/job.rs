@@ -45,6 +45,7 @@ pub struct SqlHead {
     pub read: Option<ReadMode>,
     pub wants_route: bool,
     pub finite_floats: bool,
+    pub drops_errors: bool,
     pub attempt: Attempt,
 }
 

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use http::{HeaderValue, StatusCode};
-use roost_hrana::{Endpoint, with_finite_floats};
+use roost_hrana::{Endpoint, with_drops_errors, with_finite_floats};
 use roost_node::{Account, Failure, ReadMode, Request, Response, Ruling, shows_a_step};
 use serde_json::json;
 
@@ -32,6 +32,7 @@ impl Routes {
             read: mode,
             wants_route,
             finite_floats,
+            drops_errors,
             mut attempt,
         } = head;
         let account @ Account { tenant, database: name } = holder.account();
@@ -57,6 +58,7 @@ impl Routes {
             return Err(Problem::Surplus);
         }
         let body = if finite_floats { with_finite_floats(body) } else { body };
+        let body = if drops_errors { with_drops_errors(body) } else { body };
         self.confirm(&access, Some(name)).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
         let (tenant, caller, is_step) = (tenant.clone(), access.caller(), shows_a_step(&body));

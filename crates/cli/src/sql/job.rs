@@ -307,9 +307,8 @@ impl<'a> Job<'a> {
         opening: &[&str],
         closing: &[&str],
     ) -> Result<Ran> {
-        let args = |step: &Step| if step.is_in_script { self.args } else { &[] };
         let steps = (self.prelude().chain(opening.iter().copied()).map(|sql| (sql, &[][..])))
-            .chain(self.steps.iter().map(|step| (&*step.sql, args(step))))
+            .chain(self.steps.iter().map(|step| (&*step.sql, self.args)))
             .chain(closing.iter().map(|sql| (*sql, &[][..])));
         let mut ran = stream.run_steps_and_close(steps).await?;
         ran.results.drain(..self.prelude.len().min(ran.results.len()));

@@ -133,8 +133,15 @@ pub enum KeysPragma {
 
 /// A baton has its [`KeysPragma`] in the top two bits of its flags, which older releases ignore.
 const KEYS_PRAGMA_SHIFT: u32 = u32::BITS - 2;
-/// The bit below those says that the client may not know that its transaction was rolled back.
-const UNSEEN_ROLLBACK: u32 = 1 << (KEYS_PRAGMA_SHIFT - 1);
+
+/// What a stream's client may not have learnt. A baton has these in the bits below its [`KeysPragma`].
+#[derive(Clone, Copy, Debug)]
+pub enum Untold {
+    /// A failure has rolled its transaction back.
+    Rollback = 1 << (KEYS_PRAGMA_SHIFT - 1),
+    /// Its latest request was a script that failed.
+    Error = 1 << (KEYS_PRAGMA_SHIFT - 2),
+}
 
 /// SQL's `changes()` and `total_changes()`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,16 +197,16 @@ impl Settings {
     }
 
     pub(super) fn flags(&self) -> Flags {
-        Flags(self.flags.0 & (UNSEEN_ROLLBACK - 1))
+        Flags(self.flags.0 & (Untold::Error as u32 - 1))
     }
 
-    pub fn has_unseen_rollback(&self) -> bool {
-        self.flags.0 & UNSEEN_ROLLBACK != 0
+    pub fn has(&self, untold: Untold) -> bool {
+        self.flags.0 & untold as u32 != 0
     }
 
-    pub fn with_unseen_rollback(self, is_unseen: bool) -> Self {
-        let bit = if is_unseen { UNSEEN_ROLLBACK } else { 0 };
-        Self { flags: Flags(self.flags.0 & !UNSEEN_ROLLBACK | bit), ..self }
+    pub fn with(self, untold: Untold, has_it: bool) -> Self {
+        let bit = if has_it { untold as u32 } else { 0 };
+        Self { flags: Flags(self.flags.0 & !(untold as u32) | bit), ..self }
     }
 
     pub fn keys_pragma(&self) -> KeysPragma {

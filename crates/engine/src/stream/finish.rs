@@ -16,7 +16,7 @@ use super::ticket::{Destination, Ticket};
 use crate::blame::Suspect;
 use crate::database::State;
 use crate::pages::{Passable, Turn};
-use crate::sql::{self, Settings};
+use crate::sql::{self, Settings, Untold};
 use crate::vfs::{self, Connection};
 use crate::{BadRequest, Closed, ExecuteError, Request};
 
@@ -220,11 +220,14 @@ pub fn run(
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
         reply.set_finite_floats(request.finite_floats);
         let keys = ForeignKeys::new(baton.settings.keys_pragma(), request.expects_keys_off);
-        let unseen = baton.settings.has_unseen_rollback();
+        let unseen = baton.settings.has(Untold::Rollback);
         let mut runner =
             Runner::new(&connection, status, lost_temp, unseen, is_fresh, &overran, keys);
         // The node that took the request sets this for that client.
         runner.is_rust_client = request.finite_floats;
+        if request.drops_errors {
+            runner.expect_dropped_errors(&request.requests, baton.settings.has(Untold::Error));
+        }
         (runner.refused, runner.durable) = (refused, durable.take());
         if let (Hold::Connection { stream, .. }, true) = (request.baton.hold, is_fresh) {
             runner.was_reclaimed = ticket.shared.state.lock().streams.was_reclaimed(stream);
@@ -294,7 +297,11 @@ fn finish(
     baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings
         .with_keys_pragma(trace.foreign_keys.pragma())
-        .with_unseen_rollback(trace.has_unseen_rollback);
+        .with(Untold::Rollback, trace.has_unseen_rollback);
+    if trace.status == Status::Closed {
+        baton.settings = Settings::default();
+    }
+    baton.settings = baton.settings.with(Untold::Error, trace.has_untold_error);
     let destination = destination(&ticket, &connection, trace, baton.sequence, &reply)?;
     let shared = &ticket.shared;
     baton.hold = match destination {
@@ -305,8 +312,9 @@ fn finish(
         _ if trace.status == Status::LostTransaction => Hold::LostTransaction,
         _ => Hold::Nothing,
     };
-    baton.has_temp_objects = trace.lost_temp || keeps_temp(&connection, trace);
-    let baton = (trace.status != Status::Closed)
+    let is_open = trace.status != Status::Closed;
+    baton.has_temp_objects = is_open && (trace.lost_temp || keeps_temp(&connection, trace));
+    let baton = (is_open || trace.has_untold_error)
         .then(|| shared.engine.baton_key.sign(&shared.name, request.caller, &baton));
     // Replies are kept for repeats, so none should carry spare capacity.
     let reply = Bytes::from(reply.finish(baton.as_deref()).into_boxed_slice());

@@ -4,6 +4,7 @@
 //! request. Inside one, or once it has TEMP objects, it also holds a connection in [`Streams`].
 
 mod baton;
+mod dropped_errors;
 mod finish;
 mod foreign_keys;
 mod leftovers;

@@ -9,6 +9,7 @@ use roost_hrana::{
     Statement, StreamRequest, StreamState, Unkept, Value,
 };
 
+use super::dropped_errors;
 use super::foreign_keys::ForeignKeys;
 use super::leftovers::{Leftovers, Origin};
 use crate::sql::{self, Failure, Intent, Kind, Ran, SavepointOp, Transaction};
@@ -40,6 +41,8 @@ pub struct Trace {
     /// So that write finds the transaction lost, unless the client has first asked whether the stream is in
     /// autocommit, or has sent a BEGIN, a COMMIT or a ROLLBACK.
     pub has_unseen_rollback: bool,
+    /// The stream's next request must [tell of a script's error](dropped_errors).
+    pub has_untold_error: bool,
     /// Something in the reply may depend on the database.
     pub touched_data: bool,
     /// The last transaction in the state that the client's latest statement saw.
@@ -72,6 +75,8 @@ pub struct Runner<'a> {
     pub refused: Option<Unkept>,
     /// libSQL's Rust client closes its stream after any statement that was prepared before the BEGIN.
     pub is_rust_client: bool,
+    /// The request is a script whose error [may be discarded](dropped_errors).
+    may_drop_error: bool,
     /// The commits after this one may be passed over. It is taken by the first statement that uses the database.
     pub durable: Option<TxId>,
     /// The pipeline closes its stream, and so leaves no transaction open.
@@ -120,6 +125,7 @@ impl<'a> Runner<'a> {
             disowns_temp: lost_temp,
             ended_transaction: false,
             has_unseen_rollback,
+            has_untold_error: false,
             touched_data,
             shown: None,
             reads_afresh: true,
@@ -136,6 +142,7 @@ impl<'a> Runner<'a> {
             was_reclaimed: false,
             refused: None,
             is_rust_client: false,
+            may_drop_error: false,
             durable: None,
             closes: false,
             trace,
@@ -151,6 +158,13 @@ impl<'a> Runner<'a> {
             may_begin_again: false,
             is_last: false,
         }
+    }
+
+    /// For a request of Python's `libsql`.
+    pub fn expect_dropped_errors(&mut self, requests: &[StreamRequest], has_untold_error: bool) {
+        self.may_drop_error = dropped_errors::is_script(requests);
+        self.halted =
+            (has_untold_error && !self.may_drop_error).then(dropped_errors::script_failed);
     }
 
     pub fn run(
@@ -170,12 +184,14 @@ impl<'a> Runner<'a> {
         if is_javascript_commit(requests) {
             self.refuse_if_transaction_leaves_state();
         }
+        let came_in_transaction = !self.is_autocommit();
         let is_closing_script =
-            self.is_rust_client && !self.is_autocommit() && is_closing_batch(requests);
+            self.is_rust_client && came_in_transaction && is_closing_batch(requests);
         // The error that stopped such a script short of its COMMIT. In SQLite the transaction would go on,
         // and a program that mends the script relies on that. So the close fails with the same error, which
         // makes the client keep its stream.
         let mut stopped_by = None;
+        let mut dropped = None;
         self.closes = close.is_some();
         if self.is_fresh && !self.closes {
             self.find_out_if_brief(requests, stored);
@@ -192,9 +208,18 @@ impl<'a> Runner<'a> {
             }
             match request {
                 StreamRequest::Batch(batch) => {
-                    stopped_by = self.batch(batch, stored, reply).filter(|_| {
-                        is_closing_script && !self.is_autocommit() && self.refused.is_none()
-                    });
+                    let Some((error, is_early)) = self.batch(batch, stored, reply) else {
+                        continue;
+                    };
+                    let is_dropped =
+                        self.may_drop_error && !dropped_errors::would_fail_locally(&error);
+                    if is_dropped {
+                        self.tell_again(came_in_transaction);
+                        dropped = Some(error.clone());
+                    }
+                    let is_kept = is_dropped || is_early && self.refused.is_none();
+                    stopped_by =
+                        (is_kept && is_closing_script && !self.is_autocommit()).then_some(error);
                     self.closes &= stopped_by.is_none();
                 }
                 _ if self.trace.status == Status::Closed => reply.plain("", Err(stream_closed())),
@@ -233,7 +258,9 @@ impl<'a> Runner<'a> {
                 }
                 StreamRequest::Close => {
                     self.close();
-                    reply.plain("close", Ok(()));
+                    // The client keeps its baton only if its close fails.
+                    let untold = self.trace.has_untold_error.then(|| dropped.take());
+                    reply.plain("close", untold.flatten().map_or(Ok(()), Err));
                 }
             }
         }
@@ -265,6 +292,18 @@ impl<'a> Runner<'a> {
         self.trace.reads_afresh = (self.trace.touched_data || view.footprint().is_some())
             && (view.snapshots_taken > 0 || !came_with_snapshot || self.read_outside_snapshot);
         self.trace
+    }
+
+    /// For a script whose error [may be discarded](dropped_errors).
+    fn tell_again(&mut self, came_in_transaction: bool) {
+        // A client whose close fails goes on believing what it did before the request.
+        let is_believed_open =
+            if self.closes { came_in_transaction } else { !self.is_autocommit() };
+        if !is_believed_open {
+            self.trace.has_untold_error = true;
+        } else if !self.is_autocommit() {
+            self.lose_transaction();
+        }
     }
 
     /// For a COMMIT whose client is about to close the stream. On a socket that close may come only once
@@ -351,14 +390,14 @@ impl<'a> Runner<'a> {
         self.trace.status != Status::LostTransaction && self.connection.is_autocommit()
     }
 
-    /// Returns the first error of any step but the last.
+    /// Returns the first error, and whether it came before the last step.
     fn batch(
         &mut self,
         batch: &Batch,
         stored: &BTreeMap<i32, String>,
         reply: &mut Reply,
-    ) -> Option<Error> {
-        let (is_last, mut early_error) = (self.is_last, None);
+    ) -> Option<(Error, bool)> {
+        let (is_last, mut first_error) = (self.is_last, None);
         reply.batch(|reply| {
             let mut succeeded = Vec::with_capacity(batch.steps.len());
             for step in &batch.steps {
@@ -380,9 +419,7 @@ impl<'a> Runner<'a> {
                 succeeded.push(if wanted {
                     Some(reply.step(|rows| {
                         self.execute(&step.statement, stored, rows).inspect_err(|error| {
-                            if !is_last_step {
-                                early_error.get_or_insert_with(|| error.clone());
-                            }
+                            first_error.get_or_insert_with(|| (error.clone(), !is_last_step));
                         })
                     }))
                 } else {
@@ -392,7 +429,7 @@ impl<'a> Runner<'a> {
                 });
             }
         });
-        early_error
+        first_error
     }
 
     fn execute(
