@@ -11,3 +11,6 @@
 **Test.** `test_an_open_answer_goes_to_one_question_across_a_death`, and its twin in `commands.test.ts`.
 
 **Cost.** Two more commits for a plain answer to such a subgraph.
+
+**Another form,** edited_subgraph_steals_answer, was found by a tester. A subgraph that was edited at a breakpoint took the new answer to a parallel node's question.
+If some of a step's tasks have asked the answered question, the answer is now opened only beneath those. `test_an_edited_subgraph_takes_no_answer_to_its_neighbours_question` and its twin show it.

@@ -6,8 +6,11 @@
 
 **Cause.** An update replaced any that was sent to the same questions, and a breakpoint has none.
 
-**Fix.** Only an equal `Command` is a repeat. That alone would still merge two equal updates, such as increments. So a run that stops and leaves the same questions shown, or none, saves a note of its stop, and the digest of the next `Command` includes it. Python has the same rule.
+**Fix.** A run that succeeds and leaves the same questions shown, or none, saves a note of its stop. An update replaces only those that were sent since the latest such note. Python has the same note.
 
-**Test.** "updates at a subgraph's two breakpoints both count" in `commands.test.ts`, and its twin in Python.
+**What failed.** The first fix also required a repeat to be equal, by a digest. A tester found two regressions, which were never released. LangGraph gives a caller's message its id in place, so a retry of the very same object counted twice (js_retried_command_counts_twice).
+And after 5, 9000 and 5 again, the repeat kept its first place, and 9000 won (js_latest_command_loses). The digest is gone.
 
-**Cost.** One more save at such a stop, if the step has updates. If the worker dies before that save, an equal `Command` is a repeat. A different update that follows a failed answer now adds to the first, as in Python, where it used to replace it.
+**Test.** "updates at a subgraph's two breakpoints both count" and "the latest answer's update replaces those of the failed ones", in `commands.test.ts`.
+
+**Cost.** One more save at such a stop, if the step has updates. The update of a run that failed is still replaced by the next one to that channel.

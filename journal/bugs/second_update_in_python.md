@@ -15,3 +15,9 @@ JavaScript's rule, that any update to the same questions is a repeat, would have
 **Test.** `test_langgraph_commands.py`.
 
 **Cost.** One small row for each update, on a channel that LangGraph and earlier releases pass over. A repeat must be equal: one with a new timestamp, or a new id of your own making, counts again. A `Command` to an earlier checkpoint is not merged.
+
+**Attacked.** A tester found three faults in this fix, which were never released. Each now has a test.
+
+- equal_command_is_dropped: a run that ended with no step to take, or whose stream was closed, noted no stop. An equal `Command` then passed for a repeat. Both now count.
+- A repeat kept its first place, before a different `Command` that had come between. It now goes last.
+- update_saved_after_its_reducer, in both languages: a reducer that works in place changed the update before it was saved. A copy is now taken first. In JavaScript that covers collections and plain objects, but not other instances.

@@ -230,3 +230,52 @@ def test_a_stored_answer_that_names_no_question_goes_to_none(
     shop.graph.invoke(None, shop.config)
     shop.send("no")
     assert shop.paid == [(["yes", "no"], 9000)]
+
+
+def test_equal_commands_to_a_finished_thread_all_count(client: roost.Client, name: str) -> None:
+    shop = Shop(RoostSaver(client), name, asks=0)
+    for item in (1, 1, 2, 1):
+        shop.send(log=[item])
+    assert shop.state().values["log"] == [1, 1, 2, 1]
+
+
+def test_so_do_those_whose_stream_is_closed_at_a_question(client: roost.Client, name: str) -> None:
+    shop = Shop(RoostSaver(client), name)
+    for _ in range(2):
+        with contextlib.closing(shop.graph.stream(Command(update={"log": [1]}), shop.config)) as it:
+            assert "__interrupt__" in next(it)
+    assert shop.state().values["log"] == [1, 1]
+
+
+def test_a_repeat_follows_the_commands_that_came_between(client: roost.Client, name: str) -> None:
+    shop = Shop(RoostSaver(client), name, outages=2)
+    for item in (5, 9000, 5):
+        shop.send("yes", log=[item])
+    assert shop.state().values["log"] == [9000, 5]
+
+
+def test_an_update_is_saved_as_it_was_before_its_reducer(client: roost.Client, name: str) -> None:
+    class Queue(Order):
+        queue: Annotated[list[int], lambda old, new: [*old, new.pop()]]
+
+    shop = Shop(RoostSaver(client), name, Queue, asks=2)
+    shop.send("yes", queue=[1, 2])
+    assert shop.state().values["queue"] == [2]
+
+
+def test_an_edited_subgraph_takes_no_answer_to_its_neighbours_question(
+    client: roost.Client, name: str
+) -> None:
+    config, paid = {**thread(name), "max_concurrency": 1}, list[int]()
+
+    def pay(amount: int) -> Any:
+        return lambda _: paid.append(interrupt(amount) and amount)
+
+    large = chain(pay(9000)).compile(interrupt_before="*")
+    builder = StateGraph(Turns).add_node("large", large).add_node("small", pay(5))
+    builder.add_edge(START, "large").add_edge(START, "small")
+    graph: Any = builder.compile(RoostSaver(client))
+    graph.invoke({"log": []}, config)
+    graph.update_state(graph.get_state(config, subgraphs=True).tasks[0].state.config, {"log": [1]})
+    graph.invoke(Command(resume="yes"), config)
+    assert paid == [5]

@@ -282,3 +282,51 @@ test("a task's question that the thread does not show yet takes no answer", asyn
   await graph.invoke(new Command({ resume: "yes" }), thread);
   expect(await graph.invoke(new Command({ resume: "no" }), thread)).toEqual({ log: ["yes", "no"] });
 });
+
+test("the latest answer's update replaces those of the failed ones, however it differs", async () => {
+  const pay = vi.fn((): void => {
+    if (pay.mock.calls.length < 3) throw new Error("bank is down");
+  });
+  const [graph, thread] = [asker(pay).compile({ checkpointer }), newThread()];
+  const send = (resume: string, note: string) =>
+    graph.invoke(new Command({ resume, update: { log: [note] } }), thread);
+  await graph.invoke({}, thread);
+  for (const note of ["5", "9000"]) await expect(send("yes", note)).rejects.toThrow("bank is down");
+  expect(await send("yes", "5")).toEqual({ log: ["5", "yes"] });
+});
+
+test("an update is saved as it was before its reducer", async () => {
+  const reducer = (log: string[], more: string[]) => {
+    log.push(...more);
+    return log;
+  };
+  const graph = new StateGraph(Annotation.Root({ log: Annotation<string[]>({ reducer }) }))
+    .addNode("ask", () => interrupt(1) && interrupt(2) && interrupt(3) && {})
+    .addEdge(START, "ask")
+    .compile({ checkpointer });
+  const thread = newThread();
+  await graph.invoke({}, thread);
+  for (const it of "abc")
+    await graph.invoke(new Command({ resume: it, update: { log: [it] } }), thread);
+  expect((await graph.getState(thread)).values).toEqual({ log: [..."abc"] });
+});
+
+test("an edited subgraph takes no answer to its neighbour's question", async () => {
+  const [pay, thread] = [vi.fn(), newThread()];
+  // The sleep lets the subgraph ask first.
+  const graph = new StateGraph(State)
+    .addNode("small", () => sleep(300).then(() => interrupt(5) && {}))
+    .addEdge(START, "small")
+    .addNode("large", asker(pay).compile({ interruptBefore: ["ask"] }))
+    .addEdge(START, "large")
+    .compile({ checkpointer });
+  await graph.invoke({}, thread);
+  const { tasks } = await graph.getState(thread, { subgraphs: true });
+  await graph.updateState(
+    Object(tasks.find((it) => it.state)?.state).config,
+    { log: ["a"] },
+    START,
+  );
+  await graph.invoke(new Command({ resume: "yes" }), thread);
+  expect(pay).not.toHaveBeenCalled();
+});

@@ -5,20 +5,19 @@
  * while a saver keeps a task's first writes and ignores the rest. Here both have all of them.
  *
  * A `Command` that is sent again, after an error or a crash, must not count twice. So a channel's
- * new update replaces an equal one that was sent to the same questions. An update that sets a whole
+ * new update replaces one that was sent to the same questions. An update that sets a whole
  * value replaces all that came before, since a step takes only one of those.
  *
  * A run can succeed and leave the thread showing the same questions, or none, as when it goes from
- * one breakpoint of a subgraph to the next. It saves a note of that, and an equal `Command` is then
+ * one breakpoint of a subgraph to the next. It saves a note of that, and the next `Command` is then
  * new.
  */
 
-import { createHash } from "node:crypto";
-import { inspect } from "node:util";
 import { isCommand, isGraphInterrupt } from "@langchain/langgraph";
 import type { PendingWrite } from "@langchain/langgraph-checkpoint";
 import { randomId } from "../names.js";
 import type { Save } from "./answers.js";
+import { copyOf } from "./copies.js";
 import { type Loop, NULL_TASK_ID, RESUME } from "./private-types.js";
 import { namedIds } from "./questions.js";
 import type { Caller } from "./runs.js";
@@ -28,12 +27,11 @@ const SENT_TO = "__roost_sent_to__";
 const ADDING_CHANNELS = ["BinaryOperatorAggregate", "DeltaChannel", "Topic"];
 // The id of the write that has a random name for the latest such stop.
 const LATEST_STOP = "latest-stop";
-const IN_FULL = { depth: null, maxArrayLength: null, maxStringLength: null, customInspect: false };
 const OVERWRITE = "__overwrite__";
 
 interface Update {
   write: PendingWrite;
-  /** Names its questions and its `Command`. Earlier releases stored only the ids, or nothing. */
+  /** The ids of its questions, joined, and the stop before it. Null if an earlier release stored it. */
   sentTo: unknown;
 }
 
@@ -41,9 +39,9 @@ interface Update {
 export function keepUpdates(loop: Loop, graph: Caller): void {
   // The updates at an earlier checkpoint belong to another branch.
   if (!loop._hasPersistedParent || loop.addressedCheckpointSuperseded) return;
-  const named = namedIds(loop)?.sort().join();
-  const ids = named ?? shownIds(loop);
-  const stop = named ?? loop.checkpointPendingWrites.find(([key]) => key === LATEST_STOP)?.[2];
+  const shown = shownIds(loop);
+  const stop = loop.checkpointPendingWrites.find(([key]) => key === LATEST_STOP)?.[2] ?? "";
+  const sentTo = namedIds(loop)?.sort().join() ?? (shown && !stop ? shown : `${shown}@${stop}`);
   const put = loop.putWrites.bind(loop);
   graph.sendsAllUpdatesAt = loop.checkpoint.id;
   loop.putWrites = (taskId, writes, isCached) => {
@@ -51,15 +49,10 @@ export function keepUpdates(loop: Loop, graph: Caller): void {
       return put(taskId, writes, isCached);
     }
     const stored = storedUpdates(loop);
-    const sentTo = createHash("sha256")
-      .update(inspect([ids, stop, writes], IN_FULL))
-      .digest("hex");
-    const isRepeated = (old: Update): boolean =>
-      old.sentTo === sentTo || (ids !== "" && old.sentTo === ids);
     const isKept = (old: Update): boolean =>
-      !writes.some((it) => it[0] === old.write[0] && (isRepeated(old) || !addsUp(loop, it)));
+      !writes.some((it) => it[0] === old.write[0] && (old.sentTo === sentTo || !addsUp(loop, it)));
     // A repeat keeps the place of its first copy.
-    const first = stored.findIndex(isRepeated);
+    const first = stored.findIndex((it) => it.sentTo === sentTo);
     const later = first < 0 ? [] : stored.splice(first);
     const added = writes.filter(([it]) => it !== RESUME).map((write) => ({ write, sentTo }));
     const updates = [...stored.filter(isKept), ...added, ...later.filter(isKept)];
@@ -75,9 +68,12 @@ export function saveUpdatesOnceTaken(loop: Loop, onSaving: () => void): void {
   let held: Parameters<Loop["putWrites"]>[] | undefined = [];
   loop.putWrites = (...args) => {
     const { durability } = loop;
-    if (held?.push(args)) loop.durability = "exit";
+    if (held) loop.durability = "exit";
     try {
       put(...args);
+      // By now its messages have their ids. A reducer may yet change it in place.
+      const copy = (it: PendingWrite): PendingWrite => (it[0] === RESUME ? it : copyOf(it));
+      held?.push([args[0], args[1].map(copy)]);
     } finally {
       loop.durability = durability;
     }

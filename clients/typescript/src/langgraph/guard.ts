@@ -122,6 +122,7 @@ class Guard {
   async beforeStep(): Promise<void> {
     const isFirstStep = this.#answers === undefined;
     Questions.saveNewAnswer(this.#loop);
+    if (isFirstStep) Questions.markBystanders(this.#loop);
     for (const task of Object.values(this.#loop.tasks)) this.#prepare(task);
     if (isFirstStep) this.#claim();
     await this.#settled;

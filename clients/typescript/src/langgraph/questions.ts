@@ -25,6 +25,8 @@ import { wasEdited } from "./resuming.js";
 const QUESTIONS = Symbol("roost.questions");
 // In a config: whether the next question of its graph may take the plain answer, whatever its id.
 const OPEN = Symbol("roost.open");
+// In a config: the answered question is that of another task than the one which it comes from.
+const BYSTANDER = Symbol("roost.bystander");
 // The id of the root's write that has the latest plain answer, and the ids of its questions.
 const PLAIN_ANSWER = "plain-answer";
 // Among those ids: the next question of an edited or replayed subgraph.
@@ -81,9 +83,7 @@ export class Questions {
     if (!questions || questions.#unsavedIn !== loop) return;
     questions.#unsavedIn = undefined;
     // A called task saves its question before its node does, and the thread shows only the node's.
-    const ofNodes = loop.checkpointPendingWrites
-      .filter(([taskId, channel]) => channel === INTERRUPT && taskId in loop.tasks)
-      .flatMap(([, , asked]) => [asked].flat().map((it) => Object(it).id));
+    const ofNodes = Object.keys(loop.tasks).flatMap((id) => askedBy(loop, id));
     const unshown = [...questions.#answered].filter((id) => !ofNodes.includes(id));
     if (unshown.length < questions.#answered.size) {
       for (const id of unshown) questions.#answered.delete(id);
@@ -91,7 +91,20 @@ export class Questions {
     questions.#store?.();
   }
 
+  /** An edited subgraph must not take the answer to a question that its neighbour has asked. */
+  static markBystanders(loop: Loop): void {
+    const questions: Questions | undefined = Object(loop.config.configurable)[QUESTIONS];
+    if (!questions) return;
+    const tasks = Object.values(loop.tasks);
+    const others = tasks.filter(
+      ({ id }) => !askedBy(loop, id).some((it) => questions.#answered.has(it)),
+    );
+    if (others.length === tasks.length) return;
+    for (const { config } of others) Object(config.configurable)[BYSTANDER] = true;
+  }
+
   #openTo(loop: Loop): void {
+    if (Object(loop.config.configurable)[BYSTANDER]) return;
     if (this.#isTaken || !(this.#isNew || this.#answered.has(NEXT))) return;
     Object(loop.config.configurable)[OPEN] = true;
     if (loop.checkpointer) this.#bindTo(NEXT);
@@ -174,6 +187,12 @@ function dropAnswerToEarlierId({ config: { configurable = {} } }: Task): void {
 export function namedIds(loop: Loop): string[] | undefined {
   const answer = answerOf(loop);
   return answer != null && isById(answer) ? Object.keys(answer) : undefined;
+}
+
+function askedBy(loop: Loop, taskId: string): string[] {
+  return loop.checkpointPendingWrites
+    .filter(([id, channel]) => id === taskId && channel === INTERRUPT)
+    .flatMap(([, , asked]) => [asked].flat().map((it) => Object(it).id));
 }
 
 function answerOf({ input }: Loop): unknown {

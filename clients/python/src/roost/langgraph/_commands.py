@@ -9,6 +9,8 @@ A run can succeed and leave the thread showing the same questions, or none, as w
 breakpoint of a subgraph to the next. It saves a note of that, and an equal `Command` is then new.
 """
 
+import contextlib
+import copy
 import hashlib
 import re
 import secrets
@@ -45,15 +47,28 @@ def merged(loop: PregelLoop, answer: Any, writes: Sequence[Write]) -> list[Write
     """All that the step's `Command`s have written, once `writes` are among them."""
     command = fingerprint([_addressed(loop, answer), writes])
     added = [_Update(command, *it) for it in writes if it[0] != RESUME]
-    kept: list[_Update] = []
+    stored, kept = _stored(loop), list[_Update]()
+    if not (is_by_id(answer) and loop._pending_interrupts().isdisjoint(answer)):
+        # A repeat is the latest word, unless the thread has gone past its questions.
+        stored = [it for it in stored if it.command != command]
     # Earlier releases stored values that cannot stand together, so the stored ones are merged too.
-    for updates in [*([it] for it in _stored(loop)), added]:
+    for updates in [*([it] for it in stored), added]:
         replaced = {it.channel for it in updates if _is_whole(loop, it)}
         kept = [it for it in kept if it.channel not in replaced]
         counted = {it.channel for it in kept if updates is added and it.command == command}
         kept += [it for it in updates if it.channel not in counted]
     marked = [write for it in kept for write in ((MARK, it.command), (it.channel, it.value))]
     return [*marked, *(it for it in writes if it[0] == RESUME)]
+
+
+def as_given(loop: PregelLoop) -> list[Write]:
+    """Copies of what the step's `Command`s have written, since a reducer may work in place."""
+    writes = [it[1:] for it in loop.checkpoint_pending_writes if it[0] == NULL_TASK_ID]
+    for at, (channel, value) in enumerate(writes):
+        # What cannot be copied is untracked, or is left for the serializer to refuse.
+        with contextlib.suppress(Exception):
+            writes[at] = channel, value if channel == RESUME else copy.deepcopy(value)
+    return writes
 
 
 def note_of_stop(loop: PregelLoop, shown_before: set[str]) -> list[Write]:
@@ -78,6 +93,9 @@ def is_by_id(answer: Any) -> bool:
 def _addressed(loop: PregelLoop, answer: Any) -> object:
     if is_by_id(answer):
         return answer
+    if answer is None and loop._pending_interrupts():
+        # It leaves the question open, and its caller may close the stream before a stop is noted.
+        return secrets.token_hex(16)
     stop = [it for key, _, it in loop.checkpoint_pending_writes if key == LATEST_STOP]
     return [sorted(loop._pending_interrupts()), stop]
 

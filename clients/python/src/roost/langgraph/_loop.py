@@ -51,12 +51,13 @@ from ._attempts import (
     untimed,
 )
 from ._chunks import HeldChunks
-from ._commands import LATEST_STOP, Write, merged, note_of_stop
+from ._commands import LATEST_STOP, Write, as_given, merged, note_of_stop
 from ._questions import (
     PLAIN_ANSWER,
     QUESTIONS_KEY,
     Questions,
     bind_questions,
+    mark_bystanders,
     note_questions,
     withhold_stray_answers,
 )
@@ -197,6 +198,8 @@ class _Loop(PregelLoop):
         # Several threads may call `@task`s at once.
         with self._starting:
             is_first_step = self._answers is None
+            if is_first_step:
+                mark_bystanders(self)
             self._answers = self._answers or self._load_answers()
             for task in self.tasks.copy().values():
                 if not task.writes and task.id not in self._prepared:
@@ -268,14 +271,15 @@ class _Loop(PregelLoop):
             # Those at an earlier checkpoint belong to another branch, and stay as they are.
             stored = self.checkpoint_pending_writes
             earlier = [it[1:] for it in stored if it[0] == NULL_TASK_ID and it[1] != RESUME]
-            self._unsaved_updates = [*earlier, *writes]
+            updates = [*earlier, *writes]
         else:
-            self._unsaved_updates = merged(self, answer, writes)
+            updates = merged(self, answer, writes)
         durability, self.durability = self.durability, "exit"
         try:
-            self._put_updates(self._unsaved_updates)
+            self._put_updates(updates)
         finally:
             self.durability = durability
+        self._unsaved_updates = as_given(self)
 
     def _save_updates(self) -> None:
         if updates := self._unsaved_updates:
@@ -313,8 +317,14 @@ class _Loop(PregelLoop):
             super()._emit(*args, **options)
 
     def _note_stop(self, error: BaseException | None) -> None:
-        has_stopped = self._run.uses_roost and isinstance(error, GraphInterrupt)
-        if has_stopped and (note := note_of_stop(self, self._shown_at_first)):
+        # A stream that is closed at the question which it answers has not got past it.
+        is_closed = isinstance(error, GeneratorExit) and not self._shown_at_first
+        has_stopped = error is None or isinstance(error, GraphInterrupt) or is_closed
+        if (
+            self._run.uses_roost
+            and has_stopped
+            and (note := note_of_stop(self, self._shown_at_first))
+        ):
             self._save_writes(LATEST_STOP, note)
 
     def _end(self, error: BaseException | None) -> None:

@@ -46,6 +46,8 @@ _ASKED_AT = "asked-at:"
 _AFRESH_KEY = "__pregel_roost_afresh"
 # In a config: whether the next question of its graph may take the plain answer, whatever its id.
 _OPEN_KEY = "__pregel_roost_open"
+# In a config: the answered question is that of another task than the one which it comes from.
+_BYSTANDER_KEY = "__pregel_roost_bystander"
 # Among the ids of an answer's questions: the next one of an edited or replayed subgraph.
 _NEXT = "next"
 
@@ -112,10 +114,24 @@ def bind_questions(loop: PregelLoop, has_own_thread: bool, save: Save) -> bool:
 def note_questions(loop: PregelLoop, writes: Sequence[tuple[str, Any]], save: Save) -> None:
     """Saves the place of each question in `writes` that will come again under another id."""
     questions: Questions = loop.config["configurable"][QUESTIONS_KEY]
-    raised = [it for channel, it in writes if channel == INTERRUPT and isinstance(it, Sequence)]
-    for question in (it.id for some in raised for it in some if isinstance(it, Interrupt)):
+    for question in _ids_in(writes):
         if place := questions.asked_at.pop(question, None):
             save(_ASKED_AT + question, [(RESUME, place)])
+
+
+def mark_bystanders(loop: PregelLoop) -> None:
+    """An edited subgraph must not take the answer to a question that its neighbour has asked."""
+    questions: Questions | None = loop.config["configurable"].get(QUESTIONS_KEY)
+    answered = questions.answered if questions else set()
+    askers = {it[0] for it in loop.checkpoint_pending_writes if _ids_in([it[1:]]) & answered}
+    if askers & loop.tasks.keys():
+        for bystander in loop.tasks.keys() - askers:
+            loop.tasks[bystander].config["configurable"][_BYSTANDER_KEY] = True
+
+
+def _ids_in(writes: Sequence[tuple[str, Any]]) -> set[str]:
+    raised = [it for channel, it in writes if channel == INTERRUPT and isinstance(it, Sequence)]
+    return {it.id for some in raised for it in some if isinstance(it, Interrupt)}
 
 
 def _place_of(asker: RunnableConfig) -> str | None:
@@ -136,6 +152,8 @@ def _bind_subgraph(loop: PregelLoop, has_own_thread: bool) -> None:
         configurable.setdefault(_AFRESH_KEY, configurable["checkpoint_ns"])
     questions: Questions | None = configurable.get(QUESTIONS_KEY)
     if questions is None or questions.is_taken or not loop.checkpointer:
+        return
+    if configurable.get(_BYSTANDER_KEY):
         return
     is_changed = not loop._loaded_latest or (was_edited(loop) and not loop._pending_interrupts())
     if is_changed and (questions.is_new or _NEXT in questions.answered):
