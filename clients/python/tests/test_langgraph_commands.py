@@ -279,3 +279,13 @@ def test_an_edited_subgraph_takes_no_answer_to_its_neighbours_question(
     graph.update_state(graph.get_state(config, subgraphs=True).tasks[0].state.config, {"log": [1]})
     graph.invoke(Command(resume="yes"), config)
     assert paid == [5]
+
+
+def test_a_subgraph_that_remembers_is_answered_inside_one_that_is_never_saved(
+    client: roost.Client, name: str
+) -> None:
+    inner = chain(lambda _: {"log": [interrupt("pay?")]}).compile(True)
+    middle = chain(lambda state: inner.invoke(state)).compile(False)
+    graph = chain(lambda state: middle.invoke(state)).compile(RoostSaver(client))
+    graph.invoke({"log": []}, thread(name))
+    assert "yes" in graph.invoke(Command(resume="yes"), thread(name))["log"]

@@ -70,6 +70,8 @@ class Questions:
     """Where those questions were asked, if that was in a subgraph that begins afresh."""
     asked_at: dict[str, str] = field(default_factory=dict)
     """The place of each such question of this run, by its id."""
+    visits: dict[str, dict[str, int]] = field(default_factory=dict)
+    """Numbers the questions that one node has asked in this run, by their ids."""
     is_taken: bool = False
 
     def unsaved_ids(self) -> set[str] | None:
@@ -134,7 +136,7 @@ def _ids_in(writes: Sequence[tuple[str, Any]]) -> set[str]:
     return {it.id for some in raised for it in some if isinstance(it, Interrupt)}
 
 
-def _place_of(asker: RunnableConfig) -> str | None:
+def _place_of(asker: RunnableConfig, asked: str, questions: Questions) -> str | None:
     """Names a question by what stays the same when its subgraph begins afresh."""
     configurable = asker["configurable"]
     if (subgraph := configurable.get(_AFRESH_KEY)) is None:
@@ -142,7 +144,10 @@ def _place_of(asker: RunnableConfig) -> str | None:
     scratchpad, ns = configurable[CONFIG_KEY_SCRATCHPAD], configurable["checkpoint_ns"]
     nodes = [it.partition(NS_END)[0] for it in ns.split(NS_SEP)]
     path = asker.get("metadata", {}).get("langgraph_path")
-    return str([subgraph, nodes, path, scratchpad.step, len(scratchpad.resume)])
+    place = str([subgraph, nodes, path, len(scratchpad.resume)])
+    # A node in a loop may ask at each visit. Its step will not do, since that differs between runs.
+    visits = questions.visits.setdefault(place, {})
+    return f"{place}{visits.setdefault(asked, len(visits))}"
 
 
 def _bind_subgraph(loop: PregelLoop, has_own_thread: bool) -> None:
@@ -198,7 +203,7 @@ def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool)
     def get_if_answered(consume: bool = False) -> Any:
         questions, asker = configurable[QUESTIONS_KEY], get_config()["configurable"]
         asked = _interrupt_id(asker["checkpoint_ns"], len(asker[CONFIG_KEY_SCRATCHPAD].resume))
-        if place := _place_of(get_config()):
+        if place := _place_of(get_config(), asked, questions):
             questions.asked_at[asked] = place
         is_answered = asked in questions.answered or place in questions.places
         if not is_answered and not asker.get(_OPEN_KEY, True):
