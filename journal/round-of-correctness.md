@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 296 bugs here, 205 are fixed, 54 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 339 bugs here, 237 are fixed, 59 fixed in part and 43 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -99,7 +99,7 @@ Of the 296 bugs here, 205 are fixed, 54 fixed in part and 37 open. Earlier bugs 
 | [refill_from_another_task](bugs/refill_from_another_task.md) | lost data | an attack on keys, tokens and clients | earlier | fixed in part |
 | [unsafe_store_passes_doctor](bugs/unsafe_store_passes_doctor.md) | lost data | the review of `f8073616`, among the limits that the manual admitted | earlier | fixed in part |
 | [shortest_retention_wins](bugs/shortest_retention_wins.md) | lost data | a review of the limits that the manual admitted | earlier | fixed in part |
-| [stock_python_drops_errors](bugs/stock_python_drops_errors.md) | lost data | the review of `f8073616` | earlier | open |
+| [stock_python_drops_errors](bugs/stock_python_drops_errors.md) | lost data | the review of `f8073616` | earlier | fixed in part |
 | [import_without_its_wal](bugs/import_without_its_wal.md) | lost data (the source file keeps it) | a reader of the documents | earlier | fixed |
 | [cold_start_violations_unread](bugs/cold_start_violations_unread.md) | a possible loss, of which none was found | a review of the journal | earlier | fixed |
 | [stale_read_after_hidden_pause](bugs/stale_read_after_hidden_pause.md) | wrong answer | a reader of the code | earlier | fixed |
@@ -152,7 +152,7 @@ Of the 296 bugs here, 205 are fixed, 54 fixed in part and 37 open. Earlier bugs 
 | [content_taken_for_inner](bugs/content_taken_for_inner.md) | broken promise (SQL runs as in stock SQLite) | a tester of SQL and streams | earlier | fixed |
 | [returned_pages_stay](bugs/returned_pages_stay.md) | broken promise | the check of the promises | earlier | fixed in part |
 | [replies_escape_quota](bugs/replies_escape_quota.md) | broken promise | the review of `b536d18` | earlier | fixed in part |
-| [salvage_left_in_doubt](bugs/salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice |  | earlier | open |
+| [salvage_left_in_doubt](bugs/salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice |  | earlier | fixed |
 | [sound_node_is_sealed](bugs/sound_node_is_sealed.md) | broken promise (D47) | someone who worked on Roost; it is not recorded who | earlier | open |
 | [cold_pages_hold_the_turn](bugs/cold_pages_hold_the_turn.md) | hang | the review of `b536d18` | earlier | fixed in part |
 | [backup_refused](bugs/backup_refused.md) | wrong answer | the review of `b536d18` | earlier | fixed in part |
@@ -232,8 +232,8 @@ Of the 296 bugs here, 205 are fixed, 54 fixed in part and 37 open. Earlier bugs 
 | [dump_shifts_rows_from_zero](bugs/dump_shifts_rows_from_zero.md) | wrong answer | an independent tester | during it | fixed |
 | [dump_shifts_unchecked_search](bugs/dump_shifts_unchecked_search.md) | wrong answer | an independent tester | during it | fixed in part |
 | [edit_revives_unsaved_question](bugs/edit_revives_unsaved_question.md) | wrong answer | an independent tester | during it | fixed |
-| [edit_skips_remembering_subgraph](bugs/edit_skips_remembering_subgraph.md) | wrong answer | an independent tester | during it | fixed in part |
-| [empty_commit_txid_newer_than_rows](bugs/empty_commit_txid_newer_than_rows.md) | wrong answer | an independent tester | during it | fixed in part |
+| [edit_skips_remembering_subgraph](bugs/edit_skips_remembering_subgraph.md) | wrong answer | an independent tester | during it | fixed |
+| [empty_commit_txid_newer_than_rows](bugs/empty_commit_txid_newer_than_rows.md) | wrong answer | an independent tester | during it | fixed |
 | [encrypted_compaction_revives_cleared](bugs/encrypted_compaction_revives_cleared.md) | lost data (an acknowledged removal) | an independent tester | during it | fixed |
 | [failed_command_blocks_cascades](bugs/failed_command_blocks_cascades.md) | lasting refusals | an independent tester | during it | fixed |
 | [failed_script_splits_transaction](bugs/failed_script_splits_transaction.md) | lost data | an independent tester | during it | fixed |
@@ -257,7 +257,7 @@ Of the 296 bugs here, 205 are fixed, 54 fixed in part and 37 open. Earlier bugs 
 | [restore_never_fits](bugs/restore_never_fits.md) | broken promise (D113) | an independent tester | during it | open |
 | [resumed_job_keeps_flags](bugs/resumed_job_keeps_flags.md) | wrong answer | an independent tester | during it | fixed |
 | [returning_uses_up_off](bugs/returning_uses_up_off.md) | lost data | an independent tester | during it | fixed |
-| [sealed_side_seals_the_survivor](bugs/sealed_side_seals_the_survivor.md) | hang (P5) | an independent tester | during it | open |
+| [sealed_side_seals_the_survivor](bugs/sealed_side_seals_the_survivor.md) | hang (P5) | an independent tester | during it | fixed |
 | [search_forks_refused](bugs/search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | open |
 | [set_retain_keeps_keyless_node](bugs/set_retain_keeps_keyless_node.md) | security | an independent tester | during it | fixed |
 | [shared_subagent_loses_turn](bugs/shared_subagent_loses_turn.md) | lost data | an independent tester | during it | fixed |
@@ -298,7 +298,50 @@ Of the 296 bugs here, 205 are fixed, 54 fixed in part and 37 open. Earlier bugs 
 | [sealed_in_a_whole_bucket_fault](bugs/sealed_in_a_whole_bucket_fault.md) | needless failover | `roost-sim replay 52000118 --lasting` | during it | open |
 | [subgraph_gives_previous_result](bugs/subgraph_gives_previous_result.md) | wrong answer | the author of the table of cases | during it | fixed |
 | [three_nodes_all_cut](bugs/three_nodes_all_cut.md) | hang | an independent tester | during it | fixed in part |
-| [transfer_steps_have_own_deadlines](bugs/transfer_steps_have_own_deadlines.md) | broken promise (D1) | someone who worked on Roost; it is not recorded who | during it | fixed in part |
-| [unwell_again_and_again](bugs/unwell_again_and_again.md) | broken promise (P5) | a run of an earlier build on 24 machines | during it | open |
+| [transfer_steps_have_own_deadlines](bugs/transfer_steps_have_own_deadlines.md) | broken promise (D1) | someone who worked on Roost; it is not recorded who | during it | fixed |
+| [unwell_again_and_again](bugs/unwell_again_and_again.md) | broken promise (P5) | a run of an earlier build on 24 machines | during it | fixed in part |
 | [witnessed_overload_ends_late](bugs/witnessed_overload_ends_late.md) | a missed bound of a scenario | playing the simulator's `cpu.rs` with the default read again | during it | open |
 | [wrong_key_pops_all](bugs/wrong_key_pops_all.md) | lost data | an independent tester, by reading | during it | fixed in part |
+| [keys_lost_with_damage](bugs/keys_lost_with_damage.md) | wrong answer | someone who showed it in the simulator; it is not recorded who | earlier | fixed in part |
+| [temp_lost_near_a_move](bugs/temp_lost_near_a_move.md) | broken promise (D50) | `tests/promises/check.py --seed 2`, in 1 of 1,138 cases of one run, with three times as many busy threads as cores | earlier | fixed in part |
+| [alter_column_breaks_foreign_key](bugs/alter_column_breaks_foreign_key.md) | wrong answer | an independent tester | during it | fixed |
+| [answer_kept_without_its_update](bugs/answer_kept_without_its_update.md) | wrong answer | a developer, fixing second_update_in_python | during it | fixed |
+| `backup_fleet_keeps_nodes_out` | hang | an independent tester | during it | open |
+| [backup_misses_a_rename](bugs/backup_misses_a_rename.md) | lost data | an independent tester, by reading | during it | fixed in part |
+| `backup_record_silently_wins` | lost data | an independent tester | during it | open |
+| [breakpoint_answer_used_twice](bugs/breakpoint_answer_used_twice.md) | wrong answer | an independent tester | during it | fixed |
+| `drill_command_refused` | documentation | an independent tester | during it | open |
+| [edited_subgraph_steals_answer](bugs/edited_subgraph_steals_answer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
+| [edited_subgraph_takes_old_yes](bugs/edited_subgraph_takes_old_yes.md) | wrong answer | an independent tester | during it | fixed |
+| [equal_command_is_dropped](bugs/equal_command_is_dropped.md) | lost data | a tester of the savers' fixes | during it | fixed |
+| `frozen_node_undoes_fleet_set` | security | an independent tester | during it | open |
+| [half_saved_answer_approves_all](bugs/half_saved_answer_approves_all.md) | wrong answer | an independent tester | during it | fixed |
+| [inner_release_refused](bugs/inner_release_refused.md) | needless refusal | the testers of `05a408a2`, as a lead | during it | fixed |
+| [job_commit_skips_deferred_key](bugs/job_commit_skips_deferred_key.md) | wrong answer | an independent tester | during it | fixed |
+| [job_in_deploy_lifts_restrict](bugs/job_in_deploy_lifts_restrict.md) | lost data | an independent tester | during it | fixed |
+| [job_rebuild_leaves_orphans](bugs/job_rebuild_leaves_orphans.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed |
+| [js_aborted_subgraph_refuses_next_turn](bugs/js_aborted_subgraph_refuses_next_turn.md) | broken promise | independent testers | during it | fixed |
+| [js_breakpoint_update_erased](bugs/js_breakpoint_update_erased.md) | lost data | an independent tester | during it | fixed |
+| [js_late_turn_joins_its_run](bugs/js_late_turn_joins_its_run.md) | broken promise | an independent tester | during it | fixed |
+| [js_latest_command_loses](bugs/js_latest_command_loses.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
+| [js_retried_command_counts_twice](bugs/js_retried_command_counts_twice.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
+| [js_subagent_tool_starts_after_abort](bugs/js_subagent_tool_starts_after_abort.md) | wrong answer | an independent tester | during it | fixed |
+| [js_task_takes_answer_for_unshown_question](bugs/js_task_takes_answer_for_unshown_question.md) | wrong answer | an independent tester | during it | fixed |
+| [js_transaction_outlives_rollback](bugs/js_transaction_outlives_rollback.md) | wrong answer | an independent tester | during it | fixed |
+| `killed_backup_loses_rotation` | lost data | an independent tester | during it | open |
+| [killed_backup_pages_for_damage](bugs/killed_backup_pages_for_damage.md) | a false alarm | an independent tester | during it | fixed |
+| [older_answer_replaces_newer](bugs/older_answer_replaces_newer.md) | wrong answer | an independent tester, by reading | during it | fixed |
+| `past_state_outgrows_node` | broken promise (D68) | an independent tester | during it | open |
+| [remembering_subgraph_never_answered](bugs/remembering_subgraph_never_answered.md) | hang | a tester of the savers' fixes | during it | fixed |
+| [repair_destroys_sound_fork](bugs/repair_destroys_sound_fork.md) | lost data | an independent tester | during it | fixed in part |
+| [resumed_job_flags_the_middle](bugs/resumed_job_flags_the_middle.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed in part |
+| [returning_rollback_autocommits](bugs/returning_rollback_autocommits.md) | wrong answer | an independent tester | during it | fixed |
+| `rollback_forgets_key_scope` | wrong answer | an independent tester | during it | open |
+| [second_call_gives_first_result](bugs/second_call_gives_first_result.md) | wrong answer | an independent tester | during it | fixed |
+| [second_cancel_skips_the_wait](bugs/second_cancel_skips_the_wait.md) | broken promise | a reader of the code | during it | fixed |
+| `second_restore_revives_revoked` | security | an independent tester | during it | open |
+| [second_update_in_python](bugs/second_update_in_python.md) | wrong answer | a developer, trying a JavaScript bug in Python | during it | fixed |
+| `stopped_reader_is_never_idle` | broken promise | an independent tester | during it | open |
+| [subgraph_stores_whole_list](bugs/subgraph_stores_whole_list.md) | cost | an independent tester | during it | open |
+| [unsaved_subgraph_takes_later_yes](bugs/unsaved_subgraph_takes_later_yes.md) | wrong answer | independent testers | during it | fixed |
+| [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed in part |

@@ -11,6 +11,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 |---|---|---|
 | [admin_key_shared_with_agent](admin_key_shared_with_agent.md) | wrong answer | An agent was given an admin's reply (fixed in part) |
 | [azure_listing_drops_dots](azure_listing_drops_dots.md) | broken promise (D41) | On Azure, a node's listing may show a name without its final dots |
+| [backup_misses_a_rename](backup_misses_a_rename.md) | lost data | A database that was renamed during a backup was in it under neither name (fixed in part) |
 | [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed in part) |
 | [backup_revives_revoked_tokens](backup_revives_revoked_tokens.md) | security | A restored fleet accepted tokens that had been revoked (fixed in part) |
 | [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) |
@@ -27,8 +28,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
 | [dump_shifts_unchecked_search](dump_shifts_unchecked_search.md) | wrong answer | An imported dump searched the wrong rows (fixed where the dump shows the link) |
 | [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view (fixed, but for some search tables that have no content) |
-| [edit_skips_remembering_subgraph](edit_skips_remembering_subgraph.md) | wrong answer | After an edit, a subgraph that remembers gave its previous result (fixed in part) |
-| [empty_commit_txid_newer_than_rows](empty_commit_txid_newer_than_rows.md) | wrong answer | A write that changed nothing named a later state than its rows (fixed in part) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
 | [expired_seal_lets_owner_back](expired_seal_lets_owner_back.md) | lost data | A replaced owner acknowledged writes once its seals had expired (fixed; open if its clock has not counted its pause either) |
 | [failover_needs_bandwidth](failover_needs_bandwidth.md) | broken promise (P5) | A failover is late if its commits take long to read |
@@ -40,19 +39,19 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [fork_outgrows_its_source](fork_outgrows_its_source.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | A fork with a search table is larger than its source |
 | [format_2_is_weaker](format_2_is_weaker.md) | broken promise (P5, N38) | A fleet of format 2 is slower to fail over on a narrow link |
 | [garbage_outlasts_its_times](garbage_outlasts_its_times.md) | broken promise (D60) | A very late write stays for over six minutes |
-| [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) |
+| [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) (fixed in part) |
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) |
 | [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
 | [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made |
-| [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) |
+| [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) (fixed in part) |
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
 | [log_is_not_by_epoch](log_is_not_by_epoch.md) | a departure from the requirements | The log's prefix is named for a node's term |
-| [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed, first in the command and later in the node) |
+| [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed, first in the command and later in the node) (fixed in part) |
 | [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed in part) |
-| [look_does_not_settle_a_504](look_does_not_settle_a_504.md) | wrong answer | A look missed a change that landed after its 504 (fixed for damaged layers, and for a deletion in `/record`; open for the rest) |
+| [look_does_not_settle_a_504](look_does_not_settle_a_504.md) | wrong answer | A look missed a change that landed after its 504 (fixed for damaged layers, and for a deletion in `/record`; open for the rest) (fixed in part) |
 | [lost_record_takes_the_key](lost_record_takes_the_key.md) | broken promise | The loss of a record puts the database's other objects out of reach (open; it needs a new format) |
 | [marks_missed](marks_missed.md) | a missed mark of speed | Two workloads miss their marks of 4 s |
 | [mildly_sick_node_stays](mildly_sick_node_stays.md) | broken promise (D48) | A node with a slow route keeps its databases |
@@ -71,18 +70,18 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) |
 | [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance moved busy databases into the bucket's queues (fixed in part) |
 | [recovery_needs_cpu](recovery_needs_cpu.md) | broken promise (P5) | A fleet with little CPU to spare is late to work off a fault's backlog |
-| [refill_from_another_task](refill_from_another_task.md) | lost data | A wrapper that works in tasks of its own let the SDK clear a session and refill it (fixed; the last section has what a store of the application's must still do itself) |
+| [refill_from_another_task](refill_from_another_task.md) | lost data | A wrapper that works in tasks of its own let the SDK clear a session and refill it (fixed; the last section has what a store of the application's must still do itself) (fixed in part) |
 | [refused_segment_keeps_rows](refused_segment_keeps_rows.md) | deleted data that stays | Deleted rows stayed in a living node's log, after two refused heartbeats (fixed for short refusals; open for those of half a minute in each round, or that a burst of commits follows) |
+| [repair_destroys_sound_fork](repair_destroys_sound_fork.md) | lost data | Repairing a fork's source deleted the layers that the fork shared (fixed in part) |
 | [replay_exceeds_small_node](replay_exceeds_small_node.md) | other | A replay needs three times its size, whatever the node has (fixed for memory; such a successor can still be late) |
 | [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed in part) |
 | [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s (made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin) |
 | [restore_never_fits](restore_never_fits.md) | broken promise (D113) | A small node answers 429 for ever to a restore of a database that it wrote |
 | [restored_epoch_is_lower](restored_epoch_is_lower.md) | wrong answer | A restored fleet's epoch could be below the original's (fixed in part) |
+| [resumed_job_flags_the_middle](resumed_job_flags_the_middle.md) | wrong answer | After several resumptions, a rerun of a job was skipped and exited 0 (fixed in part) |
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s) |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) |
-| [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice | A deletion of a damaged database once ended with its outcome unknown |
 | [sealed_in_a_whole_bucket_fault](sealed_in_a_whole_bucket_fault.md) | needless failover | A node was sealed while the whole bucket was at fault (open, and not reproduced) |
-| [sealed_side_seals_the_survivor](sealed_side_seals_the_survivor.md) | hang (P5) | In a split with no majority, a sealed side rejoins and seals the node that clients reach |
 | [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) |
 | [shortest_retention_wins](shortest_retention_wins.md) | lost data | One node's `--retain` destroyed the fleet's history (fixed in part) |
@@ -95,27 +94,28 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [sqlite_crash_ends_nodes](sqlite_crash_ends_nodes.md) | crash | Given a bug in SQLite, one statement can end three nodes |
 | [status_says_yes_too_readily](status_says_yes_too_readily.md) | broken promise (N87) | `roost status` promises 20 s that the fleet cannot keep |
 | [stock_clients_are_refused](stock_clients_are_refused.md) | other broken promise | A lone `BEGIN`, savepoint, TEMP table or setting fails with a stock client |
-| [stock_python_drops_errors](stock_python_drops_errors.md) | lost data | Python's `libsql` discards the errors of `Connection.executescript` (open, in the client) |
-| [store_clock_sticks_in_stamps](store_clock_sticks_in_stamps.md) | wrong answer | After the store's clock had been fast, a restore by time undid too much (partly fixed) |
+| [stock_python_drops_errors](stock_python_drops_errors.md) | lost data | Python's `libsql` discards the errors of `Connection.executescript` (open, in the client) (fixed in part) |
+| [store_clock_sticks_in_stamps](store_clock_sticks_in_stamps.md) | wrong answer | After the store's clock had been fast, a restore by time undid too much (partly fixed) (fixed in part) |
 | [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor (fixed in part) |
+| [subgraph_stores_whole_list](subgraph_stores_whole_list.md) | cost | A subgraph stores its parent's whole list in each call |
 | [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed in part) |
-| [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault |
+| [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault (fixed in part) |
 | [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation (fixed in part) |
-| [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases (fixed for up to seven nodes) |
-| [time_is_inexact](time_is_inexact.md) | wrong answer | A commit's stamp can be wrong by seconds (partly fixed) |
+| [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases (fixed for up to seven nodes) (fixed in part) |
+| [time_is_inexact](time_is_inexact.md) | wrong answer | A commit's stamp can be wrong by seconds (partly fixed) (fixed in part) |
 | [token_ids_foreseen](token_ids_foreseen.md) | security | A thief revoked the operator's tokens before they were made (fixed in part) |
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
 | [tool_runs_twice](tool_runs_twice.md) | wrong answer | A worker that resumes runs the node that another is still in (open; no saver can fix it) |
 | [tool_starts_after_cancel](tool_starts_after_cancel.md) | wrong answer | A tool started after its run had been cancelled (fixed in part) |
-| [transfer_steps_have_own_deadlines](transfer_steps_have_own_deadlines.md) | broken promise (D1) | A small fork can take over 20 s to end (fixed for transfers that write no layer) |
 | [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches (fixed; open for a database whose commits take over about 6 s to read) |
 | [txid_wrong_in_a_deploy](txid_wrong_in_a_deploy.md) | wrong answer | A repeat bore a later txid than its commit's (fixed in part) |
 | [uncounted_sql_holds_a_thread](uncounted_sql_holds_a_thread.md) | broken promise (D29) | Work inside one of SQLite's instructions cannot be stopped |
 | [unexplained_stalls](unexplained_stalls.md) | hang | Three runs stalled for no known reason |
 | [unlisted_owner](unlisted_owner.md) | lost data | An owner whose entry in `members/` was removed acknowledged writes to a deleted database (fixed; open if its term's record and its registration are removed too) |
-| [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (fixed for `doctor`; a node still starts on such a store) |
+| [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (fixed for `doctor`; a node still starts on such a store) (fixed in part) |
 | [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
-| [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end |
+| [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end (fixed in part) |
+| [update_saved_after_its_reducer](update_saved_after_its_reducer.md) | wrong answer | A reducer that works in place changed the update that was saved (fixed in part) |
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) |
@@ -129,9 +129,11 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 |---|---|---|
 | [admin_repeat_refused_in_deploy](admin_repeat_refused_in_deploy.md) | wrong answer | An admin's repeat was called a reuse of its key |
 | [alter_breaks_vector_index](alter_breaks_vector_index.md) | broken promise | `ALTER COLUMN` left an empty table that took no row |
+| [alter_column_breaks_foreign_key](alter_column_breaks_foreign_key.md) | wrong answer | `ALTER COLUMN` converted a key, and parted children from their parents |
 | [alter_leaves_search_stale](alter_leaves_search_stale.md) | wrong answer | `ALTER COLUMN` changed a search table's content behind its index |
 | [alter_real_column](alter_real_column.md) | wrong answer | `ALTER COLUMN` turned 3.0 into 3 |
 | [alter_refuses_qualified_check](alter_refuses_qualified_check.md) | broken promise | `ALTER COLUMN` refused `CHECK (t.age > 0)` |
+| [answer_kept_without_its_update](answer_kept_without_its_update.md) | wrong answer | A later run acted on an answer whose update was never saved |
 | [anyio_cancel_leaves_save](anyio_cancel_leaves_save.md) | a broken promise | A run that anyio cancelled did not wait for its saves |
 | [applied_command_unexecuted](applied_command_unexecuted.md) | wrong answer | `roost upgrade` and a piped script exited 5, "not executed", after they had applied |
 | [applied_import_refused](applied_import_refused.md) | wrong answer | The repeat of an import that had been applied was told that it was not executed |
@@ -154,6 +156,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [body_charge](body_charge.md) | refusal, memory | A body was charged for the braces in its values, and not for its arrays |
 | [borrowed_connection_memory](borrowed_connection_memory.md) | crash | Connections that waiting requests had borrowed were charged to nobody |
 | [borrowers_fill_memory](borrowers_fill_memory.md) | refusal | A small successor refused wakes while it held borrowed commits |
+| [breakpoint_answer_used_twice](breakpoint_answer_used_twice.md) | wrong answer | One answer at a breakpoint approved two questions |
 | [bucket_listing_never_ends](bucket_listing_never_ends.md) | hang | `roost list --bucket` asked for the same objects for ever |
 | [bytearray_fails_run](bytearray_fails_run.md) | broken promise (D92) | A `bytearray` in the state failed every run |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
@@ -210,10 +213,15 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [dump_shifts_rows_from_zero](dump_shifts_rows_from_zero.md) | wrong answer | An import missed that a dump had moved every row up by one |
 | [dump_shifts_search_rows](dump_shifts_search_rows.md) | wrong answer | After a dump and an import, a search found rows that did not match |
 | [edit_revives_unsaved_question](edit_revives_unsaved_question.md) | wrong answer | After an edit or a prune, an answer went to a dead run's question |
+| [edit_skips_remembering_subgraph](edit_skips_remembering_subgraph.md) | wrong answer | After an edit, a subgraph that remembers gave its previous result |
+| [edited_subgraph_steals_answer](edited_subgraph_steals_answer.md) | wrong answer | An edited subgraph took the answer to its neighbour's question |
+| [edited_subgraph_takes_old_yes](edited_subgraph_takes_old_yes.md) | wrong answer | After an edit, a subgraph gave an earlier answer to its next question |
+| [empty_commit_txid_newer_than_rows](empty_commit_txid_newer_than_rows.md) | wrong answer | A write that changed nothing named a later state than its rows |
 | [empty_temp_expires](empty_temp_expires.md) | broken promise (D17) | A stream with no TEMP object left was told that it had lost some |
 | [encrypted_compaction_revives_cleared](encrypted_compaction_revives_cleared.md) | lost data (an acknowledged removal) | The runner's summary brought back a cleared conversation |
 | [ended_off_blocks_cascades](ended_off_blocks_cascades.md) | other broken promise | A migration that failed once leaves cascades refused |
 | [epoch_goes_back](epoch_goes_back.md) | wrong answer | A database that was restored twice could get a lower epoch and txid |
+| [equal_command_is_dropped](equal_command_is_dropped.md) | lost data | A `Command` was dropped if an equal one had succeeded in its step |
 | [error_echo](error_echo.md) | security, crash | Unread errors that quoted their requests filled a node |
 | [escaped_text_memory](escaped_text_memory.md) | security, crash | A reply took six times a text before anyone was asked |
 | [expired_items_hide_removal](expired_items_hide_removal.md) | wrong answer | A compaction brought back a removed turn |
@@ -259,6 +267,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [h2_resets](h2_resets.md) | security, crash | One connection with no token filled a node with unread resets |
 | [half_failing_route](half_failing_route.md) | hang | A node that lost six reads in ten kept its databases, and they waited for a minute |
 | [half_parsed_schema_kept](half_parsed_schema_kept.md) | wrong answer | A sound database was called corrupt for the rest of a transaction |
+| [half_saved_answer_approves_all](half_saved_answer_approves_all.md) | wrong answer | A stored answer that named no question approved the next one |
 | [half_transaction](half_transaction.md) | lost data | After `ON CONFLICT ROLLBACK`, the rest of a Python transaction committed statement by statement |
 | [handled_cert_error_denies_write](handled_cert_error_denies_write.md) | wrong answer | The caller's own certificate error made a write pass for unsent |
 | [heads_refused_at_once](heads_refused_at_once.md) | wasted work under overload | A request with no memory for its head got 429 without the usual delay |
@@ -282,17 +291,21 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [import_undecodable_row](import_undecodable_row.md) | wrong answer | A file with a row that cannot be decoded was imported |
 | [import_without_its_wal](import_without_its_wal.md) | lost data (the source file keeps it) | An import of a file that is open in WAL mode leaves out its latest commits |
 | [imports_starve](imports_starve.md) | broken promise (a transfer's buffers "only save time") | Many imports at once took half a minute, and got each other refused |
+| [inner_release_refused](inner_release_refused.md) | needless refusal | After a parent was dropped, an inner `RELEASE` failed for a violation that was mended later |
 | [inner_table_as_parent](inner_table_as_parent.md) | lost data, wrong answer | A foreign key to an inner table corrupted a full-text index, and made exports that were refused |
 | [job_applies_again](job_applies_again.md) | lost data | A second run of a job dropped a table that a later job had made |
 | [job_cannot_free_full_tenant](job_cannot_free_full_tenant.md) | needless refusal | A job could not delete the rows of a tenant at its quota |
+| [job_commit_skips_deferred_key](job_commit_skips_deferred_key.md) | wrong answer | A job's script ran on past a `COMMIT` that SQLite refuses |
 | [job_commits_cut_script](job_commits_cut_script.md) | lost data | `roost sql --prefix` committed a script that was cut short |
 | [job_commits_deferred_violation](job_commits_deferred_violation.md) | lost data | A job committed a broken foreign key that its script's `COMMIT` would have refused |
 | [job_drops_statement](job_drops_statement.md) | lost data | A job dropped the statement behind a `BEGIN` with no semicolon |
 | [job_failed_but_applied](job_failed_but_applied.md) | wrong answer | A job printed FAILED for a database that it had changed |
 | [job_heeds_ignored_on](job_heeds_ignored_on.md) | lost data | A job let an `ON` inside the script's transaction end its `OFF` |
 | [job_ignores_foreign_keys_off](job_ignores_foreign_keys_off.md) | wrong answer | A job ignored its script's `PRAGMA foreign_keys` |
+| [job_in_deploy_lifts_restrict](job_in_deploy_lifts_restrict.md) | lost data | Amid a rolling upgrade, a job deleted rows that `RESTRICT` protects |
 | [job_lifts_restrict](job_lifts_restrict.md) | lost data | A job replaced a parent that `ON DELETE RESTRICT` protects |
 | [job_marks_for_temp_table](job_marks_for_temp_table.md) | wrong answer | A report with a TEMP view printed rows only once |
+| [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans |
 | [job_recreates_or_skips](job_recreates_or_skips.md) | wrong answer | A job brought a deleted database back |
 | [job_refuses_drizzle_migration](job_refuses_drizzle_migration.md) | wrong error, lost data | A job refused a migration that rebuilds two tables (fixed, before any release had it) |
 | [job_refuses_prisma_backfill](job_refuses_prisma_backfill.md) | a needless refusal | A job refused a rebuild that copies rows with no parent yet |
@@ -300,8 +313,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [joined_retry_hangs](joined_retry_hangs.md) | hang | A repeat that waited for its first copy got 504 in place of a refusal |
 | [joiner_misses_edit](joiner_misses_edit.md) | security | A node that was starting during a revocation admitted the token for 5 s |
 | [js_aborted_run_refuses_next_turn](js_aborted_run_refuses_next_turn.md) | a needless refusal | After an abort, the only worker's next turn got `Conflict` |
+| [js_aborted_subgraph_refuses_next_turn](js_aborted_subgraph_refuses_next_turn.md) | broken promise | An aborted run's saves landed after the next turn's read, or after `deleteThread` |
 | [js_agent_acts_on_unsaved_result](js_agent_acts_on_unsaved_result.md) | lost data | Task results and streamed state came before their saves |
 | [js_answer_by_id_lost](js_answer_by_id_lost.md) | broken promise (N68) | An approval by interrupt id did not outlive its worker |
+| [js_breakpoint_update_erased](js_breakpoint_update_erased.md) | lost data | A `Command`'s update erased the one that was sent to an earlier breakpoint |
 | [js_bulk_update_hides_run](js_bulk_update_hides_run.md) | lost data | A step of `bulkUpdateState` hid another worker's turn |
 | [js_bytes_edit_lost](js_bytes_edit_lost.md) | lost data | An edit to a `Uint8Array` was never saved |
 | [js_command_rewrites_past](js_command_rewrites_past.md) | wrong answer | A `Command` to an earlier checkpoint changed a finished run's state |
@@ -309,22 +324,29 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_failure_spreads_to_threads](js_failure_spreads_to_threads.md) | wrong answer | One run's `Conflict` failed every later run of the process |
 | [js_given_up_attempt_goes_on](js_given_up_attempt_goes_on.md) | wrong answer | An attempt that had timed out went on to pay |
 | [js_import_cut_while_moving](js_import_cut_while_moving.md) | broken promise | A slow import was cut off while it made progress |
+| [js_late_turn_joins_its_run](js_late_turn_joins_its_run.md) | broken promise | A turn that a node's promise began after its run joined that run |
+| [js_latest_command_loses](js_latest_command_loses.md) | wrong answer | A repeated `Command` lost to the one before it |
 | [js_minifier_renames_errors](js_minifier_renames_errors.md) | broken promise | In a minified bundle, an error's `name` was wrong |
 | [js_parallel_subgraphs_conflict](js_parallel_subgraphs_conflict.md) | broken promise (N69) | Two subgraphs of one run conflicted |
 | [js_queued_subgraph_conflict](js_queued_subgraph_conflict.md) | wrong answer | A subgraph that waited in a queue conflicted with its parent |
 | [js_refused_update_applies](js_refused_update_applies.md) | wrong answer | A refused `updateState` left its writes |
 | [js_resent_update_counts_twice](js_resent_update_counts_twice.md) | wrong answer | A `Command` that was sent again added its update twice |
 | [js_restore_in_run](js_restore_in_run.md) | lost data | A restore in a LangGraph.js run left its thread unreadable |
+| [js_retried_command_counts_twice](js_retried_command_counts_twice.md) | wrong answer | A `Command` with a message counted twice when it was retried |
 | [js_second_update_not_saved](js_second_update_not_saved.md) | lost data | A node acted on an update that the saver had dropped |
 | [js_second_update_wedges_thread](js_second_update_wedges_thread.md) | broken promise | A second answer that set the same field failed, and was saved (fixed, and never released) |
 | [js_shared_signal_keeps_runs](js_shared_signal_keeps_runs.md) | other | A long-lived `AbortSignal` kept every finished run in memory |
 | [js_slow_clock_branch_hidden](js_slow_clock_branch_hidden.md) | wrong answer | A slow clock's branch was acknowledged and never shown |
 | [js_stall_multiplies_node](js_stall_multiplies_node.md) | wrong answer | A stall made a node with a timeout run three times |
 | [js_streamed_config_joins_run](js_streamed_config_joins_run.md) | wrong answer | Two resumptions from a streamed checkpoint both paid |
+| [js_subagent_tool_starts_after_abort](js_subagent_tool_starts_after_abort.md) | wrong answer | A tool started in a subagent after its run was aborted |
 | [js_task_error_replaced](js_task_error_replaced.md) | wrong answer | A task's error reached its caller as an abort |
+| [js_task_takes_answer_for_unshown_question](js_task_takes_answer_for_unshown_question.md) | wrong answer | A task's question, which nobody had seen, took a plain answer |
+| [js_transaction_outlives_rollback](js_transaction_outlives_rollback.md) | wrong answer | Half of an `@libsql/client` transaction committed after a trigger had rolled it back |
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
 | [keyed_write_dropped_unclosed](keyed_write_dropped_unclosed.md) | other broken promise | A keyed write that left its stream open was dropped when its client hung up |
 | [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
+| [killed_backup_pages_for_damage](killed_backup_pages_for_damage.md) | a false alarm | A fleet that was restored after a killed run reported damage |
 | [labelled_keys_file_stops_node](labelled_keys_file_stops_node.md) | broken promise | A label in the file of keys stopped an upgraded node |
 | [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
 | [large_messages_hang](large_messages_hang.md) | hang | A node that only large messages did not reach kept its databases |
@@ -366,6 +388,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [new_secret_hides_databases](new_secret_hides_databases.md) | wrong answer | Replacing an upgraded fleet's secret made every database look empty |
 | [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
 | [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
+| [older_answer_replaces_newer](older_answer_replaces_newer.md) | wrong answer | `invoke(None)` replaced an earlier saver's newer answer with an older one |
 | [older_build_overwrites](older_build_overwrites.md) | lost data | A node of an older build misread newer records, and wrote over them |
 | [older_node_locked_out](older_node_locked_out.md) | hang | In a deploy, the last node of the earlier release could be shut out for good |
 | [older_policy_undoes_edit](older_policy_undoes_edit.md) | security, lost data | A revocation through a node that had started from an older `policy` was acknowledged and then undone |
@@ -422,6 +445,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [regexp_splits_character](regexp_splits_character.md) | wrong answer | `\B` matched between the bytes of one character |
 | [remembered_replies](remembered_replies.md) | broken promise, crash | The last replies of ended streams filled the ledger, and other tenants were refused |
 | [remembered_resets](remembered_resets.md) | security, crash | Streams that HTTP/2 had reset took a node past its memory |
+| [remembering_subgraph_never_answered](remembering_subgraph_never_answered.md) | hang | A subgraph that remembers, inside an unsaved one, asked for ever |
 | [removed_key](removed_key.md) | security, lost data | A token whose key was removed still finished an import and an export |
 | [rename_after_off_orphans](rename_after_off_orphans.md) | wrong answer | A rebuild after a lone `OFF` left every child an orphan |
 | [repair_from_backup_cuts_history](repair_from_backup_cuts_history.md) | lost history | The manual's repair of a layer destroyed sound history |
@@ -443,6 +467,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [restored_epoch_starts_again](restored_epoch_starts_again.md) | wrong answer | In a restored fleet, a newer database's `roost_epoch()` began again at 1 |
 | [restored_quota_counts_ghosts](restored_quota_counts_ghosts.md) | broken promise | A restored tenant was refused for databases that it did not have |
 | [resumed_job_keeps_flags](resumed_job_keeps_flags.md) | wrong answer | The run after a resumed job was skipped, and exited 0 |
+| [returning_rollback_autocommits](returning_rollback_autocommits.md) | wrong answer | After a `RETURNING` statement had rolled back, Python's later writes committed at once |
 | [returning_uses_up_off](returning_uses_up_off.md) | lost data | A cascade ran after an `OFF`, with npm's `libsql` |
 | [reused_key_applies](reused_key_applies.md) | wrong answer, lost data | A request was refused for reusing a key, and a copy of it applied a minute later |
 | [revocation_forestalled](revocation_forestalled.md) | security | A thief revoked its own token first, for a time that had passed |
@@ -456,6 +481,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [route_drops_over_2mb](route_drops_over_2mb.md) | hang | A node whose route swallowed only large writes found itself well |
 | [rule_change_repeated](rule_change_repeated.md) | security | A change of the rules applied twice, or applied though it was refused |
 | [runaways_near_their_limit](runaways_near_their_limit.md) | hang | Runaways that shared their threads were answered late, or got 504 |
+| [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice | A deletion of a damaged database once ended with its outcome unknown |
 | [saved_keys_file_drops_keys](saved_keys_file_drops_keys.md) | other broken promise | A byte order mark locked every client out |
 | [scan_and_writer_deadlock](scan_and_writer_deadlock.md) | hang | Ordinary transactions on a database that had just woken deadlocked |
 | [scan_turns_unfair](scan_turns_unfair.md) | hang | One tenant's runaway queries failed every other tenant's cold reads |
@@ -464,11 +490,15 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [schema_size_hidden](schema_size_hidden.md) | wrong answer | A request could commit a schema of nearly twice the limit, which no import takes |
 | [seal_pack_vanishes](seal_pack_vanishes.md) | hang | A blip as the sealer wrote the last pack held a failover up for a minute |
 | [seal_read_stalls](seal_read_stalls.md) | hang | Reads that stopped halfway held a failover up for 40 s |
+| [sealed_side_seals_the_survivor](sealed_side_seals_the_survivor.md) | hang (P5) | In a split with no majority, a sealed side rejoins and seals the node that clients reach |
 | [search_half_write](search_half_write.md) | lost data | A failed write to a full-text table left its deletions in the transaction |
 | [search_syntax_binds_no_key](search_syntax_binds_no_key.md) | wrong answer | A write whose search failed with "syntax error" bound no key |
 | [search_table_names](search_table_names.md) | lost data | A full-text table could take a name that made it unusable, or its export unfit to import |
 | [search_table_takes_namesake](search_table_takes_namesake.md) | lost data | Dropping a full-text table dropped a client's table too |
 | [search_text_in_utf16](search_text_in_utf16.md) | wrong answer | FTS5 stored another text than it had indexed, and the export was refused |
+| [second_call_gives_first_result](second_call_gives_first_result.md) | wrong answer | After a resume, a second task's call of a subgraph gave the first call's result |
+| [second_cancel_skips_the_wait](second_cancel_skips_the_wait.md) | broken promise | A run that was cancelled again returned before its saves |
+| [second_update_in_python](second_update_in_python.md) | wrong answer | A `Command` that was sent again counted twice, or made its thread unreadable |
 | [secure_delete_revives](secure_delete_revives.md) | wrong answer | FTS5's secure delete brought an older entry back, and the export was refused |
 | [seek_holds_thread](seek_holds_thread.md) | hang | A read-only token held the request threads for seconds |
 | [seek_never_stops](seek_never_stops.md) | hang | One tenant took all the threads for slow SQL with queries that could not be stopped |
@@ -547,6 +577,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [tokenizer_pointer](tokenizer_pointer.md) | security, crash | A read-only token read an address in the node, and made it call one |
 | [too_large_step_stays_open](too_large_step_stays_open.md) | wrong answer, brought by the fix of [largest_requests](largest_requests.md) | A step was told that its transaction was rolled back, and that could still commit |
 | [top_k_outer_join](top_k_outer_join.md) | wrong answer | An outer join to `vector_top_k` dropped neighbours |
+| [transfer_steps_have_own_deadlines](transfer_steps_have_own_deadlines.md) | broken promise (D1) | A small fork can take over 20 s to end (fixed for transfers that write no layer) |
 | [transfers_refused_at_once](transfers_refused_at_once.md) | broken promise (P6) | On a full node, transfers and sockets within their share were refused |
 | [trials_fill_the_link](trials_fill_the_link.md) | other promise | A node on a narrow link filled it with its own trials, and gave up its databases |
 | [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads were stuck could keep its databases |
@@ -558,6 +589,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unfinished_heads](unfinished_heads.md) | security, crash | A stranger filled a node with HTTP/2 heads that never ended |
 | [unmarked_record](unmarked_record.md) | lost data | A first write was acknowledged before its creation marker had landed |
 | [unopenable_schema](unopenable_schema.md) | hang | A schema that took over 10 s to parse was committed, and no SQL could run there again |
+| [unsaved_subgraph_takes_later_yes](unsaved_subgraph_takes_later_yes.md) | wrong answer | A subgraph that begins afresh took the wrong answer, or dropped the right one |
 | [unsaved_subgraph_takes_old_yes](unsaved_subgraph_takes_old_yes.md) | wrong answer | A subgraph with `checkpointer=False` took the "yes" of an earlier question |
 | [update_hides_a_turn](update_hides_a_turn.md) | lost data | A LangGraph update of several steps, or a copy, hid another worker's turn |
 | [upgrade_of_restored_fleet_refuses_tokens](upgrade_of_restored_fleet_refuses_tokens.md) | broken promise | Upgrading a fleet that an earlier release restored refused its tokens |

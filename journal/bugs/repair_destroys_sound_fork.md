@@ -1,6 +1,6 @@
 # repair_destroys_sound_fork: repairing a fork's source deleted the layers that the fork shared
 
-**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester.
 
 **How it showed.** A source lost its record and its creation marker, and was imported or deleted. Or it lost only its record, which was copied back from a backup, and was deleted later. A second after that, its sound fork was `DAMAGED` for good.
 

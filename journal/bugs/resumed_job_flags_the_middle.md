@@ -1,6 +1,6 @@
 # resumed_job_flags_the_middle: after several resumptions, a rerun of a job was skipped and exited 0
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
 
 **How it showed.** A job was resumed twice with `--after`, and finished. A later run whose listing began at the database where the first resumption had begun skipped it, and exited 0.
 
