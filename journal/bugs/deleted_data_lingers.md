@@ -15,3 +15,5 @@
 **Left.** What stays in the bucket is another matter: layers that a fork shares, history within its retention, and old versions in a versioned bucket.
 
 None of that has been fixed. A layer has one key for all its pages, so hiding the old ones from a fork's keys takes a copy or a new format. Old versions of objects can be removed only by the bucket's own rule. A lost record had the only list of its forks, so its layers cannot be proved unneeded without reading every database's record: `the_layers_of_such_a_parent_go_with_its_last_fork` is expected to fail.
+
+**A fork that copies** has asked for a pin before it knows that it must copy. That pin keeps a deleted source's layers until its note is due, at 120 s. The copy has no loan and none of the source's keys: `a_fork_that_copies_keeps_nothing_of_its_deleted_source`. See also deleted_fork_keeps_loan.

@@ -64,8 +64,13 @@ class Fleet(check.Fleet):
         time.sleep(20)
         self.read_back(dbs[1::2])
         each(lambda db: ask(self.client(), "delete", db, "DELETE"), dbs[1::2], 8)
-        began = now()
+        began, noted = now(), None
+        # From here on the fleet is idle, so whoever runs this may give its cores to other work.
+        self.run.record.with_name("waiting").touch()
         while (left := self.keys(layout.LAYERS)) and now() < began + past_judge.DELETION_S:
+            if left != noted:
+                self.run.note(kind="lingering", after=now() - began, count=len(left), some=left[:20])
+                noted = left
             time.sleep(3)
         self.run.note(kind="emptied", before=before, left=left, took=now() - began)
 

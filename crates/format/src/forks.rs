@@ -43,7 +43,7 @@ struct Pins {
 struct Loan {
     parent: DatabaseName,
     epoch: Epoch,
-    /// A transaction by which the record's layers had none of it left. No later span of history has any.
+    /// Set once the record's layers have none of it left. No span of history that begins later has any.
     dropped_at: Option<TxId>,
 }
 
@@ -161,15 +161,21 @@ impl DatabaseRecord {
     /// Takes out the loans that its layers, its history and its own pins have all done with.
     pub fn return_loans(&mut self) -> Vec<ForkId> {
         let Some(life) = &mut self.life else { return Vec::new() };
-        let (Forks { pins, loans, .. }, oldest) = (&mut life.forks, life.history.oldest());
+        let (Forks { pins, loans, .. }, history) = (&mut life.forks, &life.history);
         let is_done = |loan: &mut Loan| {
             let epoch = loan.epoch;
             let is_of_it = |id: &LayerId| id.is_on_loan() && id.epoch == epoch;
             if self.layers.iter().any(|layer| is_of_it(&layer.id)) {
                 return false;
             }
-            let dropped_at = *loan.dropped_at.get_or_insert(self.txid);
-            let is_in_history = oldest.is_some_and(|oldest| oldest.txid <= dropped_at);
+            let dropped_at = loan.dropped_at.get_or_insert(self.txid);
+            let mut flushed = history.closed.iter().filter(|it| it.piece().is_some());
+            let is_in_history = flushed.any(|it| it.first.txid <= *dropped_at)
+                || history.inline_spans().flat_map(|it| &it.layers).any(|it| is_of_it(&it.id));
+            // It may be lent on for long yet, and a span that begins at this very transaction must not keep it.
+            if !is_in_history {
+                *dropped_at = TxId(0);
+            }
             let is_lent_on = pins.iter().any(|pin| pin.layers.iter().any(is_of_it));
             (!is_in_history || broken!(ALoanEndsBeforeItsHistory))
                 && (!is_lent_on || broken!(ALoanEndsWhileItIsLentOn))

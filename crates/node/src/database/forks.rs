@@ -56,6 +56,16 @@ pub(super) fn unpin_refused(term: &Term, child: Arc<OpenDatabase>, fork: ForkId)
     });
 }
 
+/// For a database that was deleted or replaced, in case a pin landed after its note. False if it is unfinished.
+pub(crate) async fn review_all(service: &Arc<Service>, name: &DatabaseName) -> bool {
+    let Ok((parent, _)) = read_record(&service.store, Purpose::Cleanup, name).await else {
+        return false;
+    };
+    let children = BTreeSet::from_iter(parent.pins().map(|fork| fork.child));
+    let is_decided = |kept: Kept| kept.iter().all(|(_, found)| *found != PinUse::Undecided);
+    children.is_empty() || review(service, name, children).await.is_some_and(is_decided)
+}
+
 /// For the scrubber, in case a note was lost or a swap landed after the last one.
 pub(crate) async fn review_any(service: &Arc<Service>, parent: &DatabaseRecord) {
     let count = parent.pins().count();
@@ -101,6 +111,11 @@ async fn review_one(
 async fn use_of(service: &Service, fork: &ForkId) -> Result<PinUse, Damaged> {
     let (mut child, when) = read_record(&service.store, Purpose::Cleanup, &fork.child).await?;
     let found = child.use_of(fork);
+    // An earlier release may have left it with a loan that it has done with, and it may never be swapped again.
+    if child.owner.is_none() && child.clone().return_loans().contains(fork) {
+        let has_won = Box::pin(release(service, &mut child, when)).await?;
+        return Ok(if has_won { child.use_of(fork) } else { found });
+    }
     let Some(owner) = child.owner.filter(|_| found == PinUse::Undecided) else { return Ok(found) };
     // A name that is kept in use would never end its epoch by itself. A dead owner's swap may land at
     // any time until another has won, and no sweep comes for a name that has no commits.

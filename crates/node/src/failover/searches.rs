@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::future::join;
+use futures::{FutureExt, StreamExt, stream};
 use roost_format::{
     Damage, DatabaseName, DeferredSearch, ForkId, PinUse, SearchId, Subject, TermId, keys,
 };
@@ -22,6 +23,16 @@ const LIST_EVERY: Duration = Duration::from_secs(30);
 const NOTES_AT_ONCE: usize = 16;
 
 type Note = (SearchId, DeferredSearch);
+
+/// Whether another search must follow one that has been made.
+#[derive(PartialEq)]
+enum Again {
+    Never,
+    /// In case a write lands late.
+    Later,
+    /// It has left work undone.
+    Soon,
+}
 
 /// One node makes each. Should two ever do, they do no harm.
 pub(crate) async fn make_deferred_searches(term: Arc<Term>) {
@@ -54,16 +65,23 @@ pub(crate) async fn make_deferred_searches(term: Arc<Term>) {
 async fn make(term: &Arc<Term>, ids: Vec<SearchId>) {
     let reads = stream::iter(ids).map(|id| read(term, id)).buffered(NOTES_AT_ONCE);
     let mut by_parent = BTreeMap::<_, Vec<Note>>::new();
+    let mut others = Vec::new();
     for note in reads.collect::<Vec<_>>().await.into_iter().flatten() {
         if let Some((parent, _)) = note.1.subject.fork() {
             by_parent.entry(parent.clone()).or_default().push(note);
         } else {
-            let is_repeated = search(term, &note.1.subject).await;
-            finish(term, note, is_repeated).await;
+            others.push(note);
         }
     }
     let review = |(parent, notes)| review_pins(term, parent, notes);
-    stream::iter(by_parent).for_each_concurrent(NOTES_AT_ONCE, review).await;
+    let searches = async {
+        for note in others {
+            let again = search(term, &note.1).await;
+            finish(term, note, again).await;
+        }
+    };
+    let reviews = stream::iter(by_parent).for_each_concurrent(NOTES_AT_ONCE, review).boxed();
+    join(searches.boxed(), reviews).await;
 }
 
 async fn read(term: &Term, id: SearchId) -> Option<Note> {
@@ -77,9 +95,9 @@ async fn read(term: &Term, id: SearchId) -> Option<Note> {
     None
 }
 
-async fn finish(term: &Term, (id, made): Note, is_repeated: bool) {
-    if is_repeated {
-        defer_next(&term.service.backend, id, made).await;
+async fn finish(term: &Term, (id, made): Note, again: Again) {
+    if again != Again::Never {
+        defer_next(&term.service.backend, id, made, again == Again::Later).await;
     }
     term.service.store.delete(Purpose::Cleanup, &[keys::search(id)]).await;
 }
@@ -93,34 +111,53 @@ async fn review_pins(term: &Term, parent: DatabaseName, notes: Vec<Note>) {
             Subject::ReturnedLoan(fork) => pin == fork,
             new => new.fork() == Some((&pin.parent, &pin.child)) && *found == PinUse::Undecided,
         };
-        let is_repeated = kept.as_ref().is_none_or(|kept| kept.iter().any(is_awaited));
-        finish(term, note, is_repeated)
+        let again = match &kept {
+            Some(kept) if !kept.iter().any(is_awaited) => Again::Never,
+            // The swap that it waits for has most likely been lost.
+            Some(_) if note.1.age >= 2 * FIRST_WAIT => Again::Later,
+            _ => Again::Soon,
+        };
+        finish(term, note, again)
     };
     stream::iter(notes).for_each_concurrent(NOTES_AT_ONCE, finish).await;
 }
 
-/// Returns whether another should follow. What fails, or takes until that could be due, is left for it.
-async fn search(term: &Arc<Term>, subject: &Subject) -> bool {
+/// What fails, or takes until another could be due, is left for that.
+async fn search(term: &Arc<Term>, DeferredSearch { subject, age }: &DeferredSearch) -> Again {
     let (service, tasks) = (&term.service, &term.service.tasks);
     match subject {
         Subject::Layers(names) => {
-            let remove = |name| tasks.within(FIRST_WAIT, orphans::remove(service, name));
-            let searches: Vec<_> =
-                names.iter().map(|name| async move { remove(name).await }).collect();
-            stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).count().await;
+            let searches = Vec::from_iter(names.iter().map(|name| clear(term, name, *age).boxed()));
+            let ends: Vec<_> =
+                stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).collect().await;
+            if ends.contains(&false) {
+                return Again::Soon;
+            }
         }
         Subject::Term(dead) => _ = tasks.within(FIRST_WAIT, sweep(service, *dead)).await,
         Subject::Visits(names) => {
             visits::visit_all(term, names).await;
-            return false;
+            return Again::Never;
         }
         Subject::NewFork { .. } | Subject::ReturnedLoan(_) => {
             unreachable!("they are reviewed together")
         }
         Subject::Quota(tenant, name) => {
             let account = Account { tenant: tenant.clone(), database: name.clone() };
-            return !hoarding::look_again(&service.quotas, account).await;
+            if hoarding::look_again(&service.quotas, account).await {
+                return Again::Never;
+            }
         }
     }
-    true
+    Again::Later
+}
+
+/// Whether it left nothing undone.
+async fn clear(term: &Term, name: &DatabaseName, age: Duration) -> bool {
+    let clear = async {
+        // A pin costs a read of its fork's record, so later searches leave those to the scrubber.
+        let is_reviewed = age > 2 * FIRST_WAIT || forks::review_all(&term.service, name).await;
+        orphans::remove(&term.service, name).await && is_reviewed
+    };
+    term.service.tasks.within(FIRST_WAIT, clear).await == Some(true)
 }

@@ -16,6 +16,7 @@ use crate::world::Condition;
 pub(crate) const FIRST_WAIT: Duration = Duration::from_secs(390);
 /// A visitor must find that the record's `visit_due` has passed, even if its clock has just been set back.
 const VISIT_MARGIN_S: u64 = 10;
+const SHORTEST_WAIT: Duration = Duration::from_secs(30);
 const LAST_AGE: Duration = Duration::from_secs(30 * 3600);
 /// It waits for no turn, since a term's last sweep or its list of GC intents is waiting for it.
 const WHY: Purpose<'_> = Purpose::Upkeep;
@@ -52,8 +53,21 @@ pub(crate) async fn defer_visits(backend: &Backend, names: Vec<DatabaseName>, du
 }
 
 /// Leaves the search that follows one which has been made. Whoever does so writes the same object.
-pub(crate) async fn defer_next(backend: &Backend, id: SearchId, made: DeferredSearch) {
-    let wait = made.age.max(FIRST_WAIT);
+///
+/// Searches are due at [`FIRST_WAIT`] and at each doubling of it. One that is not finished is also repeated
+/// between those, after [`FIRST_WAIT`] at most, so that a fault which has ended delays nothing for long.
+pub(crate) async fn defer_next(
+    backend: &Backend,
+    id: SearchId,
+    made: DeferredSearch,
+    is_finished: bool,
+) {
+    let periods = made.age.min(LAST_AGE).as_secs() / FIRST_WAIT.as_secs();
+    let mut wait = (FIRST_WAIT * (periods as u32 + 1).next_power_of_two()).saturating_sub(made.age);
+    if !is_finished {
+        wait =
+            wait.min(Duration::from_secs(made.age.as_secs() / 4).clamp(SHORTEST_WAIT, FIRST_WAIT));
+    }
     let age = made.age.saturating_add(wait);
     if age <= LAST_AGE {
         let id = SearchId { due_s: id.due_s.saturating_add(wait.as_secs()), ..id };
