@@ -1,4 +1,4 @@
-"""An idle node of 256 MiB answers 429 for ever to a restore of a database of 50 MB, which it wrote itself and can export.
+"""An idle node of 256 MiB must export, fork and restore an earlier state of a database of 50 MB, which it wrote itself.
 
 No fault is needed. With --control the node has 1 GiB.
 """
@@ -28,8 +28,11 @@ def insist(*request):
 write("CREATE TABLE t(x)")
 for _ in range(50):
     write("INSERT INTO t " + rows(10, 100_000))
+write("UPDATE t SET x = 'short' WHERE rowid % 50 = 0")
+status, earlier = insist("GET", "/db/d/file")
+assert status == 200, (status, earlier)
 write("DELETE FROM t WHERE rowid = 1")
-status, body = insist("GET", "/db/d/file")
-assert status == 200, (status, body)
-status, body = insist("POST", "/db/d/restore", json.dumps({"txid": 51}))
-verdict(status == 200, f"undoing the last commit got {status} {body.decode()}")
+changes = [insist("POST", "/db/d/fork", json.dumps({"to": "f", "txid": 52})), insist("POST", "/db/d/restore", json.dumps({"txid": 52}))]
+files = [insist("GET", path) for path in ("/db/d/file?txid=52", "/db/f/file", "/db/d/file")]
+verdict(all(status == 200 for status, _ in changes) and files == [(200, earlier)] * 3,
+        f"a fork and a restore got {changes}; the earlier state, the fork and the restored one got {[(status, body == earlier) for status, body in files]}")

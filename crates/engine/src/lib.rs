@@ -36,7 +36,7 @@ pub use caller::{Admitted, Caller, Signer, Subject};
 pub use database::{Database, Withheld};
 pub use engine::{Engine, Request};
 pub use error::{BadRequest, Closed, ExecuteError};
-pub use export::{Eraser, PURGE_PLAN, PURGE_SETTINGS, PurgeError, needs_purge};
+pub use export::{Eraser, PURGE_SETTINGS, PurgeBy, PurgeError, needs_purge};
 pub use import::{ImportError, Imported};
 pub use limits::Limits;
 pub use outside::{Environment, Offload, PageReader, PageSource, SourceError, Spool};

@@ -57,7 +57,7 @@ pub use inspector::{
 };
 pub use request::{Damaged, Description, Extent, Failure, KeyStamp, ReadMode, Request, Response};
 pub use roost_engine::{
-    Admitted, Caller, Eraser, PURGE_PLAN, PURGE_SETTINGS, Signer, Subject, baton_holds_connection,
+    Admitted, Caller, Eraser, PURGE_SETTINGS, PurgeBy, Signer, Subject, baton_holds_connection,
     continues_a_stream, initialize_sqlite, needs_purge, shows_a_step,
 };
 pub use roost_protocol::retention::Retention;

@@ -6,23 +6,23 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use roost_format::{PAGE_BYTES, Page};
-use roost_node::{Eraser, PURGE_PLAN, PURGE_SETTINGS, needs_purge};
+use roost_node::{Eraser, PURGE_SETTINGS, PurgeBy, needs_purge};
 use rusqlite::Connection;
 
 /// After SQLite's error the file may be half changed, and must be read again.
-pub async fn purge(file: &File, path: &Path) -> io::Result<rusqlite::Result<()>> {
+pub async fn purge(file: &File, path: &Path, by: PurgeBy) -> io::Result<rusqlite::Result<()>> {
     let read_page = async |number| read(file, number);
     if !needs_purge(&read(file, 1)?, page_count(file)?, read_page).await? {
         return Ok(Ok(()));
     }
     let path = path.to_owned();
-    Ok(tokio::task::spawn_blocking(move || run_plan(&path)).await?)
+    Ok(tokio::task::spawn_blocking(move || run_plan(&path, by)).await?)
 }
 
-fn run_plan(path: &Path) -> rusqlite::Result<()> {
+fn run_plan(path: &Path, by: PurgeBy) -> rusqlite::Result<()> {
     let sqlite = Connection::open(path)?;
     sqlite.execute_batch(&PURGE_SETTINGS.join(";"))?;
-    let mut plan = sqlite.prepare(PURGE_PLAN)?;
+    let mut plan = sqlite.prepare(by.plan())?;
     let purges: Vec<String> = plan.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
     purges.iter().try_for_each(|purge| sqlite.execute_batch(purge))
 }

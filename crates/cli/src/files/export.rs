@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use indicatif::{HumanBytes, ProgressBar};
 use reqwest::{Method, RequestBuilder};
 use roost_format::{DatabaseName, Point};
-use roost_node::{Damaged, Failure, Inspector, StoredState};
+use roost_node::{Damaged, Failure, Inspector, PurgeBy, StoredState};
 use serde_json::json;
 
 use super::erase::{erase_unused_bytes, purge};
@@ -156,10 +156,15 @@ impl Draft<'_> {
     ) -> Result<u64> {
         let unwritable = |error| self.unwritable(error);
         let mut state = self.fill_from_bucket(inspector, state).await??;
-        if let Err(why) = purge(self.file, temporary).await.map_err(unwritable)? {
-            output.note(format!(
-                "Its search indexes may keep deleted words: SQLite cannot merge them ({why})."
-            ));
+        for by in [PurgeBy::Merging, PurgeBy::Rebuilding] {
+            let Err(why) = purge(self.file, temporary, by).await.map_err(unwritable)? else {
+                break;
+            };
+            if by == PurgeBy::Rebuilding {
+                output.note(format!(
+                    "Its search indexes may keep deleted words: SQLite cannot merge them ({why})."
+                ));
+            }
             state = self.fill_from_bucket(inspector, state).await??;
         }
         erase_unused_bytes(self.file).await.map_err(unwritable)?;

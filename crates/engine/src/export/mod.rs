@@ -6,13 +6,14 @@
 //!   an overflow chain. The [`Eraser`] zeroes those as the pages stream past. It runs no SQLite.
 //! - In the live rows of derived tables, such as the old segments of a full-text index. SQLite itself
 //!   must rewrite those, in a scratch copy, before the eraser sees it. [`needs_purge`] says whether
-//!   a database has such tables.
+//!   a database has such tables, and an `inspection` whether they hold anything to remove.
 //!
 //! Neither step changes the stored database.
 
 mod btree;
 mod eraser;
+mod inspection;
 mod purge;
 
 pub use eraser::Eraser;
-pub use purge::{PURGE_PLAN, PURGE_SETTINGS, PurgeError, needs_purge};
+pub use purge::{PURGE_SETTINGS, PurgeBy, PurgeError, needs_purge};

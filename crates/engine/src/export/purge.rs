@@ -12,12 +12,12 @@ use roost_protocol::scheduler::memory::{Holder, OverShare};
 
 use super::btree::{BtreePage, usable_bytes, varint};
 use crate::import::{Header, ImportError, rows};
-use crate::vfs::{Connection, SqliteError};
+use crate::vfs::{Connection, SqliteError, spools};
 use crate::{Engine, Offload, Spool, sql};
 
 const SCHEMA_PAGES_AT_ONCE: usize = 8;
 
-/// For the connection that runs [`PURGE_PLAN`], which must not be defensive. With no journal, a
+/// For the connection that runs a [plan](PurgeBy::plan), which must not be defensive. With no journal, a
 /// statement that fails while it runs leaves the copy unusable.
 pub const PURGE_SETTINGS: [&str; 3] =
     ["PRAGMA importing = ON", "PRAGMA journal_mode = OFF", "PRAGMA foreign_keys = OFF"];
@@ -45,54 +45,56 @@ macro_rules! derived_tables {
             - (SELECT count(*) - 2 FROM pragma_table_info(noded.name || '_rowid')))) AS used FROM noded)"#
     };
 }
+pub(super) use derived_tables;
 
-/// A query whose rows are the statements that purge a database.
-pub const PURGE_PLAN: &str = concat!(
-    derived_tables!(),
-    r#"
-    SELECT format('INSERT INTO "%w" ("%w") VALUES (''optimize'')', name, name) FROM searches
+/// `$command` is an expression for what a search table is told to do.
+macro_rules! plan {
+    ($command:literal) => {
+        concat!(
+            derived_tables!(),
+            r#"
+    SELECT format('INSERT INTO "%w" ("%w") VALUES (%Q)', name, name, "#,
+            $command,
+            r#") FROM searches JOIN modules USING (name)
     UNION ALL
     SELECT format('UPDATE "%w_node" SET data = (SELECT unhex(hex(substr(data, 1, used)) '
         || '|| hex(zeroblob(length(data) - used))) FROM (SELECT %s AS used))', name, used) FROM rtrees
     UNION ALL
     SELECT 'DELETE FROM ' || name FROM plain WHERE name GLOB 'sqlite_stat[234]'"#
-);
+        )
+    };
+}
 
-/// A query whose rows are queries. If none of those gives a row, the database has nothing to purge.
-///
-/// A deletion always begins a new segment, and a merge drops it once no level is above the merge's own.
-/// So an index is clean if it has no segment, or one on its highest level.
-/// In FTS3 a lone segment is clean unless an incremental merge wrote it, which may keep deletions. Such a segment
-/// ends in a block that is NULL.
-/// FTS5 keeps its levels in row 10: four bytes, the counts of levels and of segments, a counter, and then two
-/// zeros for each empty level. With `contentless_delete` the fifth byte is 255, and with `secure-delete` the
-/// version is 5. Both delete without a new segment, so neither counts as clean.
-const SEARCH_FOR_DELETED_DATA: &str = concat!(
-    derived_tables!(),
-    r#"
-    SELECT format('SELECT 1 FROM "%w_config" WHERE k = ''version'' AND v <> 4 UNION ALL SELECT 1 FROM '
-        || '(SELECT block, json_extract(''0x'' || hex(substr(block, 5, 1)), ''$'') AS levels, '
-        || 'hex(substr(block, 6, 1)) AS segments FROM "%w_data" WHERE id = 10) '
-        || 'WHERE levels = 255 OR segments > ''01'' OR segments = ''01'' '
-        || 'AND NOT instr(substr(block, 8), unhex(hex(zeroblob(2 * levels - 1)) || ''01''))', name, name)
-    FROM searches WHERE name || '_idx' IN plain AND name || '_config' IN plain
-    UNION ALL
-    SELECT format('SELECT 1 FROM "%w_segdir" GROUP BY level / 1024 HAVING count(*) > 1 UNION ALL '
-        || 'SELECT 1 FROM "%w_segdir" CROSS JOIN "%w_segments" ON blockid = CAST(end_block AS INTEGER) '
-        || 'WHERE typeof(block) = ''null'' LIMIT 1', name, name, name)
-    FROM searches WHERE name || '_segdir' IN plain AND name || '_segments' IN plain
-    UNION ALL
-    SELECT format('SELECT 1 FROM (SELECT substr(data, 1 + %s) AS spare FROM "%w_node") '
-        || 'WHERE spare <> zeroblob(length(spare)) LIMIT 1', used, name) FROM rtrees
-    UNION ALL
-    SELECT format('SELECT 1 FROM %s LIMIT 1', name) FROM plain WHERE name GLOB 'sqlite_stat[234]'"#
-);
+/// How a purge gets the deleted words out of a search index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PurgeBy {
+    Merging,
+    /// From the table's rows, if it has them itself. It is slower, but needs nothing of an index that is
+    /// damaged, and never holds all the entries of a word at once, as a merge in FTS3 does.
+    Rebuilding,
+}
+
+impl PurgeBy {
+    /// A query whose rows are the statements that purge a database.
+    pub fn plan(self) -> &'static str {
+        match self {
+            Self::Merging => plan!("'optimize'"),
+            Self::Rebuilding => plan!(
+                "iif(name || '_content' IN plain AND replace(sql, ' ', '') NOT LIKE '%content=%', \
+                 'rebuild', 'optimize')"
+            ),
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PurgeError {
     /// It would fail again, as it does on a damaged index.
     #[error("{0}")]
     Impossible(String),
+    /// It may well succeed on a node that is less busy.
+    #[error("it took too long")]
+    TooSlow,
     /// The database is not to blame.
     #[error("the node could not rewrite the file")]
     Unavailable,
@@ -100,7 +102,7 @@ pub enum PurgeError {
     OverShare(OverShare),
 }
 
-/// Whether the schema has a table that [`PURGE_PLAN`] may change. It reads only the schema's pages.
+/// Whether the schema has a table that a purge may change. It reads only the schema's pages.
 pub async fn needs_purge<E, F: Future<Output = Result<Page, E>>>(
     first_page: &Page,
     page_count: u32,
@@ -148,64 +150,59 @@ fn is_derived(record: &[u8]) -> Option<bool> {
 }
 
 impl Engine {
-    /// Runs [`PURGE_PLAN`] on a copy of a database, and returns the copy with its new count of pages.
-    /// If it crashes SQLite, that is put down to `evidence`.
+    /// Purges a copy of a database, and returns the result with its count of pages. If it crashes SQLite,
+    /// that is put down to `evidence`.
+    ///
+    /// A merge writes the new index before it frees the old. If the copy has grown by that, and there is an
+    /// empty `spare` file, the result is written to that without its free pages.
     pub async fn purge<S: Spool + 'static>(
         &self,
         holder: &Holder,
-        copy: S,
+        (copy, spare): (S, Option<S>),
+        by: PurgeBy,
         evidence: Option<Evidence>,
         offload: &dyn Offload,
     ) -> Result<(S, u32), PurgeError> {
         let len_bytes = copy.len_bytes();
-        let work = |engine: &Engine, usual: &_, [copy]: &mut [S; 1]| {
-            engine.with_file(usual, copy, None, |file, _| Ok(run_plan(file)?))
+        let work = move |engine: &Engine, usual: &_, [copy]: &mut [S; 1]| {
+            engine.with_file(usual, copy, None, |file, _| Ok(run_plan(file, by)?))
         };
         let ([mut copy], ()) =
-            self.work_on_files(holder, [copy], len_bytes, evidence, offload, work).await?;
+            self.work_on_files(holder, [copy], len_bytes, evidence.clone(), offload, work).await?;
+        if let Some(spare) = spare.filter(|_| copy.len_bytes() > len_bytes) {
+            let work = |engine: &Engine, usual: &_, [copy, spare]: &mut [S; 2]| {
+                engine.with_file(usual, copy, Some(spare), |file, _| Ok(compact(file).is_ok()))
+            };
+            let ([grown, compacted], is_compacted) = self
+                .work_on_files(holder, [copy, spare], len_bytes, evidence, offload, work)
+                .await?;
+            copy = if is_compacted { compacted } else { grown };
+        }
         let page_count = Header::settle(&mut copy).await?.page_count;
         Ok((copy, page_count))
     }
-
-    /// Whether [`Self::purge`] may have anything to remove. It only reads, and of a search index only a few pages.
-    pub async fn may_have_deleted_data<S: Spool + 'static>(
-        &self,
-        holder: &Holder,
-        file: S,
-        evidence: Option<Evidence>,
-        offload: &dyn Offload,
-    ) -> Result<bool, PurgeError> {
-        let len_bytes = file.len_bytes();
-        let work = |engine: &Engine, usual: &_, [file]: &mut [S; 1]| {
-            engine.with_file(usual, file, None, |file, _| Ok(search_for_deleted_data(file)?))
-        };
-        Ok(self.work_on_files(holder, [file], len_bytes, evidence, offload, work).await?.1)
-    }
 }
 
-fn prepare(file: &Connection) -> Result<(), SqliteError> {
+pub(super) fn prepare(file: &Connection) -> Result<(), SqliteError> {
     file.allow_writes_to_shadow_tables();
     PURGE_SETTINGS.into_iter().try_for_each(|setting| sql::run_own(file, setting).map(drop))
 }
 
-fn search_for_deleted_data(file: &Connection) -> Result<bool, SqliteError> {
+fn run_plan(file: &Connection, by: PurgeBy) -> Result<(), SqliteError> {
     prepare(file)?;
-    for [query] in rows(file, SEARCH_FOR_DELETED_DATA)? {
-        if !rows::<1>(file, &query)?.is_empty() {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    rows(file, by.plan())?.iter().try_for_each(|[purge]| sql::run_own(file, purge).map(drop))
 }
 
-fn run_plan(file: &Connection) -> Result<(), SqliteError> {
+/// Unlike a plain VACUUM, this keeps every rowid.
+fn compact(file: &Connection) -> Result<(), SqliteError> {
     prepare(file)?;
-    rows(file, PURGE_PLAN)?.iter().try_for_each(|[purge]| sql::run_own(file, purge).map(drop))
+    sql::run_own(file, &format!("VACUUM INTO '{}'", spools::OUTPUT.to_string_lossy())).map(drop)
 }
 
 impl From<ImportError> for PurgeError {
     fn from(error: ImportError) -> Self {
         match error {
+            _ if error == ImportError::too_slow() => Self::TooSlow,
             ImportError::BadFile(_) | ImportError::TooLarge => Self::Impossible(error.to_string()),
             ImportError::Unavailable => Self::Unavailable,
             ImportError::OverShare(refusal) => Self::OverShare(refusal),

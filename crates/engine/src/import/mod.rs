@@ -165,7 +165,7 @@ fn texts<const COLUMNS: usize>(statement: &Statement<'_>) -> [String; COLUMNS] {
 }
 
 impl ImportError {
-    fn too_slow() -> Self {
+    pub(crate) fn too_slow() -> Self {
         Self::BadFile("checking it takes too long".into())
     }
 

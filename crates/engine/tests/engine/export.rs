@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use roost_engine::{Eraser, PurgeError, needs_purge};
+use roost_engine::{Eraser, PurgeBy, PurgeError, needs_purge};
 use roost_format::{PAGE_BYTES, Page};
 use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB};
@@ -40,7 +40,9 @@ async fn is_purged_first(file: &[u8]) -> bool {
 pub async fn export(mut file: Vec<u8>) -> Result<Vec<u8>, PurgeError> {
     if is_purged_first(&file).await {
         let engine = TestDatabase::new().engine.clone();
-        let (copy, pages) = engine.purge(&holder(&name()), InMemory(file), None, &offload).await?;
+        let (copy, pages) = engine
+            .purge(&holder(&name()), (InMemory(file), None), PurgeBy::Merging, None, &offload)
+            .await?;
         file = copy.0[..pages as usize * PAGE_BYTES].to_vec();
     }
     Ok(erase(file).await)
@@ -201,5 +203,142 @@ async fn erasing_a_damaged_file_only_ever_writes_zeros() {
         is_purged_first(&damaged).await;
         let erased = erase(damaged.clone()).await;
         assert!(erased.iter().zip(damaged).all(|(&after, before)| after == before || after == 0));
+    }
+}
+
+async fn may_have_deleted_data(file: Vec<u8>) -> bool {
+    let engine = TestDatabase::new().engine.clone();
+    engine.may_have_deleted_data(&holder(&name()), InMemory(file), None, &offload).await.unwrap()
+}
+
+const SEARCHES: [&str; 8] = [
+    "fts5(body)",
+    "fts5(body, prefix = '2 12')",
+    "fts5(body, detail = none)",
+    "fts5(body, detail = column)",
+    "fts5(body, content = '', contentless_delete = 1)",
+    "fts4(body)",
+    "fts4(body, prefix='2,12')",
+    "fts3(body)",
+];
+
+/// In every row, so that no merge that is half done has consumed a whole segment, which would raise doubt.
+const LAST_WORD: &str = "zzzzzzzzzzzz";
+
+/// A search table in stock SQLite that takes random rows, and merges that are left half done.
+struct Searched {
+    stock: Connection,
+    rng: StdRng,
+    is_fts5: bool,
+    rows: i64,
+}
+
+impl Searched {
+    fn new(module: &str, seed: u64) -> Self {
+        let (stock, is_fts5) = (Connection::open_in_memory().unwrap(), module.starts_with("fts5"));
+        let shape = SHAPES[seed as usize % SHAPES.len()];
+        stock.execute_batch(&format!("{shape}; CREATE VIRTUAL TABLE f USING {module}")).unwrap();
+        if is_fts5 {
+            stock.execute_batch("INSERT INTO f (f, rank) VALUES ('pgsz', 200)").unwrap();
+        }
+        Self { stock, rng: StdRng::seed_from_u64(seed), is_fts5, rows: 0 }
+    }
+
+    /// Rowids come in no order, and all words but three begin with `stem`.
+    fn insert(&mut self, stem: &str) -> i64 {
+        self.rows += 1;
+        let (rowid, words) = (self.rows * 7919 % 10007 - 5000, self.rng.random_range(1..120));
+        let word = |_| format!("{stem}{:x<60} common ", self.rng.random_range(0..9000));
+        let body =
+            String::from_iter((0..words).map(word)) + &"often ".repeat(3 * words) + LAST_WORD;
+        self.stock.execute("INSERT INTO f (rowid, body) VALUES (?, ?)", (rowid, body)).unwrap();
+        rowid
+    }
+
+    fn step(&mut self) -> Vec<u8> {
+        let pages = self.rng.random_range(1..6);
+        let command = match self.rng.random_range(0..30) {
+            0 => "(f) VALUES ('optimize')".to_owned(),
+            1..3 if self.is_fts5 => format!("(f, rank) VALUES ('merge', -{pages})"),
+            3..20 if self.is_fts5 => format!("(f, rank) VALUES ('merge', {pages}0)"),
+            1..20 => format!("(f) VALUES ('merge={pages},2')"),
+            dice => {
+                self.insert(["a", "m", "z"][dice % 3]);
+                return self.file();
+            }
+        };
+        self.stock.execute_batch(&format!("INSERT INTO f {command}")).unwrap();
+        self.file()
+    }
+
+    fn file(&mut self) -> Vec<u8> {
+        self.stock.serialize(MAIN_DB).unwrap().to_vec()
+    }
+
+    fn shows(&self, word: &str) -> bool {
+        let blobs = match self.is_fts5 {
+            true => "SELECT block FROM f_data UNION ALL SELECT term FROM f_idx",
+            false => "SELECT block FROM f_segments UNION ALL SELECT root FROM f_segdir",
+        };
+        let query = format!("SELECT count(*) > 0 FROM ({blobs}) WHERE instr(block, ?)");
+        self.stock.query_row(&query, [word.as_bytes()], |row| row.get(0)).unwrap()
+    }
+}
+
+const SEEDS: u64 = 6;
+
+#[tokio::test]
+async fn a_search_index_from_which_nothing_was_deleted_is_known_to_be_clean() {
+    for (module, seed) in SEARCHES.iter().flat_map(|it| (0..SEEDS).map(move |seed| (it, seed))) {
+        let mut table = Searched::new(module, seed);
+        for step in 0..60 {
+            assert!(!may_have_deleted_data(table.step()).await, "{module}, {seed}, {step}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_search_index_never_passes_for_clean_while_it_shows_a_deleted_word() {
+    for (module, seed) in SEARCHES.iter().flat_map(|it| (0..SEEDS).map(move |seed| (it, seed))) {
+        let mut table = Searched::new(module, seed);
+        let mut was_shown = module.contains("contentless_delete");
+        for _ in 0..3 {
+            let secrets = [(); 3].map(|()| table.insert("bsecret"));
+            (0..table.rng.random_range(0..15)).for_each(|_| drop(table.step()));
+            for rowid in secrets {
+                let change = ["DELETE FROM f", "UPDATE f SET body = 'common'"][seed as usize % 2];
+                table.stock.execute(&format!("{change} WHERE rowid = ?"), [rowid]).unwrap();
+            }
+            was_shown |= table.shows("secret");
+            for step in 0..25 {
+                let is_clean = !may_have_deleted_data(table.step()).await;
+                assert!(!(is_clean && table.shows("secret")), "{module}, {seed}, {step}");
+            }
+        }
+        assert!(was_shown, "{module}, {seed}");
+        assert!(!may_have_deleted_data(export(table.file()).await.unwrap()).await, "{module}");
+    }
+}
+
+#[tokio::test]
+async fn the_former_order_of_a_rows_words_counts_as_deleted_data() {
+    for module in ["fts5(body)", "fts4(body)", "fts4(body, order=DESC)"] {
+        let script = format!(
+            "CREATE VIRTUAL TABLE f USING {module}; INSERT INTO f VALUES ('a'), ('b not c'), ('a'); \
+             UPDATE f SET body = 'c not b' WHERE rowid = 2"
+        );
+        assert!(may_have_deleted_data(file(&script)).await, "{module}");
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_counts_although_it_is_the_only_write_that_an_index_has_had() {
+    for script in [
+        "CREATE VIRTUAL TABLE f USING fts5(body, content = ''); INSERT INTO f (f, rowid, body) \
+         VALUES (NULL, 1, 'public words'), (NULL, 2, 'public'), ('delete', 3, 'secret')",
+        "CREATE TABLE t AS SELECT 'secret' AS body; \
+         CREATE VIRTUAL TABLE f USING fts4(body, content=t); DELETE FROM f WHERE rowid = 1",
+    ] {
+        assert!(may_have_deleted_data(file(script)).await, "{script}");
     }
 }

@@ -4,6 +4,7 @@ pub(crate) mod door;
 pub(crate) mod files;
 pub(crate) mod ledger;
 mod router;
+mod verdicts;
 mod waits;
 
 use std::pin::pin;
@@ -19,6 +20,7 @@ use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
 use self::door::{Arrival, Door};
 use self::files::{Space, Turns};
+use self::verdicts::Verdicts;
 use crate::cluster::Cluster;
 use crate::cluster::admin::Keys;
 use crate::cluster::messages::{Outcome, Sql, Work};
@@ -40,6 +42,7 @@ pub(crate) struct Frontend {
     policy: Arc<Policy>,
     space: Arc<Space>,
     transfers: Turns,
+    verdicts: Verdicts,
     audits: ledger::Audits,
     pub door: Arc<Door>,
     /// The requests that are inside.
@@ -59,6 +62,7 @@ impl Frontend {
             policy: service.policy.clone(),
             space: Space::new(disk, service.tasks.clone()),
             transfers: Turns::default(),
+            verdicts: Verdicts::default(),
             audits: Mutex::default(),
             door: Door::new(service.cluster.clone(), service.memory.clone()),
             clients: Admission::default(),

@@ -8,7 +8,7 @@ use roost_format::{DatabaseName, DatabaseRecord, FleetRecord, Format, LayerRef, 
 
 use super::{Inspector, StoredState, WHY};
 use crate::request::{Damaged, Extent, Failure};
-use crate::storage::history::HistoryReader;
+use crate::storage::history::{HistoryReader, InMemory};
 use crate::storage::record::read_record;
 
 impl Inspector {
@@ -34,8 +34,10 @@ impl Inspector {
         let newest = self.history(&latest).await?.newest;
         let (record, now) = (&latest.record, self.tasks.wall_clock().into());
         let from = (record.clone(), record.history());
-        let record =
-            self.reader(record).state_at(&self.tasks, from, point, now, |_| Ok(())).await?;
+        let record = self
+            .reader(record)
+            .state_at(&self.tasks, from, point, now, |_| Ok(InMemory::default()))
+            .await?;
         Ok(StoredState { chosen_at: Some(newest.txid), record, ..latest })
     }
 
@@ -78,7 +80,8 @@ impl Inspector {
             }
             let last = Point::TxId(span.last);
             if !span.is_gap()
-                && let Err(damaged) = self.reader(record).state(&self.tasks, span, last).await
+                && let Err(damaged) =
+                    self.reader(record).state(&self.tasks, span, last, InMemory::default()).await
                 && self.reader(record).expired_archive(&damaged).await.is_none()
             {
                 return Err(damaged);

@@ -14,11 +14,13 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_breaks::broken;
 use roost_format::{
     ArchiveCutoff, ArchiveId, Changes, Closed, Damage, DatabaseName, DatabaseRecord, DoubtedTimes,
-    History, Manifest, Moment, Point, Run, RunRef, Span, StoredRun, Timestamp, keys,
+    History, Manifest, Moment, Page, PageNo, Point, Run, RunRef, Span, StoredRun, Timestamp, TxId,
+    keys,
 };
 use roost_protocol::retention::{MOST_STAMP_ERROR, entry_with};
 
 use super::doubted_times;
+use super::pages::Stretch;
 use super::record::{COMMITS_PER_TURN, is_new_to, pack_pages, read_record};
 use super::store::Store;
 use crate::request::{Damaged, Extent, Failure};
@@ -28,6 +30,32 @@ use crate::runtime::tasks::Tasks;
 const READS_AT_ONCE: usize = 8;
 /// A client whose clock is ahead by this much may still ask for the state "now".
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+
+/// Where the pages are kept that a span's commits have changed so far.
+pub(crate) trait Replay: Send {
+    fn reads_at_once(&self) -> usize {
+        READS_AT_ONCE
+    }
+
+    /// Returns the database's count of pages, or `None` if the changes could not be applied.
+    fn apply(&mut self, changes: Changes) -> impl Future<Output = Option<u32>> + Send;
+
+    /// The changed pages, for the record of the state at `txid`.
+    fn finish(self, tasks: &Tasks, txid: TxId) -> impl Future<Output = Stretch> + Send;
+}
+
+#[derive(Default)]
+pub(crate) struct InMemory(pub BTreeMap<PageNo, Page>);
+
+impl Replay for InMemory {
+    async fn apply(&mut self, changes: Changes) -> Option<u32> {
+        changes.apply(&mut self.0).ok()
+    }
+
+    async fn finish(self, tasks: &Tasks, _: TxId) -> Stretch {
+        pack_pages(tasks, self.0.into_iter().collect()).await
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct HistoryReader<'a> {
@@ -121,20 +149,20 @@ impl<'a> HistoryReader<'a> {
     }
 
     /// The state at `point`, given a record with all that was committed up to `now`. It keeps that
-    /// record's version. `memory_for` grants the memory for a replay.
+    /// record's version. `replay_of` is told how many bytes a replay would take in memory.
     ///
     /// A time at which a clock was wrong is refused, unless every commit is from before that, or the time is
     /// a commit's own stamp, as `roost history` shows them.
-    pub async fn state_at<M>(
+    pub async fn state_at<M: Replay>(
         self,
         tasks: &Tasks,
         (latest, history): (DatabaseRecord, &History),
         point: Point,
         now: Timestamp,
-        memory_for: impl Fn(usize) -> Result<M, Failure> + Copy,
+        replay_of: impl Fn(usize) -> Result<M, Failure> + Copy,
     ) -> Result<DatabaseRecord, Failure> {
         let by_stamps =
-            |latest, point| self.by_stamps(tasks, (latest, history), point, now, memory_for);
+            |latest, point| self.by_stamps(tasks, (latest, history), point, now, replay_of);
         let Point::At(at) = point else { return by_stamps(latest, point).await };
         let doubted = doubted_times::around(self.store, self.why, at).await;
         let Some(doubted) = doubted.filter(|it| it.from <= history.written_at_or(now)) else {
@@ -150,13 +178,13 @@ impl<'a> HistoryReader<'a> {
         if is_a_stamp { Ok(state) } else { Err(self.doubted(doubted)) }
     }
 
-    async fn by_stamps<M>(
+    async fn by_stamps<M: Replay>(
         self,
         tasks: &Tasks,
         (latest, history): (DatabaseRecord, &History),
         mut point: Point,
         now: Timestamp,
-        memory_for: impl Fn(usize) -> Result<M, Failure>,
+        replay_of: impl Fn(usize) -> Result<M, Failure>,
     ) -> Result<DatabaseRecord, Failure> {
         // A commit from before format 4 has no stamp. All that is known is that it has been made by now.
         let newest = Extent::new(latest.txid, history, now).newest;
@@ -188,9 +216,9 @@ impl<'a> HistoryReader<'a> {
                         point = Point::TxId(span.first.txid);
                     }
                     // The runs, the pages that they change, and those packed again.
-                    let _memory = memory_for((span.commit_bytes as usize).saturating_mul(2))?;
+                    let replay = replay_of((span.commit_bytes as usize).saturating_mul(2))?;
                     let DatabaseRecord { epoch, revision, .. } = latest;
-                    match self.state(tasks, span, point).await {
+                    match self.state(tasks, span, point, replay).await {
                         Ok(state) => return Ok(DatabaseRecord { epoch, revision, ..state }),
                         Err(damaged) => damaged,
                     }
@@ -236,14 +264,15 @@ impl<'a> HistoryReader<'a> {
         tasks: &Tasks,
         span: Span,
         point: Point,
+        mut replay: impl Replay,
     ) -> Result<DatabaseRecord, Damaged> {
         let Span {
             first: Moment { mut txid, .. }, last, mut page_count, layers, runs, tail, ..
         } = span;
         let reads = Vec::from_iter(runs.into_iter().map(|run| self.run(run)));
-        let stored = stream::iter(reads).buffered(READS_AT_ONCE);
+        let stored = stream::iter(reads).buffered(replay.reads_at_once());
         let mut runs = pin!(stored.chain(stream::once(ready(Ok(tail)))));
-        let (mut base, mut changed) = (Vec::new(), BTreeMap::new());
+        let mut base = Vec::new();
         'replay: while let Some(Run { pages, commits }) = runs.try_next().await? {
             base.extend(pages);
             for packed in commits {
@@ -254,8 +283,8 @@ impl<'a> HistoryReader<'a> {
                     break 'replay;
                 }
                 txid = txid.next();
-                let applied = Changes::from_bytes(commit.changes).apply(&mut changed);
-                page_count = applied.map_err(|_| self.malformed(Damage::Malformed))?;
+                let applied = replay.apply(Changes::from_bytes(commit.changes)).await;
+                page_count = applied.ok_or_else(|| self.malformed(Damage::Malformed))?;
                 if txid.0.is_multiple_of(COMMITS_PER_TURN as u64) {
                     tasks.yield_now().await;
                 }
@@ -268,7 +297,7 @@ impl<'a> HistoryReader<'a> {
         if txid > last || matches!(point, Point::TxId(wanted) if txid < wanted) {
             return Err(self.malformed(Damage::Malformed));
         }
-        let mut pages = pack_pages(tasks, changed.into_iter().collect()).await;
+        let mut pages = replay.finish(tasks, txid).await;
         pages.append(&mut base);
         let mut is_new = is_new_to(page_count);
         pages.retain(|(number, _)| is_new(*number));

@@ -265,7 +265,7 @@ fn deleted_layers_go_although_deletes_were_refused_until_their_node_ended() {
 }
 
 /// Gives the scrubber a day's work, so that it is not what finds the garbage. Returns those keys.
-fn crowd_the_bucket(stage: &Stage) -> Vec<String> {
+pub fn crowd_the_bucket(stage: &Stage) -> Vec<String> {
     let layer = |number| keys::layer(&name(number), LayerId { epoch: Epoch(1), number: 1 });
     let keys = BTreeSet::from_iter((1000..5000).map(layer));
     keys.iter().for_each(|key| stage.bucket.land_late(key, Vec::new()));

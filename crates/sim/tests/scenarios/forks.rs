@@ -8,10 +8,12 @@ use roost_format::{Point, TxId, keys};
 use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Inspector, Node};
 use roost_protocol::retention::Retention;
+use roost_protocol::scheduler::tuning::transfers::TURN_WAIT;
 use roost_sim::check::Moment;
 use roost_sim::world::{BucketFault, Machine, Verb};
 
 use crate::damage::FLIP_FIRST;
+use crate::deletion::crowd_the_bucket;
 use crate::stage::{
     ROUND_TRIP, Stage, config, name, play, play_seeds, seconds, with_and_without_history,
 };
@@ -45,6 +47,12 @@ impl Stage {
 
     fn pins(&self, database: usize) -> usize {
         self.audit.record(&name(database)).unwrap().pins().count()
+    }
+
+    async fn expect_the_parents_layers_to_go(&self) {
+        let are_gone = || self.bucket.keys(&keys::layers(&name(0))).is_empty();
+        self.sim.sleep(GONE_WITHIN).await;
+        assert!(are_gone(), "layers stay");
     }
 
     async fn expect_no_layers(&self) {
@@ -226,6 +234,69 @@ fn the_pin_of_an_abandoned_fork_goes_although_its_name_is_kept_awake() {
     }
 }
 
+/// A parent's swap with a pin lands after the pin's note has been dealt with, and within the six minutes that a write may take.
+#[test]
+fn a_pin_whose_note_has_gone_does_not_keep_a_deleted_parents_layers() {
+    play_seeds(1, 2, sharing(), async |stage| {
+        stage.fill_the_parent().await;
+        crowd_the_bucket(&stage);
+        let record = &*keys::database(&name(0)).leak();
+        stage.run(0, &["DELETE FROM t WHERE i = 1"]).await;
+        let stall = stage.bucket.inject(None, BucketFault::StallWritesUnder(record));
+        let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
+        let fork = async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, None).await;
+        stage.call(Machine(0), fork).await.unwrap_err();
+        stage.sim.sleep(seconds(200)).await;
+        drop(stall);
+        stage.until(|| stage.pins(0) == 1).await;
+        stage.delete(0).await.unwrap();
+        stage.expect_the_parents_layers_to_go().await;
+    });
+}
+
+/// Either gives the name a new history, which has nothing of the loan.
+#[test]
+fn a_deleted_fork_returns_its_loan_although_its_name_has_since_refused_a_key_or_been_used() {
+    for is_used in [false, true] {
+        let config = Config { retain: Retention(seconds(86_400)), ..sharing() };
+        play_seeds(1, 2, config, move |stage| async move {
+            stage.fill_the_parent().await;
+            for (parent, child) in [(0, 1), (1, 2)] {
+                stage.fork(parent, child).await;
+                stage.delete(parent).await.unwrap();
+            }
+            let undo = async |node: Node| {
+                let (account, point) = (Account::own(&name(1)), Point::TxId(TxId(1)));
+                node.restore(&account, point, Caller::ANY_WRITER, Some("undo")).await
+            };
+            stage.call(Machine(0), undo).await.unwrap_err();
+            for sql in [FILL, "DROP TABLE t"].repeat(if is_used { 6 } else { 0 }) {
+                stage.run(1, &[sql]).await;
+                stage.until_asleep(1).await;
+            }
+            stage.until_asleep(1).await;
+            stage.delete(2).await.unwrap();
+            stage.expect_the_parents_layers_to_go().await;
+        });
+    }
+}
+
+#[test]
+fn a_review_that_has_failed_for_half_an_hour_is_made_soon_after_it_can_be() {
+    play_seeds(1, 1, sharing(), async |stage| {
+        stage.fill_the_parent().await;
+        stage.fork(0, 1).await;
+        stage.delete(0).await.unwrap();
+        crowd_the_bucket(&stage);
+        let record = &*keys::database(&name(0)).leak();
+        let garbling = stage.bucket.inject(None, BucketFault::Garbles(record));
+        stage.delete(1).await.unwrap();
+        stage.sim.sleep(seconds(2100)).await;
+        drop(garbling);
+        stage.expect_the_parents_layers_to_go().await;
+    });
+}
+
 #[test]
 fn deleting_a_parent_whose_record_is_lost_takes_nothing_from_its_fork() {
     play_seeds(1, 1, sharing(), async |stage| {
@@ -334,4 +405,101 @@ fn a_fork_has_no_deleted_words_and_its_own_forks_share_again() {
             stage.expect_no_layers().await;
         });
     }
+}
+
+fn shares_all(stage: &Stage, fork: usize) -> bool {
+    let layers = stage.audit.record(&name(fork)).unwrap().layers.clone();
+    !layers.is_empty() && layers.iter().all(|it| it.id.is_on_loan())
+}
+
+#[test]
+fn forks_share_a_search_index_of_several_segments_and_only_the_first_reads_it() {
+    for module in ["fts5", "fts4"] {
+        play_seeds(1, 2, sharing(), move |stage| async move {
+            stage.run(0, &[&format!("CREATE VIRTUAL TABLE s USING {module}(x)"), FILL]).await;
+            for _ in 0..3 {
+                stage.run(0, &["INSERT INTO s SELECT hex(randomblob(99)) FROM t"]).await;
+            }
+            stage.until_asleep(0).await;
+            join_all((1..129).map(|child| stage.fork(0, child))).await;
+            let requests = stage.bucket.requests_during(stage.fork(0, 129)).await;
+            assert!((1..130).all(|child| shares_all(&stage, child)), "{module}");
+            let is_a_read = |verb, key| verb == Verb::Get && layout::selects(layout::LAYERS, key);
+            let reads = requests.iter().filter(|it| is_a_read(it.verb, &it.key)).count();
+            let layers = stage.audit.record(&name(0)).unwrap().layers.len();
+            assert!(reads <= layers, "{reads} reads of {layers} layers");
+        });
+    }
+}
+
+#[test]
+fn a_fork_that_copies_keeps_nothing_of_its_deleted_source() {
+    play_seeds(1, 2, sharing(), async |stage| {
+        delete_a_word(&stage, "fts5").await;
+        stage.fork(0, 1).await;
+        stage.delete(0).await.unwrap();
+        let are_gone = || stage.bucket.keys(&keys::layers(&name(0))).is_empty();
+        assert!(!are_gone() && stage.sim.eventually(seconds(180), are_gone).await);
+        assert_eq!(stage.audit.record(&name(1)).unwrap().loans().count(), 0);
+        assert_eq!(count(&stage, 1, IN_FTS5).await, 0);
+        assert_eq!(count(&stage, 1, "t").await, 500);
+    });
+}
+
+#[test]
+fn a_purged_fork_is_no_larger_than_its_source_and_keeps_its_rowids() {
+    play_seeds(1, 1, sharing(), async |stage| {
+        delete_a_word(&stage, "fts5").await;
+        let more = "INSERT INTO s SELECT hex(randomblob(999)) FROM t";
+        stage.run(0, &[more, "DELETE FROM t WHERE i < 9"]).await;
+        stage.fork(0, 1).await;
+        let [source, fork] = [0, 1].map(|it| stage.audit.record(&name(it)).unwrap().page_count);
+        assert!(fork <= source, "{fork} pages from {source}");
+        assert_eq!(count(&stage, 1, IN_FTS5).await, 0);
+        assert_eq!(count(&stage, 1, "t WHERE rowid = i").await, 492);
+    });
+}
+
+/// One word's entries take more than a value may, so no merge of the whole index can succeed.
+#[test]
+fn a_search_index_that_cannot_be_merged_is_rebuilt_for_a_fork_or_else_the_fork_is_refused() {
+    let mut config = sharing();
+    config.limits.value_bytes = 3 << 19;
+    play_seeds(1, 1, config, async |stage| {
+        for (database, content) in [(0, ""), (2, ", content=c")] {
+            let create = format!("CREATE VIRTUAL TABLE s USING fts4(x{content})");
+            let insert = "INSERT INTO s (rowid, x) SELECT 1, x FROM c";
+            stage
+                .run(database, &["CREATE TABLE c AS SELECT 'forgotten' AS x", &create, insert])
+                .await;
+            for row in 2..14 {
+                let words = "replace(hex(zeroblob(75000)), 0, 'a ')";
+                stage
+                    .run(database, &[&format!("INSERT INTO s (rowid, x) VALUES ({row}, {words})")])
+                    .await;
+            }
+            stage.run(database, &["DELETE FROM s WHERE rowid = 1", "DELETE FROM c"]).await;
+        }
+        stage.fork(0, 1).await;
+        assert_ne!(count(&stage, 0, IN_FTS4).await, 0);
+        assert_eq!(count(&stage, 1, IN_FTS4).await, 0);
+        assert_eq!(count(&stage, 1, "s WHERE s MATCH 'a'").await, 12);
+        assert!(!stage.export(0).await.unwrap().windows(7).any(|it| it == b"rgotten"));
+
+        let [from, to] = [2, 3].map(|database| Account::own(&name(database)));
+        let fork = async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, None).await;
+        let refusal = format!("{:?}", stage.call(Machine(0), fork).await.unwrap_err());
+        assert!(refusal.contains("may hold deleted words"), "{refusal}");
+        stage.export(2).await.unwrap();
+    });
+}
+
+#[test]
+fn forks_that_must_copy_wait_for_each_other_for_as_long_as_that_takes() {
+    play_seeds(1, 2, sharing(), async |stage| {
+        delete_a_word(&stage, "fts5").await;
+        let (_, took) = stage.timed(join_all((1..129).map(|child| stage.fork(0, child)))).await;
+        assert!(took > TURN_WAIT, "{took:?}");
+        assert_eq!(count(&stage, 128, IN_FTS5).await, 0);
+    });
 }

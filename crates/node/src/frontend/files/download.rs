@@ -14,7 +14,7 @@ use roost_protocol::scheduler::memory::Holder;
 use tokio::sync::mpsc;
 
 use super::export::{PAGES_PER_CHUNK, Snapshot};
-use super::purge::SharedSpool;
+use super::purge::{FreePages, Purged, SharedSpool};
 use super::spool::disk_failed;
 use super::stalls::{STALLED, stalled};
 use crate::request::Failure;
@@ -35,11 +35,13 @@ pub(super) struct Download<'a> {
 
 impl<'a> Download<'a> {
     /// If the database needs a purge, this reads all of it, since the purge changes the file's length.
+    /// One that can never be purged is sent as it is, since its owner must still be able to save it.
     pub async fn prepare(snapshot: &'a Arc<Snapshot>, holder: &Holder) -> Result<Self, Failure> {
         let (first_page, page_count) = (snapshot.page(1).await?, snapshot.pages.page_count());
         let mut download = Self { snapshot, purged: None, first_page, page_count };
         if snapshot.may_need_purge(&download.first_page).await?
-            && let Some((copy, page_count)) = snapshot.purge(holder).await?
+            && let Purged::Copy(copy, page_count) =
+                snapshot.try_to_purge(FreePages::Kept, holder).await?
         {
             (download.purged, download.page_count) = (Some(copy), page_count);
             download.first_page = download.page(1).await?;

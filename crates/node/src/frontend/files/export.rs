@@ -22,6 +22,7 @@ use tokio::sync::mpsc;
 use super::download::Download;
 use super::limits::size_buffer;
 use super::past::{record_that_covers, state_at};
+use super::shelf::Shelf;
 use super::stalls::stalled;
 use super::{ask_as_of, in_background, refused, stay};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
@@ -55,6 +56,8 @@ pub(super) struct Snapshot {
     pub record: DatabaseRecord,
     /// Those of its layers that the database's latest state has too.
     pub lasting: Vec<LayerRef>,
+    /// It has the pages that are blank in the record.
+    pub shelf: Option<Shelf>,
     source: Source,
     pub pages: Arc<StoredPages>,
     read_ahead_bytes: usize,
@@ -160,7 +163,7 @@ impl Snapshot {
             };
         // Only an owner can lend a layer, or keep one for a restore.
         let present = Vec::from_iter(record.layers.iter().filter(|_| is_owned).map(|it| it.id));
-        let latest = record.txid;
+        let (latest, mut shelf) = (record.txid, None);
         let mut due = Some(frontend.first_answer_due(arrived));
         if let Some(point) = point {
             let (node, own, holder) = (frontend.clone(), account.clone(), holder.clone());
@@ -168,14 +171,14 @@ impl Snapshot {
             let read =
                 async move { state_at(&node, &own, &holder, (record, &history), point).await };
             let read = in_background(frontend, read);
-            record = frontend.while_reading(account, due, latest_bytes, read).await??;
+            (record, shelf) = frontend.while_reading(account, due, latest_bytes, read).await??;
             due = Some(frontend.first_answer_due(arrived));
         }
         let earlier = (record.txid < latest).then_some(record.txid);
         let lasting = record.layers.iter().filter(|it| present.contains(&it.id)).copied().collect();
         let read_ahead = (holder, READ_AHEAD_BYTES);
         let opened = Self::open(frontend, account, (record, earlier), read_ahead, due).await?;
-        Ok(Self { lasting, ..opened })
+        Ok(Self { lasting, shelf, ..opened })
     }
 
     /// For reading a few pages of a state whose layers a fork has pinned.
@@ -208,6 +211,7 @@ impl Snapshot {
             Ok(pages) => Ok(Self {
                 frontend: frontend.clone(),
                 lasting: Vec::new(),
+                shelf: None,
                 record,
                 source,
                 pages: Arc::new(pages),
@@ -262,7 +266,7 @@ impl Snapshot {
         Ok(unpack_all(&stretch).map_err(Damaged::at(&keys::database(&self.record.name)))?.into())
     }
 
-    /// Gives up on a read that stalls, and explains one that fails.
+    /// Gives up on a read that stalls, explains one that fails, and fills in the pages from the shelf.
     fn watch(&self, stretches: Stretches<Damaged>) -> Stretches<Failure> {
         let start = (stretches, self.frontend.clone(), self.source.clone());
         let next = async |(mut stretches, frontend, source): (
@@ -277,7 +281,14 @@ impl Snapshot {
                 None => Ok(None),
             }
         };
-        stream::try_unfold(start, next).boxed()
+        let stretches = stream::try_unfold(start, next);
+        let Some(shelf) = self.shelf.clone() else { return stretches.boxed() };
+        let tasks = self.frontend.tasks.clone();
+        let fill_in = move |mut stretch: Stretch| {
+            let (shelf, tasks) = (shelf.clone(), tasks.clone());
+            async move { shelf.fill_in(&tasks, &mut stretch).await.map(|()| stretch) }
+        };
+        stretches.and_then(fill_in).boxed()
     }
 }
 

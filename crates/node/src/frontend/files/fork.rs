@@ -7,7 +7,8 @@
 //! earlier state had too, and copies the rest of its pages.
 //!
 //! A fork may be given to someone who never had its parent, and SQL can read deleted words from a search
-//! index. So a state that may have any is not shared: a [purged](super::purge) copy of it is written.
+//! index. So a state that may have any is not shared: a [purged](super::purge) copy of it is written. If
+//! that is impossible, the fork is refused.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -91,7 +92,7 @@ async fn share(
     let check_parent = || frontend.policy.holds().check_database(&from.database);
     let prepare = || frontend.service.backend.prepare_to_lend(from, &to.database).boxed().shared();
     let (began, prepared) = (tasks.now(), prepare());
-    let borrow = async |epoch| {
+    let borrow = async |epoch, arrived: Instant| {
         check_parent()?;
         let is_fresh = tasks.now() - began < NOTE_IS_FRESH;
         let noted = async { is_fresh && prepared.clone().await || prepare().await };
@@ -107,19 +108,21 @@ async fn share(
     };
     let source = async |epoch| {
         if point.is_none()
-            && let Some(contents) = borrow(epoch).await?
+            && let Some(contents) = borrow(epoch, arrived).await?
             && !Box::pin(may_have_deleted_data(frontend, from, &contents, to, arrived)).await?
         {
             return Ok(Source::Lent(contents));
         }
-        turn_to_copy.get_or_try_init(|| frontend.transfers.take(tasks, from)).await?;
-        let snapshot = Arc::new(original(frontend, from, point, to, arrived).await?);
+        let turn = turn_to_copy.get_or_try_init(|| frontend.transfers.take_to_copy(tasks, from));
+        let (excused, admitted) = (turn.await?.1, tasks.now());
+        let snapshot = Arc::new(original(frontend, from, point, to, arrived + excused).await?);
         if let Some(purged) = Box::pin(purged_copy(&snapshot, to)).await? {
-            return Ok(Source::Pages(purged));
+            let excused = excused + (tasks.now() - admitted);
+            return Ok(Source::Pages(Stretches { excused, ..purged }));
         }
         let may_borrow = point.is_some() && !snapshot.lasting.is_empty();
-        let lent = if may_borrow { borrow(epoch).await? } else { None };
-        Ok(Source::Pages(over_loan(snapshot, lent)))
+        let lent = if may_borrow { borrow(epoch, arrived + excused).await? } else { None };
+        Ok(Source::Pages(Stretches { excused, ..over_loan(snapshot, lent) }))
     };
     let meanwhile = async {
         if check_parent().is_ok() {
@@ -128,7 +131,11 @@ async fn share(
         std::future::pending::<()>().await;
     };
     let replaced = unless(meanwhile, replace(frontend, to, replacement, source));
-    replaced.await.expect("what goes on meanwhile never ends").map(drop)
+    replaced.await.expect("what goes on meanwhile never ends")?;
+    if turn_to_copy.initialized() {
+        frontend.transfers.note_copied(from, tasks.now());
+    }
+    Ok(())
 }
 
 /// Judges the `lent` contents of `from`.
@@ -160,7 +167,7 @@ async fn may_have_deleted_data(
     Arc::new(snapshot).may_have_deleted_data(&holder).await
 }
 
-/// `None` if a purge would remove nothing, or is impossible.
+/// `None` if a purge would remove nothing.
 async fn purged_copy(snapshot: &Arc<Snapshot>, to: &Account) -> Result<Option<Stretches>, Failure> {
     let holder = snapshot.frontend.service.memory.holder(to);
     let purge = async {

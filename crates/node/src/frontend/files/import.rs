@@ -185,6 +185,7 @@ pub(super) fn pack(frontend: &Arc<Frontend>, spool: &SharedSpool, page_count: u3
         most_pages: page_count as usize,
         pages,
         meanwhile: Box::pin(std::future::pending()),
+        excused: Duration::ZERO,
     }
 }
 

@@ -12,6 +12,7 @@ mod overlay;
 mod past;
 mod purge;
 mod restore;
+mod shelf;
 mod space;
 mod spool;
 mod stage;

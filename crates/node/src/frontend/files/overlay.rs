@@ -1,4 +1,4 @@
-//! A copy of a snapshot that needs no disk, for a purge on a node whose disk is full or failing.
+//! A copy of a snapshot that needs no disk, for an inspection, or for a purge on a node whose disk is full or failing.
 //!
 //! Pages that are written stay in memory, at their tenant's expense. All others are read from the
 //! bucket when they are wanted, which is slower than a [`Spool`](super::spool::Spool).
@@ -18,7 +18,8 @@ use crate::world::BoxFuture;
 /// So many pages are read from the bucket at once, and the last few such runs are kept.
 const RUN_PAGES: usize = 256;
 const RUNS_KEPT: usize = 4;
-const SHORT_RUN_PAGES: usize = 16;
+/// While memory allows, each run is twice the last. So an inspection that needs only a few pages reads little.
+const FIRST_RUN_PAGES: usize = 16;
 
 /// Its pages are counted from zero.
 pub(super) struct Overlay {
@@ -42,15 +43,10 @@ impl Overlay {
             len_bytes,
             written,
             runs,
-            run_pages: RUN_PAGES,
+            run_pages: FIRST_RUN_PAGES,
             memory: holder.charge(Use::Requests, 0),
             failure,
         }
-    }
-
-    /// For reading only a few pages, which may be far apart.
-    pub fn for_a_look(snapshot: Arc<Snapshot>, holder: &Holder) -> Self {
-        Self { run_pages: SHORT_RUN_PAGES, ..Self::new(snapshot, holder) }
     }
 
     /// The bytes from `offset` to the end of its page.
@@ -64,7 +60,9 @@ impl Overlay {
 
     async fn page(&mut self, index: usize, will_change: bool) -> Result<&mut [u8], Failure> {
         if !self.written.contains_key(&index) {
-            let bytes = (RUNS_KEPT * self.run_pages + self.written.len() + 1) * PAGE_BYTES;
+            let kept =
+                (RUNS_KEPT * self.run_pages).min(2 * self.snapshot.pages.page_count() as usize);
+            let bytes = (kept + self.written.len() + 1) * PAGE_BYTES;
             let tasks = &self.snapshot.frontend.tasks;
             self.memory.resize_or_wait(bytes, |time| tasks.sleep(time)).await?;
             let page = match index < self.snapshot.pages.page_count() as usize {
@@ -78,16 +76,23 @@ impl Overlay {
     }
 
     async fn original(&mut self, index: usize) -> Result<&mut [u8], Failure> {
-        let first = index - index % self.run_pages;
-        let kept = self.runs.iter().position(|&(start, _)| start == first);
+        let has = |(first, run): &(usize, Vec<u8>)| {
+            (*first..first + run.len() / PAGE_BYTES).contains(&index)
+        };
+        let kept = self.runs.iter().position(has);
         let run = match kept.and_then(|place| self.runs.remove(place)) {
             Some(run) => run,
             None => {
                 self.runs.truncate(RUNS_KEPT - 1);
+                let first = index - index % self.run_pages;
                 let last = self.snapshot.pages.page_count().min((first + self.run_pages) as u32);
+                if self.memory.holder().can_spare(RUNS_KEPT * self.run_pages * PAGE_BYTES) {
+                    self.run_pages = RUN_PAGES.min(2 * self.run_pages);
+                }
                 (first, self.snapshot.read(first as u32 + 1..=last).await?)
             }
         };
+        let first = run.0;
         self.runs.push_front(run);
         Ok(&mut self.runs[0].1[(index - first) * PAGE_BYTES..][..PAGE_BYTES])
     }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use roost_format::{DatabaseRecord, Format, History, Point};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Holder, Use};
+use roost_protocol::scheduler::memory::Holder;
 
+use super::shelf::{Shelf, Thrifty};
 use crate::cluster::upgrade::has_reached;
 use crate::frontend::Frontend;
 use crate::repair::sound_commits;
@@ -86,7 +87,7 @@ pub(super) async fn state_at(
     holder: &Holder,
     (latest, history): (DatabaseRecord, &History),
     point: Point,
-) -> Result<DatabaseRecord, Failure> {
+) -> Result<(DatabaseRecord, Option<Shelf>), Failure> {
     let why = Purpose::Background(account);
     let reader = HistoryReader { store: &frontend.store, why, name: &account.database };
     let clock = &frontend.service.backend.clock;
@@ -97,7 +98,17 @@ pub(super) async fn state_at(
         Box::pin(set).await.ok_or_else(late)?;
     }
     let now = clock.now();
-    let memory_for = |bytes| Ok(holder.try_charge_oversized(Use::Checkpoints, bytes)?);
-    let read = reader.state_at(&frontend.tasks, (latest, history), point, now, memory_for);
-    Box::pin(read).await
+    let read = |latest: DatabaseRecord, shelf: Option<Shelf>| async move {
+        let replay_of = |bytes| Thrifty::new(holder, shelf.as_ref(), bytes);
+        Box::pin(reader.state_at(&frontend.tasks, (latest, history), point, now, replay_of)).await
+    };
+    let shelf = Shelf::new(frontend, holder).await?;
+    let state = read(latest.clone(), Some(shelf.clone())).await;
+    if shelf.has_failed().await {
+        // Memory alone may yet do.
+        return Ok((read(latest, None).await?, None));
+    }
+    let state = state?;
+    let is_shelved = shelf.has_pages_of(state.txid).await;
+    Ok((state, is_shelved.then_some(shelf)))
 }

@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::{Either, Shared, select};
 use futures::stream::{BoxStream, FuturesUnordered};
@@ -49,6 +50,8 @@ pub(super) struct Stretches {
     pub pages: BoxStream<'static, Result<Stretch, Failure>>,
     /// Runs while they are read, and never ends.
     pub meanwhile: BoxFuture<'static, ()>,
+    /// Time that was spent behind other forks or in a purge. Progress limits those, so the deadline stands still.
+    pub excused: Duration,
 }
 
 impl Stretches {
@@ -63,7 +66,15 @@ impl Stretches {
         let (page_count, (most_pages, pages)) =
             (snapshot.pages.page_count(), snapshot.stretches_over(shared.into()));
         let staying = async move { snapshot.while_staying(std::future::pending()).await };
-        Self { page_count, beneath, lender: None, most_pages, pages, meanwhile: Box::pin(staying) }
+        Self {
+            page_count,
+            beneath,
+            lender: None,
+            most_pages,
+            pages,
+            meanwhile: Box::pin(staying),
+            excused: Duration::ZERO,
+        }
     }
 }
 
@@ -100,7 +111,7 @@ pub(super) async fn replace<S: Into<Source>, F: Future<Output = Result<S, Failur
             let source = read(pin.epoch).await?.into();
             match source {
                 Source::Pages(pages) => {
-                    let as_of = began + allowance(pages.most_pages * PAGE_BYTES);
+                    let as_of = began + pages.excused + allowance(pages.most_pages * PAGE_BYTES);
                     stage.insert(Stage::new(frontend, account, pin, as_of)).write(pages).await
                 }
                 Source::Lent(contents) => Ok(contents),
@@ -195,7 +206,7 @@ impl<'a> Stage<'a> {
     }
 
     async fn write(&mut self, source: Stretches) -> Result<Contents, Halt> {
-        let Stretches { page_count, beneath, lender, most_pages, pages, meanwhile } = source;
+        let Stretches { page_count, beneath, lender, most_pages, pages, meanwhile, .. } = source;
         let (count, name) = (beneath.len(), self.account.database.clone());
         let mut record = DatabaseRecord { layers: beneath, ..DatabaseRecord::unused(name) };
         let written = unless(meanwhile, self.write_pages(&mut record, most_pages, pages)).await;
