@@ -145,6 +145,11 @@ def test_a_file_with_a_log_beside_it_is_neither_sent_nor_replaced(
         ):
             with pytest.raises(roost.Rejected, match="sqlite-wal"):
                 transfer(path)
+        link.unlink()
+        link.hardlink_to(file)
+        with pytest.raises(roost.Rejected, match="hard link"):
+            db.import_file(link)
+        link.unlink()
     db.import_file(file)
     assert db.execute("SELECT n FROM t").rows == [(1,)]
 

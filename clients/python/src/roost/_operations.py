@@ -174,6 +174,10 @@ class Operations:
         if log := _log_beside(Path(path).resolve()):
             advice = "make a whole copy with VACUUM INTO, and import that"
             raise Rejected("BAD_FILE", f"part of the database is in {log}; {advice}")
+        if _may_have_a_log_elsewhere(Path(path)):
+            why = "it is in WAL mode, and its log may be beside another hard link to it"
+            advice = "make a whole copy with VACUUM INTO, under the name that its program uses"
+            raise Rejected("BAD_FILE", f"{why}; {advice}")
         with Path(path).open("rb") as file:
             # Enough to check any file but one with very slow indexes. It doubles with each try.
             patience_s = HOLD_PATIENCE_S + 10 * os.fstat(file.fileno()).st_size / (16 << 20)
@@ -213,3 +217,10 @@ def _log_beside(file: Path) -> Path | None:
             if opened.read(1).strip(b"\0"):
                 return log
     return None
+
+
+def _may_have_a_log_elsewhere(file: Path) -> bool:
+    with file.open("rb") as opened:
+        header = opened.read(20)
+    is_in_wal_mode = header.startswith(b"SQLite format 3\0") and header[19:] == b"\2"
+    return is_in_wal_mode and file.stat().st_nlink > 1

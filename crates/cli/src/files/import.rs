@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -61,6 +61,13 @@ pub async fn run(Args { db, file, yes, connection }: Args, output: Output) -> Re
             log.display()
         )));
     }
+    if metadata.nlink() > 1 && is_in_wal_mode(&file) {
+        return Err(Error::failed(format!(
+            "{} is in WAL mode and has another hard link, so part of it may be in a log beside that; \
+             make a whole copy with `VACUUM INTO`, under the name that its program uses",
+            file.display()
+        )));
+    }
     let client = connection.open()?;
     if !yes {
         confirm_loss(&client, &db, "Replace", output).await?;
@@ -68,6 +75,13 @@ pub async fn run(Args { db, file, yes, connection }: Args, output: Output) -> Re
     let size_bytes = unless_interrupted(import(&client, &db, &file, output)).await?;
     let text = || format!("Imported {} ({}) as {db}.", file.display(), HumanBytes(size_bytes));
     output.show(&json!({"name": db, "size_bytes": size_bytes}), text)
+}
+
+fn is_in_wal_mode(file: &Path) -> bool {
+    let mut header = [0; 20];
+    File::open(file).and_then(|it| it.read_exact_at(&mut header, 0)).is_ok()
+        && header.starts_with(b"SQLite format 3\0")
+        && header[19] == 2
 }
 
 /// Returns the size of the SQLite file that the node has accepted.
