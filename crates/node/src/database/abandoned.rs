@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_breaks::broken;
-use roost_format::{DatabaseName, DatabaseRecord, TermId, keys};
+use roost_format::{DatabaseName, DatabaseRecord, TermId, TermState, keys};
 use roost_protocol::custody::{Custody, Logged};
 use roost_protocol::scheduler::Account;
 
@@ -19,7 +19,7 @@ use crate::timeline::{
     NotReplayed, Spill, inherit_if_it_fits, inherit_in_slices, keeps_returned_pages,
     release_unowned,
 };
-use crate::wal::recovery::Unreadable;
+use crate::wal::recovery::{Unreadable, read_term};
 use crate::world::Condition;
 
 const NEXT_TERM_EXPECTED: Duration = Duration::from_secs(5);
@@ -58,6 +58,19 @@ pub(crate) async fn settle(
             }
             return Ok(true);
         }
+    }
+}
+
+/// For a database that a sweep passes over, because it has no commit in the log of its `owner`.
+/// Damage is left for whoever needs the database. The caller may give up at any point, as a sweeper may die.
+pub(crate) async fn release_if_sealed(service: &Service, name: DatabaseName, owner: TermId) {
+    let (store, why) = (&service.store, Purpose::Cleanup);
+    if service.cluster.peer(owner).await.is_none()
+        && read_term(store, why, owner).await.is_ok_and(|it| it.state == TermState::Sealed)
+        && let Ok((mut record, when)) = read_record(store, why, &name).await
+        && record.owner == Some(owner)
+    {
+        _ = release(service, &mut record, when).await;
     }
 }
 

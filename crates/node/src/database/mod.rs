@@ -55,6 +55,6 @@ mod term;
 pub(crate) mod visits;
 mod wake;
 
-pub(crate) use self::abandoned::settle;
+pub(crate) use self::abandoned::{release_if_sealed, settle};
 pub(crate) use self::serve::{Origin, owner_is_stalled};
 pub(crate) use self::term::{Service, Term};

@@ -1,5 +1,6 @@
 //! The databases' names, sizes and ages, from a scan of their records. It wakes none.
 
+use std::future::ready;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
@@ -126,7 +127,16 @@ impl Inspector {
             Some(Entry { is_listed, is_in_doubt: !is_listed })
         };
         let (mut listing, until) = (query.begin(), self.tasks.now() + PAGE_TIME);
-        fill(&self.store, query, None, settle, &mut listing, || self.tasks.now() >= until).await;
+        fill(
+            &self.store,
+            query,
+            None,
+            settle,
+            |_, _| ready(()),
+            &mut listing,
+            || self.tasks.now() >= until,
+        )
+        .await;
         listing
     }
 
@@ -148,14 +158,16 @@ impl Inspector {
 
 /// A node's listing, which ends by the `deadline`. `ask_owner` says whether a name that is in doubt
 /// stands for a database. The page ends before the first name for which it has no answer.
-/// The record of the node's own `term` shows the store's time.
-pub(crate) async fn list<F: Future<Output = Option<bool>>>(
+/// The record of the node's own `term` shows the store's time. A listing of idle databases calls
+/// `release_if_dead` for each old record that names an owner.
+pub(crate) async fn list<F: Future<Output = Option<bool>>, R: Future>(
     store: &Store,
     tasks: &Tasks,
     query: &ListingQuery,
     term: Option<TermId>,
     deadline: Instant,
     ask_owner: impl Fn(DatabaseName) -> F,
+    release_if_dead: impl Fn(DatabaseName, TermId) -> R,
 ) -> Result<Listing, Failure> {
     let (mut listing, until) = (query.begin(), tasks.now() + PAGE_TIME);
     let settle = |name, _| {
@@ -167,7 +179,8 @@ pub(crate) async fn list<F: Future<Output = Option<bool>>>(
         if query.idle.is_some() {
             now = Some(store.get(WHY, &keys::term(term?), Some(0..1)).await?.date?);
         }
-        fill(store, query, now, settle, &mut listing, || tasks.now() >= until).await
+        fill(store, query, now, settle, release_if_dead, &mut listing, || tasks.now() >= until)
+            .await
     };
     // With the hash first, even one name takes a listing of every shard, and the node's budget may be small.
     let limit = if store.layout().await == Layout::HashFirst { 3 * PAGE_TIME } else { PAGE_TIME };
@@ -219,20 +232,29 @@ async fn look(
 /// The date and the `txid` come from one reply, and a record is written after its transaction. So that
 /// transaction is older than the horizon, however stale the reply, and a deletion that the owner makes
 /// only at that `txid` takes nothing newer.
-async fn if_idle(
+async fn if_idle<R: Future>(
     store: &Store,
     name: DatabaseName,
     listed: &Listed,
     horizon: Duration,
+    release_if_dead: impl Fn(DatabaseName, TermId) -> R,
 ) -> Option<Details> {
     let is_old = |summary: Summary, date| {
         summary.written_by(date).is_some_and(|it| it + ListingQuery::LEAST_IDLE <= horizon)
     };
     let as_listed = summary_by_length(store, listed).await.zip(listed.date);
-    if as_listed.is_some_and(|(summary, date)| !is_old(summary, date)) {
+    let may_be_abandoned =
+        |summary: Summary, date| summary.written_by(date).is_none() && date < horizon;
+    if as_listed.is_some_and(|(it, date)| !is_old(it, date) && !may_be_abandoned(it, date)) {
         return None;
     }
-    let (head, date) = read_head(store, listed).await?;
+    let (mut head, mut date) = read_head(store, listed).await?;
+    if let Some(owner) = head.owner
+        && date? < horizon
+    {
+        Box::pin(release_if_dead(name.clone(), owner)).await;
+        (head, date) = read_head(store, listed).await?;
+    }
     let summary = head.summary()?;
     is_old(summary, date?)
         .then(|| Details { txid: Some(head.txid), ..Details::new(name, Some(summary), date) })
@@ -264,19 +286,21 @@ async fn exists(store: &Store, name: &DatabaseName, head: &RecordHead) -> Result
 }
 
 /// `None` if it stopped at a name that `settle` could not. `is_enough` is asked before each further round of listings.
-async fn fill<F: Future<Output = Option<Entry>>>(
+async fn fill<F: Future<Output = Option<Entry>>, R: Future>(
     store: &Store,
     query: &ListingQuery,
     store_time: Option<Duration>,
     settle: impl Fn(DatabaseName, Doubt) -> F,
+    release_if_dead: impl Fn(DatabaseName, TermId) -> R,
     listing: &mut Listing,
     is_enough: impl Fn() -> bool,
 ) -> Option<()> {
-    let settle = &settle;
+    let (settle, release_if_dead) = (&settle, &release_if_dead);
     let horizon = query.idle.map(|idle| store_time.unwrap_or_default().saturating_sub(idle));
     let judge = |(name, listed): (DatabaseName, Listed)| async move {
         if let Some(horizon) = horizon {
-            return Some((if_idle(store, name.clone(), &listed, horizon).await, false, name));
+            let details = if_idle(store, name.clone(), &listed, horizon, release_if_dead).await;
+            return Some((details, false, name));
         }
         let needs_a_look = query.long || !query.deleted;
         let (summary, date, exists) =

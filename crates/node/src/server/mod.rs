@@ -216,7 +216,10 @@ impl Node {
             }
         };
         let term = self.0.service.term().map(|term| term.id);
-        inspector::list(&self.0.store, &self.0.tasks, query, term, deadline, exists).await
+        let release = |name, owner| -> crate::world::BoxFuture<'_, ()> {
+            Box::pin(crate::database::release_if_sealed(&self.0.service, name, owner))
+        };
+        inspector::list(&self.0.store, &self.0.tasks, query, term, deadline, exists, release).await
     }
 
     /// It asks no owner and wakes nothing.
