@@ -12,4 +12,4 @@
 
 **Cost.** That wait, only while the object is missing.
 
-**What is left.** A node that is cut off for all of the wait may later undo the command, with the settings that it knew.
+A node that was cut off for all of the wait could [undo the command](frozen_node_undoes_fleet_set.md), which is fixed too.

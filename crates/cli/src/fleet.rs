@@ -52,7 +52,8 @@ struct Changes {
     #[arg(long, value_name = "TIME", value_parser = limit)]
     max_token_life: Option<Limit>,
     /// In a fleet that is restored from a backup, accept the tokens from before the restore. First
-    /// repeat the revocations and suspensions made since the backup
+    /// repeat the revocations and suspensions made since the backup. Tokens that the original refused
+    /// because of its own restore stay refused
     #[arg(long)]
     accept_earlier_tokens: bool,
 }
@@ -77,7 +78,7 @@ impl Changes {
         self.retain.is_some() && self.tokens.is_some() && self.max_token_life.is_some()
     }
 
-    fn apply(&self, settings: &mut SettingsRecord) {
+    fn apply(&self, settings: &mut SettingsRecord, tokens_from_s: Option<u64>) {
         if let Some(retain) = self.retain {
             (settings.retain, settings.is_retain_chosen) = (retain, true);
         }
@@ -87,8 +88,8 @@ impl Changes {
         if let Some(Limit(life)) = self.max_token_life {
             settings.max_token_life = life;
         }
-        if self.accept_earlier_tokens {
-            settings.tokens_from_s = 0;
+        if let Some(time) = tokens_from_s {
+            settings.tokens_from_s = time;
         }
     }
 }
@@ -124,7 +125,12 @@ async fn show(place: Place, output: Output) -> Result<()> {
 
 async fn set(Set { place, changes }: Set, output: Output) -> Result<()> {
     let change = async |operator: Operator| {
-        let changed = operator.change_settings(changes.is_whole(), |it| changes.apply(it)).await?;
+        let mut tokens_from_s = None;
+        if changes.accept_earlier_tokens {
+            tokens_from_s = Some(operator.inherited_token_cutoff().await?);
+        }
+        let edit = |it: &mut _| changes.apply(it, tokens_from_s);
+        let changed = operator.change_settings(changes.is_whole(), edit).await?;
         let settings = changed.ok_or_else(|| place.no_fleet())?;
         Ok((settings, operator.is_retention_known(&settings).await))
     };

@@ -23,6 +23,9 @@ pub struct BackupSource {
     pub store: u64,
     /// That store's date on its `fleet`.
     pub fleet_date: Option<Duration>,
+    /// It refuses the tokens from before this time, in seconds since 1970, because it was restored itself.
+    /// Its list of revocations may lack those, so a fleet that is restored from here never accepts them.
+    pub tokens_from_s: u64,
 }
 
 impl Stored for BackupSource {

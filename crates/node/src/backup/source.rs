@@ -8,6 +8,7 @@ use roost_format::{BackupSource, Damage, Stored, keys};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Backup, Stopped, WHY};
+use crate::cluster::settings;
 use crate::storage::store::Written;
 use crate::world::Condition;
 
@@ -28,6 +29,8 @@ pub(super) async fn check(backup: &Backup) -> Result<Option<(BackupSource, Condi
         location: backup.address.location.clone(),
         store: xxh3_64(backup.address.store.as_bytes()),
         fleet_date: fleet.date,
+        tokens_from_s: settings::cutoff_to_bequeath(&backup.original.store, &backup.original.tasks)
+            .await?,
     };
     let decode = |bytes: &bytes::Bytes| BackupSource::decode(bytes);
     let (found, recorded) =

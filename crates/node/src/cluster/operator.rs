@@ -43,6 +43,11 @@ impl Operator {
             || settings::has_a_node_stored_them(&self.store).await
     }
 
+    /// The least `tokens_from_s` that revives no token which was already refused when the backup was made.
+    pub async fn inherited_token_cutoff(&self) -> Result<u64, Damaged> {
+        settings::inherited_cutoff(&self.store).await
+    }
+
     /// Returns the new settings, or `None` if there is no fleet. `is_whole` if the edit sets all three.
     pub async fn change_settings(
         &self,

@@ -21,6 +21,7 @@ use roost_format::{Damage, SettingsRecord, Stored, keys};
 use tokio::sync::Notify;
 
 pub(crate) use self::absence::{first_to_store, has_a_node_stored_them, unless_lost};
+pub(crate) use self::restore::{cutoff_to_bequeath, inherited_cutoff};
 use super::Cluster;
 use crate::config::Config;
 use crate::request::{Damaged, Failure};
@@ -231,27 +232,43 @@ pub(crate) async fn follow(cluster: Arc<Cluster>) {
 
 /// An operator's change, which alone may loosen a setting. `None` if there is no fleet.
 /// Lost settings are replaced only by an edit that `is_whole`, and so leaves none to be guessed.
+///
+/// A node that is frozen or cut off may know any edition of the lost settings, and would bring it back. So the
+/// edit is then made a second time, in an edition that jumps past them all: the store's time, in milliseconds.
 pub(crate) async fn change(
     store: &Store,
     tasks: &Tasks,
     is_whole: bool,
     edit: impl Fn(&mut SettingsRecord),
 ) -> Result<Option<SettingsRecord>, Damaged> {
+    let mut were_lost = false;
     loop {
         let Some(fleet) = store.read_fleet().await? else { return Ok(None) };
         let found = match read_unless_lost(store, tasks).await {
-            Err(Damaged { damage: Damage::Missing, .. }) if is_whole => None,
+            Err(Damaged { damage: Damage::Missing, .. }) if is_whole => {
+                were_lost = true;
+                None
+            }
             found => found?,
         };
         let (mut next, when) = or_first(store, found, &fleet.record.secret).await;
         edit(&mut next);
         next.expects_peers &= !next.is_retain_chosen;
         // Settings that begin from nothing stay in the first edition, so they loosen none that a node knows.
-        if matches!(when, Condition::Matches(_)) {
-            next.edition = next.edition.saturating_add(1);
+        let is_first = when == Condition::Absent;
+        if !is_first {
+            let least = if were_lost { last_written_ms(store, tasks).await } else { 0 };
+            next.edition = next.edition.saturating_add(1).max(least);
         }
-        if let Written::Won(_) = store.write(WHY, keys::SETTINGS, next.encode(), when).await {
+        if let Written::Won(_) = store.write(WHY, keys::SETTINGS, next.encode(), when).await
+            && !(were_lost && is_first)
+        {
             return Ok(Some(next));
         }
     }
+}
+
+async fn last_written_ms(store: &Store, tasks: &Tasks) -> u64 {
+    let date = store.get(WHY, keys::SETTINGS, None).await.and_then(|it| it.date);
+    date.unwrap_or_else(|| tasks.wall_clock()).as_millis() as u64
 }

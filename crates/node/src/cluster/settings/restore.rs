@@ -3,11 +3,14 @@
 
 use std::time::Duration;
 
-use roost_format::{SettingsRecord, keys};
+use roost_format::{BackupSource, SettingsRecord, keys};
 
-use super::WHY;
 use super::absence::have_only_earlier_builds_run;
+use super::{WHY, read_unless_lost};
 use crate::cluster::Cluster;
+use crate::request::Damaged;
+use crate::runtime::tasks::Tasks;
+use crate::storage::store::Store;
 
 /// The settings after the next write of a restore. Any others are returned as they are.
 pub(super) async fn advance(cluster: &Cluster, mut settings: SettingsRecord) -> SettingsRecord {
@@ -45,4 +48,18 @@ async fn second_after_last_write(Cluster { store, tasks, config, .. }: &Cluster)
     written.map_or(SettingsRecord::FROM_THE_RESTORE, |object| {
         object.date.unwrap_or_else(|| tasks.wall_clock()).as_secs() + 1
     })
+}
+
+/// The `tokens_from_s` of the fleet that this prefix is or was a backup of. Its own never falls below that.
+pub(crate) async fn inherited_cutoff(store: &Store) -> Result<u64, Damaged> {
+    let source = store.read::<BackupSource>(WHY, keys::BACKUP_SOURCE).await?;
+    Ok(source.map_or(0, |(source, _)| source.tokens_from_s))
+}
+
+/// What a backup of this prefix [inherits](inherited_cutoff).
+pub(crate) async fn cutoff_to_bequeath(store: &Store, tasks: &Tasks) -> Result<u64, Damaged> {
+    match read_unless_lost(store, tasks).await? {
+        Some((own, _)) if !is_under_way(&own) => Ok(own.tokens_from_s),
+        _ => inherited_cutoff(store).await,
+    }
 }
