@@ -1,6 +1,6 @@
 //! `roost verify`: every object that a record names, and then each database as SQLite sees it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, stream};
@@ -66,6 +66,8 @@ struct Finding {
     database: Option<DatabaseName>,
     object: Option<String>,
     problem: String,
+    #[serde(skip)]
+    remedy: Option<&'static str>,
 }
 
 #[derive(Default, Serialize)]
@@ -86,6 +88,8 @@ struct Report {
     progress: ProgressBar,
     layout: keys::Layout,
     totals: Totals,
+    /// Each with the first object that needs it.
+    remedies: BTreeMap<&'static str, String>,
     objects: BTreeSet<String>,
     /// The databases whose records a term's log has shown to be missing or too old.
     contradicted: BTreeSet<DatabaseName>,
@@ -94,7 +98,15 @@ struct Report {
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let progress = output.progress("{spinner} {human_pos} checked, {elapsed}");
     let (layout, totals, objects, contradicted) = Default::default();
-    let mut report = Report { output, progress, layout, totals, objects, contradicted };
+    let mut report = Report {
+        output,
+        progress,
+        layout,
+        totals,
+        remedies: BTreeMap::new(),
+        objects,
+        contradicted,
+    };
     args.place
         .inspect(args.pace, async |inspector: &Inspector| {
             check(&args, inspector, &mut report).await
@@ -178,8 +190,13 @@ async fn check_database(
     let no_room = Error::io("cannot make a temporary file; set TMPDIR");
     let copy = tempfile::Builder::new().prefix("roost-verify-").tempfile().map_err(no_room)?;
     let draft = Draft { file: copy.as_file(), path: copy.path(), progress: ProgressBar::hidden() };
-    let finding =
-        |damaged, problem| Finding { damaged, database: Some(name.clone()), object: None, problem };
+    let finding = |damaged, problem| Finding {
+        damaged,
+        database: Some(name.clone()),
+        object: None,
+        problem,
+        remedy: None,
+    };
     let state = match draft.fill_from_bucket(inspector, state).await {
         Ok(Ok(state)) => state,
         Ok(Err(damaged)) => return Ok((None, vec![Finding::of(damaged, Some(&name))])),
@@ -233,6 +250,7 @@ impl Finding {
         Self {
             damaged,
             database: database.cloned(),
+            remedy: roost_format::remedy(&key, damage),
             object: Some(key),
             problem: damage.to_string(),
         }
@@ -244,7 +262,13 @@ impl Finding {
              older than the logs, as in a copy of a running fleet; --lost-wakes {wakes} accepts that",
             count(wakes, "wake")
         );
-        Self { damaged: true, database: None, object: Some(keys::DATABASES.into()), problem }
+        Self {
+            damaged: true,
+            database: None,
+            object: Some(keys::DATABASES.into()),
+            problem,
+            remedy: None,
+        }
     }
 
     fn line(&self) -> String {
@@ -269,6 +293,9 @@ impl Report {
             if self.objects.len() < OBJECTS_REMEMBERED {
                 self.objects.insert(object.clone());
             }
+        }
+        if let (Some(remedy), Some(key)) = (finding.remedy, &finding.object) {
+            self.remedies.entry(remedy).or_insert_with(|| self.layout.respell(key));
         }
         self.totals.unchecked += u64::from(!finding.damaged && finding.database.is_none());
         let object = finding.object.as_ref().map(|key| self.layout.respell(key));
@@ -317,10 +344,11 @@ impl Report {
                 count(totals.damaged_objects, "object"),
                 count(totals.damaged_databases, "database"),
             );
-            let advice = "unless a line above says otherwise, restore the objects from the bucket's versions or a backup";
+            let line = |(remedy, key)| format!(". For {key} and any like it: {remedy}");
+            let advice = self.remedies.iter().map(line).collect::<Vec<_>>().concat();
             return Err(Error::new(
                 Exit::Damaged,
-                format!("found damage to {objects} and {databases}; {advice}"),
+                format!("found damage to {objects} and {databases}{advice}"),
             ));
         }
         match totals.unchecked {

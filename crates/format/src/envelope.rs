@@ -90,6 +90,8 @@ pub enum Damage {
     Missing,
     #[error("it has been replaced by an older copy")]
     Older,
+    #[error("it has been replaced by a backup's copy, which may lack commits")]
+    FromABackup,
     #[error(
         "the node that sealed its log could not read it. It may be sound, and then a running node \
          with a sound route takes it back: try that before you restore anything"

@@ -27,6 +27,7 @@ mod object;
 mod page;
 mod placement;
 mod policy;
+mod remedy;
 mod restored;
 mod ring;
 mod seal_note;
@@ -68,6 +69,7 @@ pub use object::{AtHome, NewObject, NewSection, ObjectRef, PART_BYTES, PartId, S
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
 pub use placement::{Assignment, PlacementRecord, Seat, Unit};
 pub use policy::{EditIntent, OperatorReplies, OperatorReply, PolicyRecord, Quota, Rules};
+pub use remedy::remedy;
 pub use restored::EPOCH_LEAD;
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};

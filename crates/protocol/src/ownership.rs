@@ -30,7 +30,7 @@ pub fn begin_epoch(record: &mut DatabaseRecord) {
 /// Why an owner's swap did not win.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LostSwap {
-    /// Someone has put an earlier record back. The owner knows better, and may write over it.
+    /// Someone has put an earlier record back, or a backup's. The owner knows better, and may write over it.
     SetBack,
     /// It was a release, and a later epoch has begun. Either the release landed and was claimed at
     /// once, or the owner has been sealed. Either way the next owner has all that was durable, and
@@ -46,7 +46,15 @@ impl LostSwap {
         let is_past = |found: &DatabaseRecord| {
             found.epoch > sent.epoch && found.borrowed.iter().all(|it| it.epoch != sent.epoch)
         };
+        // Its epoch leads, but a successor's record would count the owner's wake, or a repair's have a later `txid`.
+        let is_a_backups = |found: &DatabaseRecord| {
+            let is_covered = sent.owner.is_some() || found.txid == sent.txid;
+            found.wakes == 0
+                && sent.wakes > 0
+                && (found.txid < sent.txid || is_covered && found.is_untouched_copy())
+        };
         match found {
+            Some(found) if is_a_backups(found) => Self::SetBack,
             Some(found) if (found.epoch, found.revision) < (sent.epoch, sent.revision) => {
                 Self::SetBack
             }

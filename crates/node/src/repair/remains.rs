@@ -18,7 +18,7 @@ use crate::runtime::purpose::Purpose;
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::steps::Steps;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
-use crate::storage::record::is_marked;
+use crate::storage::record::{is_from_a_backup, is_marked};
 use crate::storage::store::Written;
 use crate::timeline::{Backend, NewContents, Spill, Writer, announce_deletion_if, inherit, marker};
 use crate::wal::recovery::Unreadable;
@@ -75,6 +75,12 @@ impl Remains {
                 (Err(Damage::Missing), Condition::Absent)
             }
             None => return Ok(None),
+        };
+        let read = match read {
+            Ok(record) if is_from_a_backup(&backend.store, why, &record).await => {
+                Err(Damage::FromABackup)
+            }
+            read => read,
         };
         let (record, lost) = match read {
             Ok(record) if Some(record.txid) < written => (record, Lost::Record),

@@ -22,7 +22,11 @@ pub(super) async fn write_off(
         return Err(Damaged { damage, ..damaged }.into());
     }
     match damaged.damage {
-        Damage::Checksum | Damage::Malformed | Damage::Misplaced | Damage::Older => Ok(()),
+        Damage::Checksum
+        | Damage::Malformed
+        | Damage::Misplaced
+        | Damage::Older
+        | Damage::FromABackup => Ok(()),
         Damage::Missing if !backend.store.is_listed(why, &damaged.key).await => Ok(()),
         _ => Err(damaged.into()),
     }

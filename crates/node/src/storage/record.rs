@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use roost_breaks::broken;
 use roost_format::{
-    Changes, CreationMarker, Damage, DatabaseName, DatabaseRecord, Life, LogRecord, PackedPage,
-    Page, PageNo, keys,
+    Changes, CreationMarker, Damage, DatabaseName, DatabaseRecord, EPOCH_LEAD, Life, LogRecord,
+    PackedPage, Page, PageNo, keys,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
 use rustc_hash::FxHashSet;
 
-use super::store::Store;
+use super::store::{PAGE_KEYS, Store};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
@@ -66,9 +66,36 @@ pub(crate) async fn read_record(
     record_or_mark(store, why, name, found, is_marked(store, why, name)).await
 }
 
-/// A backup's record has no pins. If someone has put it in the place of a lost one, forks may still share
-/// the layers, so those must stay as they do after any loss of a record. In a restored fleet, whose own
-/// epochs have the same lead, this makes no request.
+/// Whether someone has copied the record here from a backup of this fleet. It names no owner and its epoch
+/// outranks every log, so to believe it would drop all later commits, even those of an owner that still serves.
+///
+/// Its epoch leads the fleet's first. In a restored fleet that has the same lead, and this makes no request.
+/// But that first epoch may be lost, so the record must also have been written after a node had run here.
+pub(crate) async fn is_from_a_backup(
+    store: &Store,
+    why: Purpose<'_>,
+    record: &DatabaseRecord,
+) -> bool {
+    let has_evidence = async || {
+        let lead = record.epoch.0.saturating_sub(store.unused_epoch().await.0);
+        lead >= EPOCH_LEAD && is_later_than_a_node(store, why, &keys::database(&record.name)).await
+    };
+    record.is_untouched_copy() && record.epoch.0 >= EPOCH_LEAD && Box::pin(has_evidence()).await
+}
+
+async fn is_later_than_a_node(store: &Store, why: Purpose<'_>, key: &str) -> bool {
+    let written = store.get(why, key, Some(0..1)).await.and_then(|it| it.date);
+    for prefix in [keys::PEERS, keys::TERMS] {
+        let by_nodes = store.list_objects(why, prefix, None, PAGE_KEYS).await;
+        if by_nodes.iter().any(|it| it.date.is_some() && it.date <= written) {
+            return true;
+        }
+    }
+    false
+}
+
+/// A backup's record has no pins, and an earlier release's leads too little to be [refused](is_from_a_backup).
+/// Forks may still share its layers, so those must stay as they do after any loss of a record.
 async fn keep_forks_if_from_a_backup(store: &Store, why: Purpose<'_>, record: &mut DatabaseRecord) {
     let Some(life) = record.life.as_mut().filter(|it| it.forks.lost_up_to.is_none()) else {
         return;
@@ -100,6 +127,9 @@ pub(crate) async fn record_or_mark(
     match found {
         Some((record, version)) => {
             let mut record = store.expect_record_of(name, record).map_err(Damaged::at(&key))?;
+            if is_from_a_backup(store, why, &record).await {
+                return Err(Damaged::at(&key)(Damage::FromABackup));
+            }
             if record.is_untouched_copy() && record.epoch.0 > LEAST_BACKUP_LEAD {
                 Box::pin(keep_forks_if_from_a_backup(store, why, &mut record)).await;
             }

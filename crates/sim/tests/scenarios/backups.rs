@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{Either, join, join_all, join3, select};
-use roost_format::{DatabaseRecord, EPOCH_LEAD, Epoch, Format, Point, Stored, TxId, keys};
+use roost_format::{DatabaseRecord, EPOCH_LEAD, Epoch, Format, Point, Stored, TermId, TxId, keys};
 use roost_layout as layout;
 use roost_node::backup::{Stopped, Totals};
 use roost_node::{Account, Caller, Config, Inspector, Node, Retention};
@@ -613,4 +613,31 @@ fn a_restored_fleet_gives_no_txid_that_the_original_gave() {
             "a txid has come again"
         );
     });
+}
+
+#[test]
+fn a_backups_record_in_the_original_drops_no_commit_unnoticed() {
+    for has_owner in [true, false] {
+        play(1, sleepy(), move |stage| async move {
+            let (backup, key) = (fill(&stage, 1).await, keys::database(&name(0)));
+            back_up(&stage, &backup, false).await.unwrap();
+            stage.write(0, ROW).await;
+            // A real node registers a key as it starts, and a simulated one has none.
+            stage.bucket.restore(&keys::peer_key(TermId(1), 0, "digest"), Vec::new());
+            let (owner, rows) = (stage.owner(0), contents(&stage, 0).await);
+            stage.bucket.tamper(&key, |_| Some(backup.bucket.bytes(&key)));
+            if has_owner {
+                stage.sim.sleep(seconds(120)).await;
+                return assert_eq!(contents(&stage, 0).await, rows);
+            }
+            stage.crash(owner);
+            stage.start(owner);
+            stage.sim.sleep(seconds(600)).await;
+            let body =
+                json!({"requests": [{"type": "execute", "stmt": {"sql": "SELECT 1 FROM blobs"}}]});
+            let answer = stage.request(owner, pipeline(0, body.to_string())).await;
+            assert!(format!("{answer:?}").contains("backup's copy"), "{answer:?}");
+            stage.delete(0).await.unwrap();
+        });
+    }
 }
