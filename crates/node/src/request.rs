@@ -374,15 +374,10 @@ impl From<Damaged> for Failure {
         match damaged.damage {
             Damage::Changing => Self::retry(damaged),
             Damage::FinalDots => Self::bad_request("BAD_REQUEST", format!("{damaged}.")),
-            damage if damage.is_of_version() || damage == Damage::Unread => {
-                Self::Damaged(format!("{damaged}."))
-            }
-            // A backup's settings are not the original's: they refuse every token made so far.
-            _ if damaged.key == roost_format::keys::SETTINGS => Self::Damaged(format!(
-                "{damaged}. Running nodes write it again. If none is running, delete it, and give \
-                 `roost fleet set` all three settings again."
-            )),
-            _ => Self::Damaged(format!("{damaged}. Restore that object from a backup.")),
+            damage => Self::Damaged(match roost_format::remedy(&damaged.key, damage) {
+                Some(remedy) => format!("{damaged}. {remedy}."),
+                None => format!("{damaged}."),
+            }),
         }
     }
 }
