@@ -38,17 +38,18 @@ def commit_beside_writes_of(size):
         for _ in range(WRITERS):
             pool.submit(send, db, None, write)
             time.sleep(0.025)
-        pool.submit(fleet.sql, 0, db, "SELECT count(*) FROM t")
+        read = pool.submit(fleet.sql, 0, db, "SELECT count(*) FROM t")
         while not outcomes or outcomes[-1] == 429:
             status, reply = send(db, baton, *LARGE, {"sql": "COMMIT"})
             outcomes.append(reply["results"][0].get("error", {}).get("code", "ok") if status == 200 else status)
-    return outcomes, sum(reader.result() for reader in readers)
+    return outcomes, read.result()[0], sum(reader.result() for reader in readers)
 
 
 # Whether 6 KiB are left over depends on the size, so several are tried.
 for size in 1_000_000, 900_000, 800_000, 700_000, 600_000, 500_000:
-    outcomes, refused = commit_beside_writes_of(size)
-    if (outcomes[-1], refused) != ("ok", 0):
+    outcomes, read, refused = commit_beside_writes_of(size)
+    if (outcomes[-1], read, refused) != ("ok", 200, 0):
         break
-verdict((outcomes[-1], refused) == ("ok", 0),
-        f"beside {WRITERS} writes of {size} bytes, the copies of the COMMIT got {outcomes}" + f", and {refused} reads were refused" * bool(READERS))
+verdict((outcomes[-1], read, refused) == ("ok", 200, 0),
+        f"beside {WRITERS} writes of {size} bytes, the copies of the COMMIT got {outcomes}, and a read {read}"
+        + f", and {refused} reads were refused" * bool(READERS))

@@ -3,9 +3,10 @@
 //! A request that waits holds memory, and needs more to run. So a backlog that went all the way to the
 //! threshold could never be worked off.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::books::Balance;
+use super::passing::is_small;
 use super::{Cause, Charge, Holder, OverShare, Use};
 use crate::scheduler::tuning::memory::{SMALL_TENANT, SPARED_OF_FREE};
 
@@ -20,8 +21,14 @@ impl Holder {
         let mut charge = self.charge(Use::Requests, 0).beside(beside_bytes);
         charge.try_resize(bytes)?;
         charge.arrived_bytes = bytes + beside_bytes;
-        self.0.parent.arrived_bytes.fetch_add(charge.arrived_bytes, Relaxed);
+        self.arrivals_like(charge.arrived_bytes).fetch_add(charge.arrived_bytes, Relaxed);
         Ok(charge)
+    }
+
+    /// The count to which an arrival of `bytes` belongs.
+    pub(super) fn arrivals_like(&self, bytes: usize) -> &AtomicUsize {
+        let above = &self.0.parent;
+        if is_small(bytes) { &above.small_arrived_bytes } else { &above.large_arrived_bytes }
     }
 
     /// The same for a step of a transaction. The backlog may be waiting for it, and so cannot keep it out.
@@ -39,7 +46,8 @@ impl Holder {
     pub fn check_backlog(&self, wanted_bytes: usize, own_bytes: usize) -> Result<(), OverShare> {
         let [node, tenant, database] = self.balances().map(Balance::read);
         let of_tenant = tenant.of(Use::Requests).saturating_sub(own_bytes);
-        let of_database = self.0.parent.arrived_bytes.load(Relaxed);
+        let of_database = self.0.parent.small_arrived_bytes.load(Relaxed)
+            + self.0.parent.large_arrived_bytes.load(Relaxed);
         let (ledger, little) = (self.ledger(), self.ledger().little_bytes());
         let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
         // A request holds at most as much again outside its arrival's charge. The rest is running, and is room.
@@ -51,6 +59,7 @@ impl Holder {
         let leaves_room = to_run == 0
             || own_bytes + wanted_bytes > little
             || self.check(Use::Requests, to_run + to_pass).is_ok()
+            || self.may_arrive_past_backlog(own_bytes + wanted_bytes)
             || of_database <= little && self.is_owed(&tenant, Use::Requests, wanted_bytes);
         if of_tenant <= most && leaves_room {
             return Ok(());

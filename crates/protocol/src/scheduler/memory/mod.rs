@@ -17,6 +17,7 @@ mod books;
 mod large;
 mod overdraft;
 mod owed;
+mod passing;
 mod reclaim;
 #[cfg(test)]
 mod tests;
@@ -125,8 +126,10 @@ struct Above {
     ledger: Arc<Ledger>,
     /// The part of the database's writes that is for idempotency keys.
     key_bytes: AtomicUsize,
-    /// What its requests held when they were let in, before they began to run.
-    arrived_bytes: AtomicUsize,
+    /// What its [small](passing) requests held when they were let in, before they began to run.
+    small_arrived_bytes: AtomicUsize,
+    /// The same for its other requests.
+    large_arrived_bytes: AtomicUsize,
     /// What the steps of its transactions hold [past the threshold](overdraft).
     overdrawn_bytes: AtomicUsize,
 }
@@ -173,7 +176,8 @@ impl Ledger {
             tenant: self.tenants.entry(&account.tenant, || ()),
             ledger: self.clone(),
             key_bytes: AtomicUsize::new(0),
-            arrived_bytes: AtomicUsize::new(0),
+            small_arrived_bytes: AtomicUsize::new(0),
+            large_arrived_bytes: AtomicUsize::new(0),
             overdrawn_bytes: AtomicUsize::new(0),
         };
         Holder(self.databases.entry(account, above))
@@ -318,13 +322,15 @@ impl Holder {
     /// Threads that ask at the same moment may each be given the same room, which is a small part
     /// of the margin.
     pub fn check(&self, purpose: Use, bytes: usize) -> Result<(), OverShare> {
-        self.check_behind(self.ledger().queue.wanted_bytes(), purpose, bytes)
+        self.check_between(self.ledger().queue.wanted_bytes(), 0, purpose, bytes)
     }
 
     /// Only small requests go before the `queued_bytes` that others are waiting for.
-    fn check_behind(
+    /// The database is judged without the `passed_bytes` of a backlog that the charge [passes](passing).
+    fn check_between(
         &self,
         queued_bytes: usize,
+        passed_bytes: usize,
         purpose: Use,
         bytes: usize,
     ) -> Result<(), OverShare> {
@@ -346,7 +352,7 @@ impl Holder {
         let (weighed_bytes, spare) = if is_small {
             (0, left.saturating_sub(bytes))
         } else {
-            (self.weigh(database_bytes + bytes), left)
+            (self.weigh(database_bytes.saturating_sub(passed_bytes) + bytes), left)
         };
         if is_within_threshold(tenant_bytes + bytes + weighed_bytes, 0, spare)
             || self.fits_in_reserve(purpose, bytes)
@@ -424,7 +430,9 @@ impl Charge {
             let most_bytes = largest_bytes(self.purpose, self.holder.ledger_bytes());
             if self.beside_bytes + bytes > most_bytes {
                 return Err(OverShare { cause: Cause::TooLarge { most_bytes }, ..refusal });
-            } else if !self.fits_alone(bytes - self.bytes) && !self.overdraw(bytes - self.bytes) {
+            }
+            let more = bytes - self.bytes;
+            if !self.fits_alone(more) && !self.overdraw(more) && !self.passes_backlog(more) {
                 // Small requests have their reserve, and a flood of them would only fill what was freed.
                 if self.purpose == Use::Writes || self.is_large_request(refusal.wanted_bytes) {
                     self.holder.ask_for_checkpoints(self.purpose, bytes);
@@ -476,7 +484,7 @@ impl Drop for Charge {
     fn drop(&mut self) {
         self.resize(0);
         if self.arrived_bytes > 0 {
-            self.holder.0.parent.arrived_bytes.fetch_sub(self.arrived_bytes, Relaxed);
+            self.holder.arrivals_like(self.arrived_bytes).fetch_sub(self.arrived_bytes, Relaxed);
         }
     }
 }

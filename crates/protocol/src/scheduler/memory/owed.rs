@@ -155,7 +155,7 @@ impl Holder {
         let claim = Claim::new(self, purpose, bytes).ok_or(refusal)?;
         for _ in 0..OWED_PATIENCE.as_millis() / LOOK_FOR_OWED_EVERY.as_millis() {
             sleep(LOOK_FOR_OWED_EVERY).await;
-            match self.check_behind(claim.bytes_ahead(), purpose, bytes) {
+            match self.check_between(claim.bytes_ahead(), 0, purpose, bytes) {
                 Ok(()) => return Ok(self.charge(purpose, bytes)),
                 Err(again) => refusal = again,
             }

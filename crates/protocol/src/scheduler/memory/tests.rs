@@ -347,6 +347,28 @@ fn a_read_is_let_in_behind_a_backlog_of_larger_writes() {
 }
 
 #[test]
+fn reads_run_beside_writes_that_have_grown_to_the_threshold_and_a_step_that_is_past_it() {
+    for size in [40 << 10, 100 << 10, 600 << 10, 3 * MIB] {
+        let ledger = Ledger::new(192 * MIB);
+        let busy = holder(&ledger, "t", "busy");
+        let _writes = Vec::from_iter(std::iter::from_fn(|| busy.try_charge_arrival(size, 0).ok()));
+        let mut their_sql = busy.charge(Use::Requests, 0).beside(size);
+        while their_sql.try_resize(their_sql.bytes() + 1024).is_ok() {}
+        let _step = busy.try_charge_step(5 * MIB, 0).unwrap();
+        let read = || {
+            let (head, arrival) = (busy.try_charge_head()?, busy.try_charge_arrival(12 << 10, 0)?);
+            let mut sql = busy.charge(Use::Requests, 0).beside(6 << 10);
+            sql.try_resize(128 << 10).map(|()| [head, arrival, sql])
+        };
+        let reads: Result<Vec<_>, _> = (0..32).map(|_| read()).collect();
+        assert!(reads.is_ok(), "beside writes of {size} bytes");
+        assert!(backlog(&busy).len() < 200, "a flood must not pass");
+        assert!(busy.try_charge_arrival(size, 0).is_err());
+        assert_eq!(holder(&ledger, "t", "calm").check(Use::Requests, MIB), Ok(()));
+    }
+}
+
+#[test]
 fn a_hot_databases_keys_leave_it_room_beside_the_commits_of_its_tenants_others() {
     let (ledger, _commits) = full_of_commits();
     let hot = holder(&ledger, "t", "hot");

@@ -142,6 +142,10 @@ pub const LOOK_AT_CLIENTS_EVERY: Duration = Duration::from_millis(250);
 
 /// What a request holds while it waits, besides its body.
 pub const REQUEST_BYTES: usize = 6 << 10;
+/// A request that holds no more when it is let in may pass a backlog of larger ones. Its body has a few KB.
+pub const SMALL_ARRIVAL_BYTES: usize = 32 << 10;
+/// Those that pass hold under one part in this many of a [little](LITTLE). On the smallest node that is dozens.
+pub const PASSING_OF_LITTLE: usize = 4;
 /// So many requests' heads are let in past their database's threshold, since one may belong to a COMMIT.
 pub const OVERDRAWN_HEADS: usize = 512;
 /// What a request that has no tenant holds, besides its reply. Its connection pays, as it does for a WebSocket's handshake.
