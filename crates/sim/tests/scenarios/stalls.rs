@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use roost_layout as layout;
+use roost_protocol::health::ROUND;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::{Hang, StallUnder, StopsHalfway, Swallows};
@@ -209,21 +210,30 @@ fn a_successor_whose_route_swallows_only_a_very_large_claim_hands_over_in_time()
     }
 }
 
+/// An upload is allowed a second, and twice the time of its bytes. A node that has only just started
+/// overestimates its link and allows less, so one that has had time to measure it is tried too.
+/// The first copy is sent before the upload is overdue, and the trial must not wait for the second.
 #[test]
 fn a_large_upload_is_tried_as_soon_as_it_is_overdue_and_not_when_its_next_copy_is_due() {
-    play(3, config(), async |stage| {
-        stage.bucket.set_climate(Climate { link_bytes_per_s: 3e6, ..Climate::steady(ROUND_TRIP) });
-        stage.write(0, Effect::Blob { bytes: 400_000 }).await;
-        let fault = Hang(Requests::WritesOver { bytes: 1 << 20 });
-        let _fault = stage.bucket.inject(Some(stage.owner(0)), fault);
-        let until_a_trial = async {
-            let next = || stage.bucket.requests_during(stage.sim.sleep(ROUND_TRIP));
-            while !next().await.iter().any(|request| request.key.ends_with("~trial")) {}
-        };
-        let commit = wait_for(&stage, Effect::Blob { bytes: 1_400_000 });
-        let (_, ((), took)) = join(commit, stage.timed(until_a_trial)).await;
-        assert!(took < seconds(3), "{took:?}");
-    });
+    for warm_up in [Duration::ZERO, seconds(30)] {
+        play(3, config(), move |stage| async move {
+            let link_bytes_per_s = 3e6;
+            stage.keep_writing(1, warm_up, Manner::DOGGED).await;
+            stage.bucket.set_climate(Climate { link_bytes_per_s, ..Climate::steady(ROUND_TRIP) });
+            stage.write(0, Effect::Blob { bytes: 400_000 }).await;
+            let fault = Hang(Requests::WritesOver { bytes: 1 << 20 });
+            let _fault = stage.bucket.inject(Some(stage.owner(0)), fault);
+            let commit = wait_for(&stage, Effect::Blob { bytes: 1_400_000 });
+            let requests = stage.bucket.requests_during(commit).await;
+            let upload = requests.iter().find(|it| it.bytes > 3 << 20).unwrap();
+            let trial = requests.iter().find(|it| it.key.ends_with("~trial")).unwrap();
+            let transfer = Duration::from_secs_f64(upload.bytes as f64 / link_bytes_per_s);
+            let took = trial.sent - upload.sent;
+            let copies = requests.iter().filter(|it| it.key == upload.key && it.sent <= trial.sent);
+            assert!(copies.count() <= 2, "it waited for the next copy: {took:?}");
+            assert!(took < seconds(1) + 2 * transfer + 3 * ROUND, "{took:?}");
+        });
+    }
 }
 
 /// A trial that is lost cannot be told from one that crawls, so the commit goes by way of a peer meanwhile.
