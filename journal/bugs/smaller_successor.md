@@ -1,6 +1,6 @@
 # smaller_successor: after a failover to a node with less memory, a database took no write for minutes
 
-**Status:** fixed; open under a storage quota, and for layers that an earlier build wrote. **Kind:** broken promise. **Found by** a tester of the core.
+**Status:** fixed, except for layers that an earlier build wrote. **Kind:** broken promise. **Found by** a tester of the core.
 
 **How it showed.** With real nodes, an owner of 4,096 MiB took 150 keyed writes with replies of 1 MB, and was killed. On a successor of 512 or 1,024 MiB reads worked, but the smallest write still got 429 after 100 s.
 Nothing was lost. With nodes of one size it did not happen.
@@ -11,7 +11,9 @@ Nothing was lost. With nodes of one size it did not happen.
 
 **Test.** `a_database_with_many_kept_replies_takes_writes_on_a_smaller_node` in the simulator's `memory.rs`, which was expected to fail, and its `key_tables.rs`.
 
-**What is left.** Under a storage quota a database's replies stay in memory, since nothing else bounds what they take in the bucket. Letting small commits through
-would let a database that is over its share grow, at its neighbours' cost.
+**Under a storage quota** there were no key tables, since memory is all that bounds such a tenant's replies. Now the owner writes the tables, but keeps its own replies in memory as well. So the bound stays, and a successor reads only the keys.
+The test is `a_smaller_successor_takes_writes_beside_such_replies_under_a_quota_too`, which was expected to fail. Counting replies against the quota was rejected: it would refuse writes that fit today.
 
-**The test of what is left.** `a_smaller_successor_takes_writes_beside_such_replies_under_a_quota_too`, in the simulator's `key_tables.rs`, is expected to fail.
+**Cost.** After a change of owner, the inherited replies are outside the tenant's memory for the rest of their ten minutes. A database gets no more tables once it has 256 MiB behind them, which bounds that. No test reaches this limit.
+
+**What is left.** Under a quota, a database whose own replies fill its share of memory, or 256 MiB, still takes no write until some expire. An import is refused beside 256 MiB of replies.

@@ -109,6 +109,12 @@ impl KeptReplies {
         }
     }
 
+    /// Whether any block has left its replies in a layer.
+    pub fn lacks_some_replies(&self) -> bool {
+        let mut blocks = self.index.blocks_from(self.index.first_block());
+        blocks.any(|(_, block)| block.replies_at.is_some())
+    }
+
     pub fn stored_bytes(&self) -> usize {
         self.index.stored_bytes()
     }

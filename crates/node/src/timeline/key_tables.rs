@@ -2,8 +2,12 @@
 //!
 //! A database that keeps its replies in memory for ten minutes must stop when that is full, and its
 //! successor must read them all. With a key table an owner holds, and a successor reads, only the keys.
+//!
+//! No storage quota counts replies, so under one it is memory that bounds them. The owner that wrote
+//! them therefore keeps them in memory as well, and its tables serve only a successor, which may be smaller.
 
-use roost_format::IdempotencyBlock;
+use roost_format::{Age, IdempotencyBlock, LayerRef};
+use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
 
 use super::backend::Backend;
 use crate::config::Config;
@@ -12,6 +16,7 @@ use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::image::Image;
+use crate::storage::layer::has_live_idempotency_records;
 use crate::storage::replies::fetch_replies;
 
 /// Unpacking and packing this many blocks of idempotency records takes about a millisecond.
@@ -39,6 +44,18 @@ pub(super) fn is_worthwhile(config: &Config, whole: &[IdempotencyBlock]) -> bool
     let keys: usize = whole.iter().map(|block| block.fingerprints.len()).sum();
     let (in_all, for_each_key) = config.key_table_from;
     bytes >= in_all && bytes >= keys * for_each_key
+}
+
+/// The live replies that `layers` have behind key tables.
+pub(super) fn reply_bytes<'a>(layers: impl Iterator<Item = &'a LayerRef>, age: Age) -> u64 {
+    let live = layers.filter(|layer| has_live_idempotency_records(layer, age));
+    live.filter(|layer| layer.has_key_table()).map(|layer| u64::from(layer.idempotency_bytes)).sum()
+}
+
+/// Whether a database under a quota may have another table beside those of its `older` layers.
+/// With no limit, each change of owner would let it store another node's worth of replies.
+pub(super) fn fits_under_quota<'a>(older: impl Iterator<Item = &'a LayerRef>, age: Age) -> bool {
+    reply_bytes(older, age) < MAX_RECOVERY_BYTES as u64
 }
 
 /// Makes a key table of `blocks`. Those that came from one are ready as they are.

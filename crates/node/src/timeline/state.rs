@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::backend::Backend;
 use super::history::{Archived, Unsaved};
+use super::key_tables;
 use super::pins::Pins;
 use super::wanted_pins::WantedPins;
 use super::writer::Writer;
@@ -35,7 +36,7 @@ use crate::replies::{Found, KeptReplies};
 use crate::request::Extent;
 use crate::storage::Storage;
 use crate::storage::image::Image;
-use crate::storage::layer::{Layer, has_live_idempotency_records};
+use crate::storage::layer::Layer;
 use crate::storage::warm::Opened;
 use crate::wal::Gate;
 use crate::world::{Instant, Version};
@@ -196,7 +197,7 @@ impl Timeline {
         let first_inline_block = replies.load(std::mem::take(&mut record.idempotency_records));
 
         let DatabaseRecord { epoch, txid, age, .. } = record;
-        let stored_reply_bytes = stored_reply_bytes(&record, age);
+        let stored_reply_bytes = stored_reply_bytes(&replies, &record, age);
         let cipher = (record.life_key().filter(|_| !broken!(CommitsAreNotEncrypted)))
             .map(|key| CommitCipher::new(key, epoch, storage.tasks.random()));
         let unused_offs = record.life.as_ref().and_then(|life| life.unused_offs.clone());
@@ -313,7 +314,8 @@ impl Timeline {
     pub fn rebase(&self, next: NextBase, now: Instant) {
         let (NextBase { base, saved, written_blocks }, mut state) = (next, self.state.lock());
         state.replies.handle_written(base.first_inline_block, written_blocks);
-        state.stored_reply_bytes = stored_reply_bytes(&base.image.record, self.age(now));
+        state.stored_reply_bytes =
+            stored_reply_bytes(&state.replies, &base.image.record, self.age(now));
         let State { base: old, dropped, unsaved, .. } = &mut *state;
         unsaved.forget(base.image.record.txid.0 - old.image.record.txid.0);
         dropped.retain(|layer| layer.strong_count() > 0);
@@ -432,7 +434,8 @@ impl Timeline {
     pub fn expire_replies(&self, now: Instant, retried_for: Duration) {
         let (state, age) = (&mut *self.state.lock(), self.age(now));
         state.replies.expire(age, retried_for, &state.base.image.record.layers);
-        state.stored_reply_bytes = stored_reply_bytes(&state.base.image.record, age);
+        state.stored_reply_bytes =
+            stored_reply_bytes(&state.replies, &state.base.image.record, age);
     }
 
     /// The layers whose idempotency records the wake left unread. Until those have been read, the lack
@@ -456,9 +459,9 @@ fn inline_run_bytes(record: &DatabaseRecord) -> usize {
     record.history().inline_spans().map(|span| span.tail.stored_bytes()).sum()
 }
 
-fn stored_reply_bytes(record: &DatabaseRecord, age: Age) -> u64 {
-    let live = record.layers.iter().filter(|layer| has_live_idempotency_records(layer, age));
-    live.filter(|layer| layer.has_key_table()).map(|layer| u64::from(layer.idempotency_bytes)).sum()
+fn stored_reply_bytes(replies: &KeptReplies, record: &DatabaseRecord, age: Age) -> u64 {
+    let bytes = key_tables::reply_bytes(record.layers.iter(), age);
+    if bytes > 0 && replies.lacks_some_replies() { bytes } else { 0 }
 }
 
 /// The right to add a timeline's next commit.

@@ -134,19 +134,22 @@ fn a_repeat_whose_reply_is_damaged_does_not_run_again_and_other_writes_go_on() {
     });
 }
 
-/// See journal/bugs/smaller_successor.md.
 #[test]
-#[should_panic(expected = "the successor takes no write")]
 fn a_smaller_successor_takes_writes_beside_such_replies_under_a_quota_too() {
     play_seeds(1, 1, config(), async |stage| {
         stage.allow_bytes(1 << 30).await;
-        stage.write_under(0..300).await;
+        let mut replies = stage.write_under(0..300).await;
+        let held_bytes = |node| stage.node(Machine(node)).unwrap().memory().held_bytes(Use::Writes);
+        assert!(held_bytes(0) > 300 * 100_000, "memory must bound what an owner adds");
         stage.crash(Machine(0));
         stage.start_with(Machine(1), Config { memory_bytes: 256 << 20, ..cramped() });
         stage.sim.sleep(seconds(10)).await;
         assert_eq!(stage.rows_written().await, "300");
         stage.sim.sleep(seconds(20)).await;
-        let written = stage.keyed(300, "INSERT INTO t VALUES (2)").await;
+        let written = stage.keyed(999, "INSERT INTO t VALUES (2)").await;
         assert!(written.is_ok(), "the successor takes no write: {written:?}");
+        replies.extend(stage.write_under(300..330).await);
+        assert!(held_bytes(1) > 30 * 100_000, "and what its successor adds");
+        stage.repeat_all(&replies).await;
     });
 }
