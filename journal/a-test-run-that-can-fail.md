@@ -35,5 +35,5 @@ Two holes were closed then: a script's `holds` could hide an earlier `FAILS`, an
 - `too_many_small` held 16 times of 16 on four cores, and failed twice of twice on one.
 - A tester judged some scenarios weaker than before, since they had come to ask for quick reads, or to allow more requests. They have the default read and exact counts again. A default read is allowed one round trip more, also after a wake. [One case](bugs/witnessed_overload_ends_late.md) then failed.
 - The list of promises follows three changes that narrow it: N6 and N21, since a default read waits for the bucket, and N68, since the LangGraph.js saver now wraps three of LangGraph's methods. D80 no longer says that a malformed file keeps its keys.
-  Since `05a408a2`, N33 no longer spares a client that ignores pings, and N39 lets a fork take longer if its source may hold deleted data.
+  Since `05a408a2`, N33 no longer spares a client that ignores pings, and N39 for a while let a fork take longer if its source may hold deleted data. It has its first words again, and counts as broken.
 - `history` was taken out of the whole run again. It passed three times in about ten minutes each, but on `ca10a54b` it was still waiting, some six minutes after the last deletion, for the last layers to leave the bucket. That usually takes one. It was [a leak](bugs/deleted_fork_keeps_loan.md), and with that fixed the step is back in the whole run. Its fleet is an upgraded one, which expires nothing for 15 minutes, so it does not check expiry.

@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 339 bugs here, 237 are fixed, 59 fixed in part and 43 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 348 bugs here, 245 are fixed, 65 fixed in part and 38 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -238,8 +238,8 @@ Of the 339 bugs here, 237 are fixed, 59 fixed in part and 43 open. Earlier bugs 
 | [failed_command_blocks_cascades](bugs/failed_command_blocks_cascades.md) | lasting refusals | an independent tester | during it | fixed |
 | [failed_script_splits_transaction](bugs/failed_script_splits_transaction.md) | lost data | an independent tester | during it | fixed |
 | [fork_keeps_merged_words](bugs/fork_keeps_merged_words.md) | leak | an independent tester | during it | fixed in part |
-| [fork_outgrows_its_source](bugs/fork_outgrows_its_source.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | open |
-| [idle_node_refuses_search_fork](bugs/idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | open |
+| [fork_outgrows_its_source](bugs/fork_outgrows_its_source.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | fixed |
+| [idle_node_refuses_search_fork](bugs/idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | fixed in part |
 | [job_commits_deferred_violation](bugs/job_commits_deferred_violation.md) | lost data | an independent tester | during it | fixed |
 | [job_heeds_ignored_on](bugs/job_heeds_ignored_on.md) | lost data | an independent tester | during it | fixed |
 | [job_lifts_restrict](bugs/job_lifts_restrict.md) | lost data | an independent tester | during it | fixed |
@@ -254,11 +254,11 @@ Of the 339 bugs here, 237 are fixed, 59 fixed in part and 43 open. Earlier bugs 
 | [repaired_record_called_older](bugs/repaired_record_called_older.md) | wrong answer | an independent tester | during it | fixed |
 | [repeated_id_answers_next_question](bugs/repeated_id_answers_next_question.md) | wrong answer | an independent tester | during it | fixed |
 | [restart_ends_upgrade_guard](bugs/restart_ends_upgrade_guard.md) | loss (history) | an independent tester | during it | fixed |
-| [restore_never_fits](bugs/restore_never_fits.md) | broken promise (D113) | an independent tester | during it | open |
+| [restore_never_fits](bugs/restore_never_fits.md) | broken promise (D113) | an independent tester | during it | fixed |
 | [resumed_job_keeps_flags](bugs/resumed_job_keeps_flags.md) | wrong answer | an independent tester | during it | fixed |
 | [returning_uses_up_off](bugs/returning_uses_up_off.md) | lost data | an independent tester | during it | fixed |
 | [sealed_side_seals_the_survivor](bugs/sealed_side_seals_the_survivor.md) | hang (P5) | an independent tester | during it | fixed |
-| [search_forks_refused](bugs/search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | open |
+| [search_forks_refused](bugs/search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | an independent tester | during it | fixed in part |
 | [set_retain_keeps_keyless_node](bugs/set_retain_keeps_keyless_node.md) | security | an independent tester | during it | fixed |
 | [shared_subagent_loses_turn](bugs/shared_subagent_loses_turn.md) | lost data | an independent tester | during it | fixed |
 | [sibling_overwrites_backup](bugs/sibling_overwrites_backup.md) | lost data | an independent tester | during it | fixed in part |
@@ -306,20 +306,29 @@ Of the 339 bugs here, 237 are fixed, 59 fixed in part and 43 open. Earlier bugs 
 | [temp_lost_near_a_move](bugs/temp_lost_near_a_move.md) | broken promise (D50) | `tests/promises/check.py --seed 2`, in 1 of 1,138 cases of one run, with three times as many busy threads as cores | earlier | fixed in part |
 | [alter_column_breaks_foreign_key](bugs/alter_column_breaks_foreign_key.md) | wrong answer | an independent tester | during it | fixed |
 | [answer_kept_without_its_update](bugs/answer_kept_without_its_update.md) | wrong answer | a developer, fixing second_update_in_python | during it | fixed |
-| `backup_fleet_keeps_nodes_out` | hang | an independent tester | during it | open |
+| [backup_fleet_keeps_nodes_out](bugs/backup_fleet_keeps_nodes_out.md) | hang | an independent tester | during it | fixed |
 | [backup_misses_a_rename](bugs/backup_misses_a_rename.md) | lost data | an independent tester, by reading | during it | fixed in part |
-| `backup_record_silently_wins` | lost data | an independent tester | during it | open |
+| [backup_record_silently_wins](bugs/backup_record_silently_wins.md) | lost data | an independent tester | during it | fixed |
 | [breakpoint_answer_used_twice](bugs/breakpoint_answer_used_twice.md) | wrong answer | an independent tester | during it | fixed |
-| `drill_command_refused` | documentation | an independent tester | during it | open |
+| [command_applies_twice_after_keys_lost](bugs/command_applies_twice_after_keys_lost.md) | wrong answer | an independent tester | during it | fixed |
+| `cut_off_sealer_keeps_node_out` | hang | an independent tester | during it | open |
+| `dead_sealer_replaced_late` | broken promise (P5) | an independent tester | during it | open |
+| [deleted_fork_keeps_loan](bugs/deleted_fork_keeps_loan.md) | leak (D37, D114) | the check of history, whose last wait was sometimes many minutes | during it | fixed in part |
+| [drill_command_refused](bugs/drill_command_refused.md) | documentation | an independent tester | during it | fixed |
+| `dry_run_skips_deferred_key` | a missed check | an independent tester | during it | open |
 | [edited_subgraph_steals_answer](bugs/edited_subgraph_steals_answer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
 | [edited_subgraph_takes_old_yes](bugs/edited_subgraph_takes_old_yes.md) | wrong answer | an independent tester | during it | fixed |
 | [equal_command_is_dropped](bugs/equal_command_is_dropped.md) | lost data | a tester of the savers' fixes | during it | fixed |
-| `frozen_node_undoes_fleet_set` | security | an independent tester | during it | open |
+| `expired_source_destroys_fork` | lost data | an independent tester | during it | open |
+| [frozen_node_undoes_fleet_set](bugs/frozen_node_undoes_fleet_set.md) | security | an independent tester | during it | fixed |
 | [half_saved_answer_approves_all](bugs/half_saved_answer_approves_all.md) | wrong answer | an independent tester | during it | fixed |
+| [hard_link_hides_wal](bugs/hard_link_hides_wal.md) | lost data | an independent tester | during it | fixed in part |
 | [inner_release_refused](bugs/inner_release_refused.md) | needless refusal | the testers of `05a408a2`, as a lead | during it | fixed |
 | [job_commit_skips_deferred_key](bugs/job_commit_skips_deferred_key.md) | wrong answer | an independent tester | during it | fixed |
 | [job_in_deploy_lifts_restrict](bugs/job_in_deploy_lifts_restrict.md) | lost data | an independent tester | during it | fixed |
+| `job_rebuild_before_index_refused` | needless refusal | an independent tester | during it | open |
 | [job_rebuild_leaves_orphans](bugs/job_rebuild_leaves_orphans.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed |
+| `job_refuses_deferred_rekey` | needless refusal | an independent tester | during it | open |
 | [js_aborted_subgraph_refuses_next_turn](bugs/js_aborted_subgraph_refuses_next_turn.md) | broken promise | independent testers | during it | fixed |
 | [js_breakpoint_update_erased](bugs/js_breakpoint_update_erased.md) | lost data | an independent tester | during it | fixed |
 | [js_late_turn_joins_its_run](bugs/js_late_turn_joins_its_run.md) | broken promise | an independent tester | during it | fixed |
@@ -331,7 +340,7 @@ Of the 339 bugs here, 237 are fixed, 59 fixed in part and 43 open. Earlier bugs 
 | `killed_backup_loses_rotation` | lost data | an independent tester | during it | open |
 | [killed_backup_pages_for_damage](bugs/killed_backup_pages_for_damage.md) | a false alarm | an independent tester | during it | fixed |
 | [older_answer_replaces_newer](bugs/older_answer_replaces_newer.md) | wrong answer | an independent tester, by reading | during it | fixed |
-| `past_state_outgrows_node` | broken promise (D68) | an independent tester | during it | open |
+| [past_state_outgrows_node](bugs/past_state_outgrows_node.md) | broken promise (D68) | an independent tester | during it | fixed in part |
 | [remembering_subgraph_never_answered](bugs/remembering_subgraph_never_answered.md) | hang | a tester of the savers' fixes | during it | fixed |
 | [repair_destroys_sound_fork](bugs/repair_destroys_sound_fork.md) | lost data | an independent tester | during it | fixed in part |
 | [resumed_job_flags_the_middle](bugs/resumed_job_flags_the_middle.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed in part |
@@ -339,9 +348,9 @@ Of the 339 bugs here, 237 are fixed, 59 fixed in part and 43 open. Earlier bugs 
 | `rollback_forgets_key_scope` | wrong answer | an independent tester | during it | open |
 | [second_call_gives_first_result](bugs/second_call_gives_first_result.md) | wrong answer | an independent tester | during it | fixed |
 | [second_cancel_skips_the_wait](bugs/second_cancel_skips_the_wait.md) | broken promise | a reader of the code | during it | fixed |
-| `second_restore_revives_revoked` | security | an independent tester | during it | open |
+| [second_restore_revives_revoked](bugs/second_restore_revives_revoked.md) | security | an independent tester | during it | fixed in part |
 | [second_update_in_python](bugs/second_update_in_python.md) | wrong answer | a developer, trying a JavaScript bug in Python | during it | fixed |
-| `stopped_reader_is_never_idle` | broken promise | an independent tester | during it | open |
+| [stopped_reader_is_never_idle](bugs/stopped_reader_is_never_idle.md) | broken promise | an independent tester | during it | fixed |
 | [subgraph_stores_whole_list](bugs/subgraph_stores_whole_list.md) | cost | an independent tester | during it | open |
 | [unsaved_subgraph_takes_later_yes](bugs/unsaved_subgraph_takes_later_yes.md) | wrong answer | independent testers | during it | fixed |
 | [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed in part |

@@ -16,16 +16,19 @@ This page has the rest: what held, what they made of changed tests, and the lead
 | tester of | runs | what held |
 |---|---|---|
 | the savers, on `292aa148` | In each language, 250 random graphs of sequential nodes and 148 nestings, against earlier savers and LangGraph's own. About 35 probes, and 21 encrypted pops through eight stacks of wrappers | No random graph gave an answer to the wrong question, and no pop emptied a session. The probes and nestings showed five regressions and one older bug. Nine nestings in JavaScript ran out of time |
+| splits and SQL, on `292aa148` and `71e8c2ea` | Two recorded runs of 343,297 requests in all, through a deploy, four splits and a kill. Six cases of spare copies, imports on a slow bucket, 13 `ALTER`s and 20 jobs | None of 113,473 writes was lost, no answer was wrong, and no survivor was sealed. Four checks had no cases, and the checker does not judge P5 under those splits. Scripts showed five regressions |
 
 ## Verdicts on changed tests
 
 - **Narrower:** the expected failure for a step's timeout plays only `ainvoke`.
 - **As strict, but off the shipped path:** five tests in `test_refills.py` hide their session from the new early refusal, so as to reach the later guards. The tester asked for both ways.
-- **Stricter:** the test of edits before a subgraph that remembers, which also prunes.
+- **Narrower, with the documented behaviour:** `a_rollback_that_the_client_asked_for_loses_nothing`. A new test asserts its old case the other way.
+- **Slightly weaker, as first changed:** after an unseen rollback, the oracle of the differential test of streams accepted `TRANSACTION_LOST` for a read, and did not demand it of a `RETURNING` write or a `SAVEPOINT`.
+- **As strict or stricter:** the test of edits before a subgraph that remembers, `a_job_has_finished_however_it_was_resumed`, and the scenarios of splits, unwell nodes and salvage.
 - **No verdict but the author's:**
-  - Changed with the behaviour: `a_rollback_that_the_client_asked_for_loses_nothing`, the oracle's model of an unseen rollback, and the txids in `a_backup_has_none_of_the_history_and_begins_its_own`.
-  - Given more cases: `a_job_has_finished_however_it_was_resumed`, `an_admin_and_a_databases_token_never_share_a_reply`, `restore_never_fits.py`, and the Python test of a file with a log beside it.
-  - Harnesses: the simulator's new kinds of key, the parameters of its helpers for splits and unwell nodes, and `ROOST_STORE_IS_CONFIGURED` for outside stores.
+  - Changed with the behaviour: the txids in `a_backup_has_none_of_the_history_and_begins_its_own`.
+  - Given more cases: `restore_never_fits.py`, and the Python test of a file with a log beside it.
+  - Harnesses: the simulator's new kinds of key, what `past.py` notes, and `ROOST_STORE_IS_CONFIGURED` for outside stores.
 
 ## Leads that nobody followed
 
@@ -40,6 +43,7 @@ These come from the testers and from those who made the fixes. "Read" marks one 
 - Once, a repeated `COMMIT` that got `TRANSACTION_LOST` had the same body and a later `Roost-Txid`.
 - A node of `f8073616` died once around a pause, with no line in its log. The harness may have ended it.
 - The scenario of an overload of many databases, in `cpu.rs`, missed its bound by 60 ms on a draft that only added a timer.
+- Read: a transfer's step that begins just before its deadline gets almost no time.
 - Read: a replay never closes a span of history for its size, so many deaths might take even equal nodes past their memory.
 
 ### Forks, backups and jobs
@@ -58,6 +62,7 @@ Each of these was seen once.
 
 - With `@libsql/client`, a transaction's script `COMMIT; PRAGMA foreign_keys=OFF; BEGIN`, a write and `commit()` use up the `OFF`, and a later `DELETE` cascades.
 - With npm's `libsql`, `exec("SAVEPOINT a; SELECT ...")` succeeds, and later writes commit by themselves.
+- `ALTER COLUMN` refuses a conversion even if the new definition drops the foreign key, or points it elsewhere. `76f49bab` allowed that.
 - Prisma's `db push` of a rebuild is refused for its lone `defer_foreign_keys`. Nothing changes.
 
 ### Savers
@@ -75,4 +80,5 @@ Each of these was seen once.
 
 - **Nodes:** a limit on memory that the kernel enforces. No recorded history had repeats after a key's expiry, waits, listings, TEMP objects, cursors, restores by time, rate quotas, changed certificates, wrong clocks or a large fleet, or judged how soon garbage goes.
 - **Clients:** cuts of the network and faults of the bucket; sessions among nodes' faults; search and vector tables; real dumps. The savers' fixes met no kill, pause, load or abort, and no asynchronous Python. The refusal of caches, and the clients' handling of `KEYS_LOST`, were only read.
+- **The fixes:** a relapsing node's absences, splits of 8 to 25 nodes, a recount's short pages, a spare copy beside a real long one, the job's probe with a read-only token, TEMP objects after a hang-up, and `SCRIPT_FAILED`.
 - **Operations:** the TypeScript tutorial, a release's packages, Docker, Kubernetes, a real systemd, an enforced bucket policy, and formats 1 and 2.

@@ -25,6 +25,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [damage_hides_earlier_states](damage_hides_earlier_states.md) | broken promise | While the latest state was damaged, nodes gave no earlier one (fixed for an export and a fork; open for a restore and for the history's extent) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) |
+| [deleted_fork_keeps_loan](deleted_fork_keeps_loan.md) | leak (D37, D114) | A deleted database's layers stayed for a whole retention after its last fork had gone (fixed in part) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
 | [dump_shifts_unchecked_search](dump_shifts_unchecked_search.md) | wrong answer | An imported dump searched the wrong rows (fixed where the dump shows the link) |
 | [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view (fixed, but for some search tables that have no content) |
@@ -34,15 +35,15 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy |
 | [flood_refuses_the_innocent](flood_refuses_the_innocent.md) | broken promise (D70) | In a flood, a calm tenant's requests can be shed (open for calm tenants. It does not befall a step of a transaction) |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed, but for the two cases that one rule names. The sections before the last fix describe mechanisms that have been removed) |
-| [fork_guest_reads_deleted_words](fork_guest_reads_deleted_words.md) | leak | A fork's guest could read words that were deleted before the fork (fixed, unless SQLite cannot merge the index) |
-| [fork_keeps_merged_words](fork_keeps_merged_words.md) | leak | A fork kept deleted words of an FTS4 table after `merge=` (fixed in the form that was found) |
-| [fork_outgrows_its_source](fork_outgrows_its_source.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | A fork with a search table is larger than its source |
+| [fork_guest_reads_deleted_words](fork_guest_reads_deleted_words.md) | leak | A fork's guest could read words that were deleted before the fork (fixed, unless SQLite cannot merge the index) (fixed in part) |
+| [fork_keeps_merged_words](fork_keeps_merged_words.md) | leak | A fork kept deleted words of an FTS4 table after `merge=` (fixed in the form that was found) (fixed in part) |
 | [format_2_is_weaker](format_2_is_weaker.md) | broken promise (P5, N38) | A fleet of format 2 is slower to fail over on a narrow link |
 | [garbage_outlasts_its_times](garbage_outlasts_its_times.md) | broken promise (D60) | A very late write stays for over six minutes |
 | [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) (fixed in part) |
+| [hard_link_hides_wal](hard_link_hides_wal.md) | lost data | An import by a hard link dropped the commits in a WAL file (fixed in part) |
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) |
 | [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
-| [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made |
+| [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made (fixed in part) |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) (fixed in part) |
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
@@ -65,6 +66,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [operators_share_one_account](operators_share_one_account.md) | security | A thief's unfinished bodies got its revocation refused (fixed in part) |
 | [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused) |
 | [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet got little done, and did not recover (the collapse is fixed, and the mark on the time to recover is still missed) |
+| [past_state_outgrows_node](past_state_outgrows_node.md) | broken promise (D68) | Reading an earlier state took a node far past its memory (fixed in part) |
 | [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) |
 | [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) |
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) |
@@ -76,20 +78,20 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [replay_exceeds_small_node](replay_exceeds_small_node.md) | other | A replay needs three times its size, whatever the node has (fixed for memory; such a successor can still be late) |
 | [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed in part) |
 | [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s (made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin) |
-| [restore_never_fits](restore_never_fits.md) | broken promise (D113) | A small node answers 429 for ever to a restore of a database that it wrote |
 | [restored_epoch_is_lower](restored_epoch_is_lower.md) | wrong answer | A restored fleet's epoch could be below the original's (fixed in part) |
 | [resumed_job_flags_the_middle](resumed_job_flags_the_middle.md) | wrong answer | After several resumptions, a rerun of a job was skipped and exited 0 (fixed in part) |
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s) |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) |
 | [sealed_in_a_whole_bucket_fault](sealed_in_a_whole_bucket_fault.md) | needless failover | A node was sealed while the whole bucket was at fault (open, and not reproduced) |
-| [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 |
+| [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 (fixed in part) |
+| [second_restore_revives_revoked](second_restore_revives_revoked.md) | security | A second restore revived tokens that the first had cut off (fixed in part) |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) |
 | [shortest_retention_wins](shortest_retention_wins.md) | lost data | One node's `--retain` destroyed the fleet's history (fixed in part) |
 | [sibling_overwrites_backup](sibling_overwrites_backup.md) | lost data | One restored fleet could overwrite another's backup (fixed in part) |
 | [silent_fleet_replaced_late](silent_fleet_replaced_late.md) | broken promise | A fleet that fell silent, and was replaced at new addresses, was back after 21 s (fixed in part) |
 | [slow_bucket_is_down](slow_bucket_is_down.md) | broken promise (D54) | A very slow bucket stops the fleet |
 | [small_disk_leaves_unanswered](small_disk_leaves_unanswered.md) | broken promise (D1, D30) | With a small disk and few reads, requests time out |
-| [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota, and for layers that an earlier build wrote) |
+| [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota, and for layers that an earlier build wrote) (fixed in part) |
 | [sound_node_is_sealed](sound_node_is_sealed.md) | broken promise (D47) | A short pause can cost a node its term |
 | [sqlite_crash_ends_nodes](sqlite_crash_ends_nodes.md) | crash | Given a bug in SQLite, one statement can end three nodes |
 | [status_says_yes_too_readily](status_says_yes_too_readily.md) | broken promise (N87) | `roost status` promises 20 s that the fleet cannot keep |
@@ -145,10 +147,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [b_tree_never_stops](b_tree_never_stops.md) | hang | A statement with thousands of cursors held its thread for seconds after it was stopped |
 | [backlog_jams_hot_database](backlog_jams_hot_database.md) | hang | Waiting requests held the memory that the first of them needed |
 | [backup_called_unexecuted](backup_called_unexecuted.md) | wrong answer | `roost backup` exited 5, "not executed", after it had changed the backup |
+| [backup_fleet_keeps_nodes_out](backup_fleet_keeps_nodes_out.md) | hang | The advice for a lost `fleet` kept restarted nodes out |
 | [backup_hangs_on_full_vault](backup_hangs_on_full_vault.md) | hang | A backup to a store that had filled up never ended |
 | [backup_keeps_other_timeline](backup_keeps_other_timeline.md) | lost data | A backup exited 0 with abandoned rows in the place of acknowledged ones |
 | [backup_loosens_its_settings](backup_loosens_its_settings.md) | security | A backup took lost settings for ones that demand nothing |
 | [backup_overwrites_sound_layer](backup_overwrites_sound_layer.md) | lost data | A backup replaced its sound copy of a layer with the original's damaged one |
+| [backup_record_silently_wins](backup_record_silently_wins.md) | lost data | The advice for a lost record dropped acknowledged commits |
 | [backup_voids_quarantine](backup_voids_quarantine.md) | other broken promise | A restored fleet ran SQL that it showed as held |
 | [bad_keys_file_keeps_old_keys](bad_keys_file_keeps_old_keys.md) | security | A removed key stayed in force |
 | [bare_name_wins](bare_name_wins.md) | wrong error | The order of named arguments decided whether they were refused |
@@ -169,6 +173,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [clock_step_ends_keys_lost](clock_step_ends_keys_lost.md) | wrong answer | After a repair by a node with a slow clock, a keyed write applied twice |
 | [closed_events_drop_saves](closed_events_drop_saves.md) | lost data | Closing a stream of LangGraph events neither waited for its last saves nor raised their failure |
 | [cold_start_violations_unread](cold_start_violations_unread.md) | a possible loss, of which none was found | Two runs had violations that nobody read (fixed, as far as it can be: those two runs' records were not kept) |
+| [command_applies_twice_after_keys_lost](command_applies_twice_after_keys_lost.md) | wrong answer | A command's write applied twice when its key was lost between a proxy's copies |
 | [command_forgets_doubt](command_forgets_doubt.md) | wrong answer | A command said that it was refused, though its first copy had applied |
 | [commit_repeated_late](commit_repeated_late.md) | wrong answer | A COMMIT that was repeated after ten minutes was told that it had not committed |
 | [commit_starves](commit_starves.md) | hang | A commit of just under 256 KB never entered a busy log |
@@ -204,6 +209,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [deferral_outlives_transaction](deferral_outlives_transaction.md) | wrong answer | Foreign keys stayed deferred after a lost transaction |
 | [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
 | [dev_cannot_open_format_1](dev_cannot_open_format_1.md) | broken promise | `roost dev` could not open the folder that a release of format 1 left |
+| [drill_command_refused](drill_command_refused.md) | documentation | The manual's restore drill could not be followed |
 | [drizzle_column](drizzle_column.md) | lost data | `drizzle-kit push` deleted every child row, and printed that all was well |
 | [drop_hides_violation](drop_hides_violation.md) | wrong answer | Dropping two tables let a broken foreign key commit |
 | [drop_keeps_violations](drop_keeps_violations.md) | wrong error | The `DROP` of a parent left its own rows' deferred violations counted |
@@ -249,8 +255,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [forged_internal_tables](forged_internal_tables.md) | wrong answer | An import took any table that had one of SQLite's own names |
 | [forgotten_state](forgotten_state.md) | lost data | A BEGIN, a TEMP table or a setting succeeded although the same pipeline's close dropped it |
 | [fork_inherits_held_lock](fork_inherits_held_lock.md) | hang | A forked child could wait for ever |
+| [fork_outgrows_its_source](fork_outgrows_its_source.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | A fork with a search table is larger than its source |
 | [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
 | [format_version](format_version.md) | wrong answer | A node on an older build's bucket was ready, and called every database damaged |
+| [frozen_node_undoes_fleet_set](frozen_node_undoes_fleet_set.md) | security | A frozen node undid settings that an operator had set again |
 | [frozen_socket](frozen_socket.md) | lost data | A keyed request that waited in a frozen node was applied again |
 | [fts3_stat_unknown](fts3_stat_unknown.md) | wrong answer | An FTS3 table failed a sound statement over a table of settings that was not there |
 | [fts4_automerge](fts4_automerge.md) | wrong answer | A full-text table merged its segments by a setting that another stream had rolled back |
@@ -464,6 +472,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [restarted_peer_confirms_nothing](restarted_peer_confirms_nothing.md) | wrong answer | A restarted peer's refusal was taken for silence |
 | [restore_forgets_off](restore_forgets_off.md) | lost data | A restore or an import forgot an unused `OFF` |
 | [restore_in_run_cuts_delta](restore_in_run_cuts_delta.md) | lost data | A restore took a run's write, and the run succeeded |
+| [restore_never_fits](restore_never_fits.md) | broken promise (D113) | A small node answers 429 for ever to a restore of a database that it wrote |
 | [restored_epoch_starts_again](restored_epoch_starts_again.md) | wrong answer | In a restored fleet, a newer database's `roost_epoch()` began again at 1 |
 | [restored_quota_counts_ghosts](restored_quota_counts_ghosts.md) | broken promise | A restored tenant was refused for databases that it did not have |
 | [resumed_job_keeps_flags](resumed_job_keeps_flags.md) | wrong answer | The run after a resumed job was skipped, and exited 0 |
@@ -541,6 +550,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [starts_under_expiry](starts_under_expiry.md) | lost data | A node served from a bucket that it knew would delete its objects |
 | [stopped_caller_creates](stopped_caller_creates.md) | security | A request that its owner refused for its token had created the database |
 | [stopped_drop_column](stopped_drop_column.md) | security, crash | Hanging up or timing out during DROP COLUMN ended the node |
+| [stopped_reader_is_never_idle](stopped_reader_is_never_idle.md) | broken promise | `delete --idle` passed over a database whose reader had stopped |
 | [stored_like](stored_like.md) | wrong answer | A write under case_sensitive_like corrupted an index on LIKE |
 | [stored_sql_too_small](stored_sql_too_small.md) | false refusal | A JavaScript batch of long statements in Chinese failed with `SQL_NOT_FOUND` |
 | [strangers_fill_read_buffers](strangers_fill_read_buffers.md) | security, one client harms all | A stranger got every tenant's HTTP/1 requests of over 8 KiB cut |

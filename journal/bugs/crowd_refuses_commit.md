@@ -1,6 +1,6 @@
 # crowd_refuses_commit: writes that wait for a transaction leave no memory for its COMMIT
 
-**Status:** fixed. **Kind:** hang. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** hang. **Found by** an independent tester.
 
 **How it showed.** With `--memory-mb 512`, 30 writes of 0.8 MB waited for an open transaction. Every copy of its `COMMIT` got 429 until the transaction was lost as idle, and so did a read. Nothing acknowledged is lost. It is a regression: f8073616 also gave a 429, but there a retry committed.
 

@@ -1,6 +1,6 @@
 # deleted_fork_keeps_loan: a deleted database's layers stayed for a whole retention after its last fork had gone
 
-**Status:** fixed. **Kind:** leak (D37, D114). **Found by** the check of history, whose last wait was sometimes many minutes.
+**Status:** fixed in part. **Kind:** leak (D37, D114). **Found by** the check of history, whose last wait was sometimes many minutes.
 
 **How it showed.** In a run of `past.py` on 76f49bab, 27 objects of eight databases stayed until 882 s after the last deletion. Each of the eight was pinned by a deleted fork that had no fork left of its own, and still had its loan.
 

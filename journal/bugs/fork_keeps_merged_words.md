@@ -1,6 +1,6 @@
 # fork_keeps_merged_words: a fork kept deleted words of an FTS4 table after `merge=`
 
-**Status:** fixed. **Kind:** leak. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** leak. **Found by** an independent tester.
 
 **How it showed.** With a prefix index, a deletion and `'merge=500,2'`, the fork's `_segments` had the deleted word.
 

@@ -1,6 +1,6 @@
 # hard_link_hides_wal: an import by a hard link dropped the commits in a WAL file
 
-**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester.
 
 **How it showed.** `roost import` and Python's `import_file` took a hard link to an open database in WAL mode, without its latest commits.
 

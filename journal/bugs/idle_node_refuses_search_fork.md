@@ -1,6 +1,6 @@
 # idle_node_refuses_search_fork: an idle small node cannot fork an FTS4 database that it made
 
-**Status:** fixed. **Kind:** refusal, caused by the fix of fork_guest_reads_deleted_words. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** refusal, caused by the fix of fork_guest_reads_deleted_words. **Found by** an independent tester.
 
 **How it showed.** With 256 MB, and 20 million occurrences of one word, every fork got 429, as an export always has.
 

@@ -1,6 +1,6 @@
 # past_state_outgrows_node: reading an earlier state took a node far past its memory
 
-**Status:** partly fixed. **Kind:** broken promise (D68). **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** broken promise (D68). **Found by** an independent tester.
 
 **How it showed.** A node of 16 GB took 15 commits of 20 MB. One export of an earlier state then took a node of 512 MiB to 880.
 

@@ -1,6 +1,6 @@
 # search_forks_refused: most of 128 forks at once of a template with a search table get 429
 
-**Status:** fixed. **Kind:** refusal, caused by the fix of fork_guest_reads_deleted_words. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** refusal, caused by the fix of fork_guest_reads_deleted_words. **Found by** an independent tester.
 
 **How it showed.** A template of 3.5 MB had an FTS5 table that was filled in three commits, with no deletion. With the test bucket's `s3` latency, 100 and 107 of 128 forks were refused on a busy machine.
 

@@ -1,6 +1,6 @@
 # second_restore_revives_revoked: a second restore revived tokens that the first had cut off
 
-**Status:** fixed. **Kind:** security. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** security. **Found by** an independent tester.
 
 **How it showed.** A restored fleet refused a revoked token only by its cut-off time. It was backed up and restored, and after `--accept-earlier-tokens` the token worked.
 
