@@ -6,8 +6,10 @@
 
 **Cause.** A job lets the `DROP` of a rebuild ignore children even after an `ON`, since [Drizzle's migrations need that](job_refuses_drizzle_migration.md). Nothing checked that the new table had their parents.
 
-**Fix.** Around such a rebuild the job counts that table's orphans, and fails if there are more afterwards. It compares counts so that an older orphan does not stop a migration.
+**Fix.** Before such a rebuild the job counts that table's orphans, and fails if there are more at the script's end. It compares counts so that an older orphan does not stop a migration.
 
 **Test.** `tests/repro/job_rebuild_leaves_orphans.py`, which fails on `76f49bab`.
 
 **Cost.** Two scans of that table's children.
+
+**Limits.** The count fails with "foreign key mismatch", and so refuses the job, if a child also has a malformed key to another table.

@@ -23,14 +23,14 @@ pub struct Step<'a> {
 }
 
 /// The script's statements, with those that its foreign keys need. Its controls must have been rehearsed.
-pub fn steps<'a>(statements: &[&'a str]) -> rusqlite::Result<Vec<Step<'a>>> {
+pub fn steps<'a>(statements: &[&'a str], is_dry_run: bool) -> rusqlite::Result<Vec<Step<'a>>> {
     let added = |sql: &str| Step { sql: sql.to_owned().into(), is_in_script: false };
     let is_work = |sql: &&str| !controls::is_control(sql);
     let first_work = statements.iter().position(is_work);
     let last_work = statements.iter().rposition(is_work);
     let sqlite = dump::open(Path::new(":memory:"))?;
     let (mut steps, mut is_deferred, mut keys_are_on) = (Vec::new(), false, true);
-    let (mut has_said_on, mut after_next) = (false, None);
+    let (mut has_said_on, mut at_end) = (false, Vec::new());
     for (index, &sql) in statements.iter().enumerate() {
         let (was_autocommit, keys_were_on) = (sqlite.is_autocommit(), keys_are_on);
         let mut is_check_due = false;
@@ -45,8 +45,8 @@ pub fn steps<'a>(statements: &[&'a str]) -> rusqlite::Result<Vec<Step<'a>>> {
             keys_are_on = turns_on(sql, "foreign_keys")?;
             (is_check_due, has_said_on) = (!keys_are_on, keys_are_on);
         }
-        // Before the first there is nothing to check, and after the last the job's own COMMIT checks.
-        is_check_due &= first_work < Some(index) && Some(index) <= last_work;
+        // Before the first there is nothing to check, and after the last the job's own COMMIT checks, if it has one.
+        is_check_due &= first_work < Some(index) && (is_dry_run || Some(index) <= last_work);
         let ending = match keys_were_on {
             true => is_check_due.then_some(CHECK_AND_END),
             // The job may have had to leave the keys on, and has then counted what the script would not.
@@ -58,11 +58,12 @@ pub fn steps<'a>(statements: &[&'a str]) -> rusqlite::Result<Vec<Step<'a>>> {
         }
         // The job lets the DROP of a rebuild ignore the table's children, which the script did not ask for.
         let rebuilt = replaced_table(&statements[index..]).filter(|_| has_said_on);
-        let (before, after) = rebuilt.map(|table| guards::no_new_orphans(&table)).unzip();
+        let (before, after) = rebuilt.map(|table| guards::no_new_orphans(&table, index)).unzip();
         steps.extend(before.as_deref().map(added));
         steps.push(Step { sql: sql.into(), is_in_script: true });
-        let after_rename = std::mem::replace(&mut after_next, after);
-        steps.extend(after_rename.iter().flatten().map(|sql| added(sql)));
+        // The script may yet make the new table's indexes, or mend its children.
+        at_end.extend(after.iter().flatten().map(|sql| added(sql)));
     }
+    steps.append(&mut at_end);
     Ok(steps)
 }

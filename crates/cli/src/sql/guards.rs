@@ -23,7 +23,8 @@ pub fn owner_knows_pragmas() -> [String; 5] {
 }
 
 /// The statement to run before a table is rebuilt, and those that fail afterwards if it has more orphans.
-pub fn no_new_orphans(parent: &str) -> (String, [String; 2]) {
+/// Each rebuild in a script needs its own `id`.
+pub fn no_new_orphans(parent: &str, id: usize) -> (String, [String; 2]) {
     let parent = parent.replace('\'', "''");
     let orphans = format!(
         "SELECT count(*) AS orphans FROM main.sqlite_schema AS child \
@@ -33,10 +34,10 @@ pub fn no_new_orphans(parent: &str) -> (String, [String; 2]) {
     );
     let message = "FOREIGN KEY constraint failed: a rebuilt table lacks rows that others refer to";
     let check =
-        fail_if(&format!("({orphans}) > (SELECT orphans FROM temp._roost_before)"), message);
+        fail_if(&format!("({orphans}) > (SELECT orphans FROM temp._roost_before_{id})"), message);
     (
-        format!("CREATE TEMP TABLE _roost_before AS {orphans}"),
-        [check, "DROP TABLE temp._roost_before".into()],
+        format!("CREATE TEMP TABLE _roost_before_{id} AS {orphans}"),
+        [check, format!("DROP TABLE temp._roost_before_{id}")],
     )
 }
 

@@ -82,7 +82,7 @@ impl<'a> Job<'a> {
         let sets_flags = Cell::new(name.is_none());
         let name = name.unwrap_or_else(|| name_for(&as_written, args));
         let mut prelude = Vec::from_iter(foreign_keys::hoist(&mut statements)?.map(String::from));
-        let mut steps = deferral::steps(&statements).map_err(Error::failed)?;
+        let mut steps = deferral::steps(&statements, is_dry_run).map_err(Error::failed)?;
         steps.retain(|step| is_kept(&&*step.sql));
         statements.retain(is_kept);
         // A script of nothing else is meant for the databases' other streams.
