@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 348 bugs here, 245 are fixed, 65 fixed in part and 38 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 349 bugs here, 247 are fixed, 66 fixed in part and 36 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -315,20 +315,21 @@ Of the 348 bugs here, 245 are fixed, 65 fixed in part and 38 open. Earlier bugs 
 | `dead_sealer_replaced_late` | broken promise (P5) | an independent tester | during it | open |
 | [deleted_fork_keeps_loan](bugs/deleted_fork_keeps_loan.md) | leak (D37, D114) | the check of history, whose last wait was sometimes many minutes | during it | fixed in part |
 | [drill_command_refused](bugs/drill_command_refused.md) | documentation | an independent tester | during it | fixed |
-| `dry_run_skips_deferred_key` | a missed check | an independent tester | during it | open |
+| [dry_run_skips_deferred_key](bugs/dry_run_skips_deferred_key.md) | misleading report | an independent tester of the fixes to jobs, before they were released | during it | fixed |
 | [edited_subgraph_steals_answer](bugs/edited_subgraph_steals_answer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
 | [edited_subgraph_takes_old_yes](bugs/edited_subgraph_takes_old_yes.md) | wrong answer | an independent tester | during it | fixed |
 | [equal_command_is_dropped](bugs/equal_command_is_dropped.md) | lost data | a tester of the savers' fixes | during it | fixed |
-| `expired_source_destroys_fork` | lost data | an independent tester | during it | open |
+| [expired_source_destroys_fork](bugs/expired_source_destroys_fork.md) | lost data | a developer, following a tester's lead | during it | open |
+| `forks_by_time_queue` | needless refusal | an independent tester | during it | open |
 | [frozen_node_undoes_fleet_set](bugs/frozen_node_undoes_fleet_set.md) | security | an independent tester | during it | fixed |
 | [half_saved_answer_approves_all](bugs/half_saved_answer_approves_all.md) | wrong answer | an independent tester | during it | fixed |
 | [hard_link_hides_wal](bugs/hard_link_hides_wal.md) | lost data | an independent tester | during it | fixed in part |
 | [inner_release_refused](bugs/inner_release_refused.md) | needless refusal | the testers of `05a408a2`, as a lead | during it | fixed |
 | [job_commit_skips_deferred_key](bugs/job_commit_skips_deferred_key.md) | wrong answer | an independent tester | during it | fixed |
 | [job_in_deploy_lifts_restrict](bugs/job_in_deploy_lifts_restrict.md) | lost data | an independent tester | during it | fixed |
-| `job_rebuild_before_index_refused` | needless refusal | an independent tester | during it | open |
-| [job_rebuild_leaves_orphans](bugs/job_rebuild_leaves_orphans.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed |
-| `job_refuses_deferred_rekey` | needless refusal | an independent tester | during it | open |
+| [job_rebuild_before_index_refused](bugs/job_rebuild_before_index_refused.md) | needless refusal | an independent tester of the fixes to jobs, before they were released | during it | fixed |
+| [job_rebuild_leaves_orphans](bugs/job_rebuild_leaves_orphans.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed in part |
+| [job_refuses_deferred_rekey](bugs/job_refuses_deferred_rekey.md) | needless refusal | an independent tester of the fixes to jobs, before they were released | during it | fixed |
 | [js_aborted_subgraph_refuses_next_turn](bugs/js_aborted_subgraph_refuses_next_turn.md) | broken promise | independent testers | during it | fixed |
 | [js_breakpoint_update_erased](bugs/js_breakpoint_update_erased.md) | lost data | an independent tester | during it | fixed |
 | [js_late_turn_joins_its_run](bugs/js_late_turn_joins_its_run.md) | broken promise | an independent tester | during it | fixed |

@@ -17,6 +17,7 @@ This page has the rest: what held, what they made of changed tests, and the lead
 |---|---|---|
 | the savers, on `292aa148` | In each language, 250 random graphs of sequential nodes and 148 nestings, against earlier savers and LangGraph's own. About 35 probes, and 21 encrypted pops through eight stacks of wrappers | No random graph gave an answer to the wrong question, and no pop emptied a session. The probes and nestings showed five regressions and one older bug. Nine nestings in JavaScript ran out of time |
 | splits and SQL, on `292aa148` and `71e8c2ea` | Two recorded runs of 343,297 requests in all, through a deploy, four splits and a kill. Six cases of spare copies, imports on a slow bucket, 13 `ALTER`s and 20 jobs | None of 113,473 writes was lost, no answer was wrong, and no survivor was sealed. Four checks had no cases, and the checker does not judge P5 under those splits. Scripts showed five regressions |
+| backups and times, on `292aa148` | One run each of backups that alternate with earlier releases, skipped txids, and restored fleets that are killed or rolled back. No load, no checker and no live mixed fleet | All of these. Other cases showed two regressions and two older bugs |
 
 ## Verdicts on changed tests
 
@@ -24,11 +25,11 @@ This page has the rest: what held, what they made of changed tests, and the lead
 - **As strict, but off the shipped path:** five tests in `test_refills.py` hide their session from the new early refusal, so as to reach the later guards. The tester asked for both ways.
 - **Narrower, with the documented behaviour:** `a_rollback_that_the_client_asked_for_loses_nothing`. A new test asserts its old case the other way.
 - **Slightly weaker, as first changed:** after an unseen rollback, the oracle of the differential test of streams accepted `TRANSACTION_LOST` for a read, and did not demand it of a `RETURNING` write or a `SAVEPOINT`.
-- **As strict or stricter:** the test of edits before a subgraph that remembers, `a_job_has_finished_however_it_was_resumed`, and the scenarios of splits, unwell nodes and salvage.
-- **No verdict but the author's:**
-  - Changed with the behaviour: the txids in `a_backup_has_none_of_the_history_and_begins_its_own`.
-  - Given more cases: `restore_never_fits.py`, and the Python test of a file with a log beside it.
-  - Harnesses: the simulator's new kinds of key, what `past.py` notes, and `ROOST_STORE_IS_CONFIGURED` for outside stores.
+- **Slightly laxer:** the simulator accepts any well-formed key under `clocks/`, whether or not a clock was wrong. With outside stores the fleet's harness sets `ROOST_STORE_IS_CONFIGURED`, which `doctor` reads too.
+- **As strict or stricter:** the test of edits before a subgraph that remembers, `a_job_has_finished_however_it_was_resumed`, `restore_never_fits.py`, `past.py`, the tests of exports and of files with a log, and the scenarios of splits, unwell nodes, salvage, backups and times.
+- **No verdict but the author's:** the scenario of a large upload's trial in `stalls.rs`, whose 3 s gave way to the upload's allowance and 750 ms, and the other changed tests of load and memory.
+
+Every verdict came from reading.
 
 ## Leads that nobody followed
 
@@ -53,6 +54,8 @@ These come from the testers and from those who made the fixes. "Read" marks one 
 - Under a hot database, `verify` took longer in each round, 121 s and then 266, probably as history grew.
 - Read: a backup has no markers or jumps, so repeated repairs around a restore could lower an epoch.
 - Read: a fork's borrowed layer has another key in the backup than the error names.
+- Read: a backup applies a deletion that it has held back even if the new name was unreadable.
+- Read: any reader's requests with a time make a node swap its term's record twice a second. One far-off date from the store makes a wide stretch under `clocks/`, which is never deleted.
 - Read: a fork that is made during an unnamed job inherits its flag.
 - Read: if a proxy swallows its reply, `roost import` waits for as long as the node lives.
 
@@ -80,5 +83,5 @@ Each of these was seen once.
 
 - **Nodes:** a limit on memory that the kernel enforces. No recorded history had repeats after a key's expiry, waits, listings, TEMP objects, cursors, restores by time, rate quotas, changed certificates, wrong clocks or a large fleet, or judged how soon garbage goes.
 - **Clients:** cuts of the network and faults of the bucket; sessions among nodes' faults; search and vector tables; real dumps. The savers' fixes met no kill, pause, load or abort, and no asynchronous Python. The refusal of caches, and the clients' handling of `KEYS_LOST`, were only read.
-- **The fixes:** a relapsing node's absences, splits of 8 to 25 nodes, a recount's short pages, a spare copy beside a real long one, the job's probe with a read-only token, TEMP objects after a hang-up, and `SCRIPT_FAILED`.
+- **The fixes:** a relapsing node's absences, splits of 8 to 25 nodes, a recount's short pages, a spare copy beside a real long one, the job's probe with a read-only token, TEMP objects after a hang-up, and `SCRIPT_FAILED`. The refusal of a store, hidden pauses, `delete --idle` after one, and looks after a 504 were only read. No tester had the fixes of load and memory, or those of the regressions.
 - **Operations:** the TypeScript tutorial, a release's packages, Docker, Kubernetes, a real systemd, an enforced bucket policy, and formats 1 and 2.

@@ -31,6 +31,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view (fixed, but for some search tables that have no content) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
 | [expired_seal_lets_owner_back](expired_seal_lets_owner_back.md) | lost data | A replaced owner acknowledged writes once its seals had expired (fixed; open if its clock has not counted its pause either) |
+| [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers |
 | [failover_needs_bandwidth](failover_needs_bandwidth.md) | broken promise (P5) | A failover is late if its commits take long to read |
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy |
 | [flood_refuses_the_innocent](flood_refuses_the_innocent.md) | broken promise (D70) | In a flood, a calm tenant's requests can be shed (open for calm tenants. It does not befall a step of a transaction) |
@@ -44,6 +45,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) |
 | [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
 | [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made (fixed in part) |
+| [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans (fixed in part) |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) (fixed in part) |
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
@@ -215,6 +217,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [drop_keeps_violations](drop_keeps_violations.md) | wrong error | The `DROP` of a parent left its own rows' deferred violations counted |
 | [drop_misses_its_row](drop_misses_its_row.md) | security, lost data | An imported file let SQL write any bytes to a search table's inner tables |
 | [dry_run_blocks_cascades](dry_run_blocks_cascades.md) | broken promise | A dry run left an unused `OFF` in every database |
+| [dry_run_skips_deferred_key](dry_run_skips_deferred_key.md) | misleading report | A dry run passed a script whose last `COMMIT` fails |
 | [dump_refused_for_sound_ids](dump_refused_for_sound_ids.md) | a needless refusal | A dump was refused although its search ids were a key that it keeps |
 | [dump_shifts_rows_from_zero](dump_shifts_rows_from_zero.md) | wrong answer | An import missed that a dump had moved every row up by one |
 | [dump_shifts_search_rows](dump_shifts_search_rows.md) | wrong answer | After a dump and an import, a search found rows that did not match |
@@ -313,8 +316,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [job_in_deploy_lifts_restrict](job_in_deploy_lifts_restrict.md) | lost data | Amid a rolling upgrade, a job deleted rows that `RESTRICT` protects |
 | [job_lifts_restrict](job_lifts_restrict.md) | lost data | A job replaced a parent that `ON DELETE RESTRICT` protects |
 | [job_marks_for_temp_table](job_marks_for_temp_table.md) | wrong answer | A report with a TEMP view printed rows only once |
-| [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans |
+| [job_rebuild_before_index_refused](job_rebuild_before_index_refused.md) | needless refusal | A job refused a rebuild whose unique index came after the rename |
 | [job_recreates_or_skips](job_recreates_or_skips.md) | wrong answer | A job brought a deleted database back |
+| [job_refuses_deferred_rekey](job_refuses_deferred_rekey.md) | needless refusal | A job refused a rebuild whose children were mended later |
 | [job_refuses_drizzle_migration](job_refuses_drizzle_migration.md) | wrong error, lost data | A job refused a migration that rebuilds two tables (fixed, before any release had it) |
 | [job_refuses_prisma_backfill](job_refuses_prisma_backfill.md) | a needless refusal | A job refused a rebuild that copies rows with no parent yet |
 | [job_vacuum_revives_deleted](job_vacuum_revives_deleted.md) | wrong answer | A `VACUUM` of many databases brought a deleted one back |

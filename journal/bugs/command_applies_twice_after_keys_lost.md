@@ -8,4 +8,4 @@
 
 **Fix.** A command reports an unknown outcome if its call is older than the loss and may have passed through a proxy.
 
-**Test.** None in the repository.
+**Test.** `a_call_through_a_proxy_takes_a_new_key_only_if_it_began_after_keys_were_lost`.

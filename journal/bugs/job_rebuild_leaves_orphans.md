@@ -1,6 +1,6 @@
 # job_rebuild_leaves_orphans: a job that rebuilt a parent with foreign keys on committed orphans
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
 
 **How it showed.** A script turned foreign keys on, dropped a parent, and gave its name to a table with fewer rows. The shell refuses that. The job exited 0.
 
