@@ -13,15 +13,20 @@ WORKLOADS = {
     "overload-all": ["tests/faults/overload-all.toml", "--capacity", "1000"],
 }
 
-name = sys.argv[2] if sys.argv[2:] else "restart"
-workload, *flags = WORKLOADS[name]
-with tempfile.TemporaryDirectory(prefix="roost-repro-") as folder:
-    command = [BIN / "roost-lab", "run", ROOT / workload, *flags, "--roost", BIN / "roost", "--out", "out"]
-    run = subprocess.run(command, cwd=folder, capture_output=True, text=True)
-    assert run.returncode in (0, 1) and Path(folder, "out/report.json").exists(), run.stderr
-print(run.stdout)
-lines = run.stdout.splitlines()
-summary = next(line for line in lines if line.startswith(name + " "))
-broken = [line for line in lines if line.startswith("MISSED") and line.split()[1] in PROMISED]
-is_answered = "unanswered 0," in summary or name == "overload-all"
-verdict("violations 0," in summary and is_answered and not broken, "; ".join([summary, *broken]))
+
+def play(name: str, workload: str, *flags: str, roost: Path = BIN / "roost") -> None:
+    with tempfile.TemporaryDirectory(prefix="roost-repro-") as folder:
+        command = [BIN / "roost-lab", "run", ROOT / workload, *flags, "--roost", roost, "--out", "out"]
+        run = subprocess.run(command, cwd=folder, env=os.environ | {"ROOST": str(BIN / "roost")}, capture_output=True, text=True)
+        assert run.returncode in (0, 1) and Path(folder, "out/report.json").exists(), run.stderr
+    print(run.stdout)
+    lines = run.stdout.splitlines()
+    summary = next(line for line in lines if line.startswith(name + " "))
+    broken = [line for line in lines if line.startswith("MISSED") and line.split()[1] in PROMISED]
+    is_answered = "unanswered 0," in summary or name == "overload-all"
+    verdict("violations 0," in summary and is_answered and not broken, "; ".join([summary, *broken]))
+
+
+if __name__ == "__main__":
+    chosen = sys.argv[2] if sys.argv[2:] else "restart"
+    play(chosen, *WORKLOADS[chosen])
