@@ -161,6 +161,7 @@ When you add a file, add its line here.
 - [a-test-run-that-can-fail](a-test-run-that-can-fail.md): Steps that report their failures, every script in every run, and what is still left out.
 - [testers-after-f8073616](testers-after-f8073616.md): What seven testers ran, their verdicts on changed tests, and their leads.
 - [testers-after-05a408a2](testers-after-05a408a2.md): The same for eight later testers.
+- [testers-after-76f49bab](testers-after-76f49bab.md): The same for the testers after those.
 - [savers-against-langgraphs-own](savers-against-langgraphs-own.md): Why some random graphs end differently under our savers.
 - [round-of-correctness](round-of-correctness.md): The bugs that were found or worked on after `f8073616`, who found each, and its state.
 - [bugs](bugs.md): The early bugs that tests found, and why earlier tests missed them.

@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 349 bugs here, 247 are fixed, 66 fixed in part and 36 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 350 bugs here, 247 are fixed, 66 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -320,7 +320,7 @@ Of the 349 bugs here, 247 are fixed, 66 fixed in part and 36 open. Earlier bugs 
 | [edited_subgraph_takes_old_yes](bugs/edited_subgraph_takes_old_yes.md) | wrong answer | an independent tester | during it | fixed |
 | [equal_command_is_dropped](bugs/equal_command_is_dropped.md) | lost data | a tester of the savers' fixes | during it | fixed |
 | [expired_source_destroys_fork](bugs/expired_source_destroys_fork.md) | lost data | a developer, following a tester's lead | during it | open |
-| `forks_by_time_queue` | needless refusal | an independent tester | during it | open |
+| [forks_by_time_queue](bugs/forks_by_time_queue.md) | needless refusal | an independent tester | during it | open |
 | [frozen_node_undoes_fleet_set](bugs/frozen_node_undoes_fleet_set.md) | security | an independent tester | during it | fixed |
 | [half_saved_answer_approves_all](bugs/half_saved_answer_approves_all.md) | wrong answer | an independent tester | during it | fixed |
 | [hard_link_hides_wal](bugs/hard_link_hides_wal.md) | lost data | an independent tester | during it | fixed in part |
@@ -351,6 +351,7 @@ Of the 349 bugs here, 247 are fixed, 66 fixed in part and 36 open. Earlier bugs 
 | [second_cancel_skips_the_wait](bugs/second_cancel_skips_the_wait.md) | broken promise | a reader of the code | during it | fixed |
 | [second_restore_revives_revoked](bugs/second_restore_revives_revoked.md) | security | an independent tester | during it | fixed in part |
 | [second_update_in_python](bugs/second_update_in_python.md) | wrong answer | a developer, trying a JavaScript bug in Python | during it | fixed |
+| [sound_record_called_a_backups](bugs/sound_record_called_a_backups.md) | false alarm | an independent tester | during it | open |
 | [stopped_reader_is_never_idle](bugs/stopped_reader_is_never_idle.md) | broken promise | an independent tester | during it | fixed |
 | [subgraph_stores_whole_list](bugs/subgraph_stores_whole_list.md) | cost | an independent tester | during it | open |
 | [unsaved_subgraph_takes_later_yes](bugs/unsaved_subgraph_takes_later_yes.md) | wrong answer | independent testers | during it | fixed |

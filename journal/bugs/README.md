@@ -38,6 +38,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed, but for the two cases that one rule names. The sections before the last fix describe mechanisms that have been removed) |
 | [fork_guest_reads_deleted_words](fork_guest_reads_deleted_words.md) | leak | A fork's guest could read words that were deleted before the fork (fixed, unless SQLite cannot merge the index) (fixed in part) |
 | [fork_keeps_merged_words](fork_keeps_merged_words.md) | leak | A fork kept deleted words of an FTS4 table after `merge=` (fixed in the form that was found) (fixed in part) |
+| [forks_by_time_queue](forks_by_time_queue.md) | needless refusal | A burst of forks at a time gets 429 |
 | [format_2_is_weaker](format_2_is_weaker.md) | broken promise (P5, N38) | A fleet of format 2 is slower to fail over on a narrow link |
 | [garbage_outlasts_its_times](garbage_outlasts_its_times.md) | broken promise (D60) | A very late write stays for over six minutes |
 | [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) (fixed in part) |
@@ -95,6 +96,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [small_disk_leaves_unanswered](small_disk_leaves_unanswered.md) | broken promise (D1, D30) | With a small disk and few reads, requests time out |
 | [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota, and for layers that an earlier build wrote) (fixed in part) |
 | [sound_node_is_sealed](sound_node_is_sealed.md) | broken promise (D47) | A short pause can cost a node its term |
+| [sound_record_called_a_backups](sound_record_called_a_backups.md) | false alarm | A sound database answers `DAMAGED` in a restored fleet |
 | [sqlite_crash_ends_nodes](sqlite_crash_ends_nodes.md) | crash | Given a bug in SQLite, one statement can end three nodes |
 | [status_says_yes_too_readily](status_says_yes_too_readily.md) | broken promise (N87) | `roost status` promises 20 s that the fleet cannot keep |
 | [stock_clients_are_refused](stock_clients_are_refused.md) | other broken promise | A lone `BEGIN`, savepoint, TEMP table or setting fails with a stock client |
