@@ -30,10 +30,7 @@ pub fn remedy(key: &str, damage: Damage) -> Option<&'static str> {
             "Restore that object from a backup or the bucket's versions. If neither has it, export \
              the database from a backup, and import that"
         }
-        _ => {
-            "A backup has no such object. Put back its last version, if the bucket keeps versions, \
-             or see \"Damage\" in docs/bucket.md"
-        }
+        _ => "A backup has no such object. See \"Damage\" in docs/bucket.md",
     })
 }
 
