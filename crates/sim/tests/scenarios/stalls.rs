@@ -236,6 +236,23 @@ fn a_large_upload_is_tried_as_soon_as_it_is_overdue_and_not_when_its_next_copy_i
     }
 }
 
+#[test]
+fn a_node_that_has_just_started_tries_a_large_upload_within_three_seconds() {
+    play(3, config(), async |stage| {
+        stage.bucket.set_climate(Climate { link_bytes_per_s: 3e6, ..Climate::steady(ROUND_TRIP) });
+        stage.write(0, Effect::Blob { bytes: 400_000 }).await;
+        let fault = Hang(Requests::WritesOver { bytes: 1 << 20 });
+        let _fault = stage.bucket.inject(Some(stage.owner(0)), fault);
+        let until_a_trial = async {
+            let next = || stage.bucket.requests_during(stage.sim.sleep(ROUND_TRIP));
+            while !next().await.iter().any(|request| request.key.ends_with("~trial")) {}
+        };
+        let commit = wait_for(&stage, Effect::Blob { bytes: 1_400_000 });
+        let (_, ((), took)) = join(commit, stage.timed(until_a_trial)).await;
+        assert!(took < seconds(3), "{took:?}");
+    });
+}
+
 /// A trial that is lost cannot be told from one that crawls, so the commit goes by way of a peer meanwhile.
 #[test]
 fn a_node_whose_narrow_link_begins_to_swallow_large_writes_hands_over_in_time() {
