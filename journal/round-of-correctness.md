@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 350 bugs here, 247 are fixed, 66 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 350 bugs here, 247 are fixed, 67 fixed in part and 36 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -311,8 +311,8 @@ Of the 350 bugs here, 247 are fixed, 66 fixed in part and 37 open. Earlier bugs 
 | [backup_record_silently_wins](bugs/backup_record_silently_wins.md) | lost data | an independent tester | during it | fixed |
 | [breakpoint_answer_used_twice](bugs/breakpoint_answer_used_twice.md) | wrong answer | an independent tester | during it | fixed |
 | [command_applies_twice_after_keys_lost](bugs/command_applies_twice_after_keys_lost.md) | wrong answer | an independent tester | during it | fixed |
-| `cut_off_sealer_keeps_node_out` | hang | an independent tester | during it | open |
-| `dead_sealer_replaced_late` | broken promise (P5) | an independent tester | during it | open |
+| [cut_off_sealer_keeps_node_out](bugs/cut_off_sealer_keeps_node_out.md) | hang (P5, D45) | an independent tester | during it | open |
+| [dead_sealer_replaced_late](bugs/dead_sealer_replaced_late.md) | broken promise (P5) | an independent tester | during it | open |
 | [deleted_fork_keeps_loan](bugs/deleted_fork_keeps_loan.md) | leak (D37, D114) | the check of history, whose last wait was sometimes many minutes | during it | fixed in part |
 | [drill_command_refused](bugs/drill_command_refused.md) | documentation | an independent tester | during it | fixed |
 | [dry_run_skips_deferred_key](bugs/dry_run_skips_deferred_key.md) | misleading report | an independent tester of the fixes to jobs, before they were released | during it | fixed |
@@ -338,7 +338,7 @@ Of the 350 bugs here, 247 are fixed, 66 fixed in part and 37 open. Earlier bugs 
 | [js_subagent_tool_starts_after_abort](bugs/js_subagent_tool_starts_after_abort.md) | wrong answer | an independent tester | during it | fixed |
 | [js_task_takes_answer_for_unshown_question](bugs/js_task_takes_answer_for_unshown_question.md) | wrong answer | an independent tester | during it | fixed |
 | [js_transaction_outlives_rollback](bugs/js_transaction_outlives_rollback.md) | wrong answer | an independent tester | during it | fixed |
-| `killed_backup_loses_rotation` | lost data | an independent tester | during it | open |
+| [killed_backup_loses_rotation](bugs/killed_backup_loses_rotation.md) | lost data | an independent tester | during it | fixed in part |
 | [killed_backup_pages_for_damage](bugs/killed_backup_pages_for_damage.md) | a false alarm | an independent tester | during it | fixed |
 | [older_answer_replaces_newer](bugs/older_answer_replaces_newer.md) | wrong answer | an independent tester, by reading | during it | fixed |
 | [past_state_outgrows_node](bugs/past_state_outgrows_node.md) | broken promise (D68) | an independent tester | during it | fixed in part |
@@ -346,7 +346,7 @@ Of the 350 bugs here, 247 are fixed, 66 fixed in part and 37 open. Earlier bugs 
 | [repair_destroys_sound_fork](bugs/repair_destroys_sound_fork.md) | lost data | an independent tester | during it | fixed in part |
 | [resumed_job_flags_the_middle](bugs/resumed_job_flags_the_middle.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed in part |
 | [returning_rollback_autocommits](bugs/returning_rollback_autocommits.md) | wrong answer | an independent tester | during it | fixed |
-| `rollback_forgets_key_scope` | wrong answer | an independent tester | during it | open |
+| [rollback_forgets_key_scope](bugs/rollback_forgets_key_scope.md) | wrong answer | an independent tester | during it | open |
 | [second_call_gives_first_result](bugs/second_call_gives_first_result.md) | wrong answer | an independent tester | during it | fixed |
 | [second_cancel_skips_the_wait](bugs/second_cancel_skips_the_wait.md) | broken promise | a reader of the code | during it | fixed |
 | [second_restore_revives_revoked](bugs/second_restore_revives_revoked.md) | security | an independent tester | during it | fixed in part |

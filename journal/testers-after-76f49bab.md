@@ -18,6 +18,7 @@ This page has the rest: what held, what they made of changed tests, and the lead
 | the savers, on `292aa148` | In each language, 250 random graphs of sequential nodes and 148 nestings, against earlier savers and LangGraph's own. About 35 probes, and 21 encrypted pops through eight stacks of wrappers | No random graph gave an answer to the wrong question, and no pop emptied a session. The probes and nestings showed five regressions and one older bug. Nine nestings in JavaScript ran out of time |
 | splits and SQL, on `292aa148` and `71e8c2ea` | Two recorded runs of 343,297 requests in all, through a deploy, four splits and a kill. Six cases of spare copies, imports on a slow bucket, 13 `ALTER`s and 20 jobs | None of 113,473 writes was lost, no answer was wrong, and no survivor was sealed. Four checks had no cases, and the checker does not judge P5 under those splits. Scripts showed five regressions |
 | backups and times, on `292aa148` | One run each of backups that alternate with earlier releases, skipped txids, and restored fleets that are killed or rolled back. No load, no checker and no live mixed fleet | All of these. Other cases showed two regressions and two older bugs |
+| forks and repairs, on `6781e0ab` | 5,516 forks of nine kinds of search table, 14 earlier states on a node of 256 MB, 34 states of forks whose sources were deleted, five double restores across releases, and `delete --idle` in a failover. No load or disk fault, and no loan was watched for over 100 s | No fork had a deleted word or another answer. A table named `pragma_table_xinfo` beside a search table once got a fork 400, which `76f49bab` made. Restores showed one regression |
 
 ## Verdicts on changed tests
 

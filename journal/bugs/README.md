@@ -22,8 +22,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost (fixed in part) |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
 | [crowd_refuses_commit](crowd_refuses_commit.md) | hang | Writes that wait for a transaction leave no memory for its COMMIT (fixed in part) |
+| [cut_off_sealer_keeps_node_out](cut_off_sealer_keeps_node_out.md) | hang (P5, D45) | A healed node stays out while its sealer is cut off |
 | [damage_hides_earlier_states](damage_hides_earlier_states.md) | broken promise | While the latest state was damaged, nodes gave no earlier one (fixed for an export and a fork; open for a restore and for the history's extent) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
+| [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | broken promise (P5) | A sealed node is late to replace the survivor of a split |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) |
 | [deleted_fork_keeps_loan](deleted_fork_keeps_loan.md) | leak (D37, D114) | A deleted database's layers stayed for a whole retention after its last fork had gone (fixed in part) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
@@ -48,6 +50,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made (fixed in part) |
 | [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans (fixed in part) |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) (fixed in part) |
+| [killed_backup_loses_rotation](killed_backup_loses_rotation.md) | lost data | A killed backup lost contents that had moved from one name in use to another (fixed in part) |
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
@@ -85,6 +88,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [resumed_job_flags_the_middle](resumed_job_flags_the_middle.md) | wrong answer | After several resumptions, a rerun of a job was skipped and exited 0 (fixed in part) |
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s) |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) |
+| [rollback_forgets_key_scope](rollback_forgets_key_scope.md) | wrong answer | After a roll-back, an admin was given an agent's reply |
 | [sealed_in_a_whole_bucket_fault](sealed_in_a_whole_bucket_fault.md) | needless failover | A node was sealed while the whole bucket was at fault (open, and not reproduced) |
 | [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 (fixed in part) |
 | [second_restore_revives_revoked](second_restore_revives_revoked.md) | security | A second restore revived tokens that the first had cut off (fixed in part) |
