@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 350 bugs here, 247 are fixed, 67 fixed in part and 36 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 350 bugs here, 247 are fixed, 66 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -338,7 +338,7 @@ Of the 350 bugs here, 247 are fixed, 67 fixed in part and 36 open. Earlier bugs 
 | [js_subagent_tool_starts_after_abort](bugs/js_subagent_tool_starts_after_abort.md) | wrong answer | an independent tester | during it | fixed |
 | [js_task_takes_answer_for_unshown_question](bugs/js_task_takes_answer_for_unshown_question.md) | wrong answer | an independent tester | during it | fixed |
 | [js_transaction_outlives_rollback](bugs/js_transaction_outlives_rollback.md) | wrong answer | an independent tester | during it | fixed |
-| [killed_backup_loses_rotation](bugs/killed_backup_loses_rotation.md) | lost data | an independent tester | during it | fixed in part |
+| [killed_backup_loses_rotation](bugs/killed_backup_loses_rotation.md) | lost data | an independent tester | during it | open |
 | [killed_backup_pages_for_damage](bugs/killed_backup_pages_for_damage.md) | a false alarm | an independent tester | during it | fixed |
 | [older_answer_replaces_newer](bugs/older_answer_replaces_newer.md) | wrong answer | an independent tester, by reading | during it | fixed |
 | [past_state_outgrows_node](bugs/past_state_outgrows_node.md) | broken promise (D68) | an independent tester | during it | fixed in part |

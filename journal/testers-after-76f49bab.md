@@ -29,7 +29,7 @@ This page has the rest: what held, what they made of changed tests, and the lead
 - **Slightly laxer:** the simulator accepts any well-formed key under `clocks/`, whether or not a clock was wrong. With outside stores the fleet's harness sets `ROOST_STORE_IS_CONFIGURED`, which `doctor` reads too.
 - **As strict or stricter:** the test of edits before a subgraph that remembers, `a_job_has_finished_however_it_was_resumed`, `restore_never_fits.py`, `past.py`, the tests of exports and of files with a log, and the scenarios of splits, unwell nodes, salvage, backups and times.
 - **Stricter too:** the scenario of a smaller successor under a quota, and `crowd_refuses_commit.py`.
-- **Weaker, as first changed:** the scenario of a large upload's trial in `stalls.rs`. Its limit of 3 s became about 4.5 once every seed had begun to fail, though it gained a warm case and a bound on copies. The verdict asks for the 3 s back, as an expected failure.
+- **Weaker, as first changed:** the scenario of a large upload's trial in `stalls.rs`. Its limit of 3 s became about 4.5 once every seed had begun to fail, though it gained a warm case and a bound on copies. The bound of 3 s was then put back.
 
 Every verdict came from reading.
 
