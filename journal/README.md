@@ -71,6 +71,7 @@ When you add a file, add its line here.
 - [claims-replay-the-log](claims-replay-the-log.md): A claim replays the old log at once, and inherits nothing.
 - [failover](failover.md): From the seal to the first reply, and restarts of the whole fleet.
 - [whole-restart](whole-restart.md): The requests that a restart of every node needs, and the format that would fit them in 20 s.
+- [windows-and-round-trips](windows-and-round-trips.md): Why a window moves by its round trip, and why retries grow quickly beside an idle owner.
 - [hot-failover-on-a-troubled-bucket](hot-failover-on-a-troubled-bucket.md): How long a database with 800 commits a second waits when its owner fails and the bucket is slow or stalls.
 
 ## SQL and clients

@@ -21,5 +21,5 @@ In an overload answers do tell of long waits, and nothing changes.
 
 **Not kept.** Ignoring the hang-ups of calls that have a place gained 3 to 4 s more in the worst seeds of a frozen owner. But they are the only sign of an overload whose clients leave within a second.
 
-**What is left.** A silent owner among repeated stalls, or under lasting throttling, is still late. Under throttling the seal and the claim themselves are slow, since each of their steps waits for its unluckiest request.
+**What was left,** before [retries grew quickly too](windows-and-round-trips.md). A silent owner among repeated stalls, or under lasting throttling, is still late. Under throttling the seal and the claim themselves are slow, since each of their steps waits for its unluckiest request.
 An owner that really is short of CPU for a moment gets no quick growth. None of this was timed on real processes.

@@ -13,4 +13,4 @@ Twelve combinations of further rules were tried on four seeds. The best single o
 The others were: not marking an account busy for its retries' waits, cutting the retries' window for others' waits, a shorter target, a lower floor, oldest first for 400 ms, and leaving a held account in the calm lane. No combination passed more than two seeds, so none was taken.
 Probably taking the attempts leaves too little CPU on those seeds, since the scenario makes an attempt several times as dear as it really is.
 
-**Test.** `new_commits_are_served_as_usual_while_retries_take_the_rest_of_the_fleets_time`, in the simulator's `overload.rs`, is expected to fail. The check of goodput passes, as `retries_take_the_time_that_new_commits_leave`.
+**Test.** `new_commits_are_served_as_usual_while_retries_take_the_rest_of_the_fleets_time`, in the simulator's `overload.rs`, is expected to fail. So are the two whose names begin with `all_but_one_in_fifty`, which allow 2% of slow commits where their passing twins allow 10%. [More rules were tried](../windows-and-round-trips.md#what-failed) for those. The check of goodput passes, as `retries_take_the_time_that_new_commits_leave`.

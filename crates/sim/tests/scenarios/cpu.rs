@@ -169,9 +169,7 @@ fn an_overloaded_database_keeps_its_owner_at_useful_work_and_spares_its_neighbou
     play(4, with_quick_reads(fixed()), async |stage| overload(&stage, 1).await);
 }
 
-/// Only some seeds miss the bound. See journal/bugs/witnessed_overload_ends_late.md.
 #[test]
-#[should_panic(expected = "of work took")]
 fn so_does_one_whose_reads_wait_for_a_witness() {
     play_seeds(20, 4, fixed(), async |stage| overload(&stage, 1).await);
 }

@@ -217,32 +217,42 @@ fn retries_take_the_time_that_new_commits_leave() {
     });
 }
 
-/// See journal/bugs/new_commits_wait_behind_retries.md.
+/// Only some seeds are slow. See journal/bugs/new_commits_wait_behind_retries.md.
 #[test]
 #[should_panic(expected = "a new commit waited")]
 fn new_commits_are_served_as_usual_while_retries_take_the_rest_of_the_fleets_time() {
-    play_seeds(1, 2, fixed(), async |stage| {
+    play_seeds(12, 2, fixed(), async |stage| {
         let (_, wait) = work_behind_a_backlog(&stage).await;
         assert!(wait < ROUND_TRIP * 6, "a new commit waited {wait:?}");
     });
 }
 
 /// Each retry goes to another node, so few of them reach a node that has seen them before.
-#[test]
-fn new_commits_get_past_a_backlog_in_a_fleet_of_many_nodes() {
-    play_seeds(1, 10, fixed(), async |stage| {
+fn pass_a_backlog_on_many_nodes(seeds: u64, most_slow: f64) {
+    play_seeds(seeds, 10, fixed(), move |stage| async move {
         let agents = Agents::at_cost(&stage, ATTEMPT_TIMEOUT, DEAR_SQL).await;
         let capacity = agents.capacity_per_s().await;
         agents.offer(3.0 * capacity, seconds(6)).await;
         agents.offer(0.5 * capacity, seconds(10)).await;
         let slow = agents.share_of_recent_waits_over(seconds(1), seconds(4));
-        assert!(slow < 0.1, "{slow:.2} of the new commits were slow");
+        assert!(slow < most_slow, "{slow:.2} of the new commits were slow");
     });
 }
 
 #[test]
-fn new_commits_are_served_soon_after_a_stall_of_the_bucket_at_seven_tenths_of_capacity() {
-    play_seeds(1, 4, fixed(), async |stage| {
+fn new_commits_get_past_a_backlog_in_a_fleet_of_many_nodes() {
+    pass_a_backlog_on_many_nodes(1, 0.1);
+}
+
+/// See journal/bugs/new_commits_wait_behind_retries.md.
+#[test]
+#[should_panic(expected = "of the new commits were slow")]
+fn all_but_one_in_fifty_get_past_that_backlog() {
+    pass_a_backlog_on_many_nodes(12, 0.02);
+}
+
+fn commit_after_a_stall(seeds: u64, most_slow: f64) {
+    play_seeds(seeds, 4, fixed(), move |stage| async move {
         let agents = Agents::at_cost(&stage, ATTEMPT_TIMEOUT, DEAR_SQL).await;
         let load = 0.7 * agents.capacity_per_s().await;
         let stall = stage.bucket.inject(None, BucketFault::Stall);
@@ -250,10 +260,22 @@ fn new_commits_are_served_soon_after_a_stall_of_the_bucket_at_seven_tenths_of_ca
         drop(stall);
         let goodput = agents.offer(load, seconds(12)).await;
         let slow = agents.share_of_recent_waits_over(seconds(1), seconds(4));
-        assert!(slow < 0.1, "{slow:.2} of the new commits were slow");
+        assert!(slow < most_slow, "{slow:.2} of the new commits were slow");
         assert!(goodput > 0.9 * load, "goodput was {goodput:.0} of {load:.0} a second");
         assert_eq!(stage.times(Moment::SealBegun), 0);
     });
+}
+
+#[test]
+fn new_commits_are_served_soon_after_a_stall_of_the_bucket_at_seven_tenths_of_capacity() {
+    commit_after_a_stall(1, 0.1);
+}
+
+/// See journal/bugs/new_commits_wait_behind_retries.md.
+#[test]
+#[should_panic(expected = "of the new commits were slow")]
+fn all_but_one_in_fifty_are_served_soon_after_that_stall() {
+    commit_after_a_stall(12, 0.02);
 }
 
 #[test]

@@ -310,11 +310,16 @@ fn a_hot_databases_backlog_is_served_in_time_after_a_kill_among_stalls() {
     fail_a_hot_databases_owner_among_stalls(1, None);
 }
 
-/// See journal/bugs/failover_on_a_troubled_bucket.md.
+#[test]
+fn so_is_that_of_one_whose_owner_is_frozen() {
+    fail_a_hot_databases_owner_among_stalls(1, Some(Failure::Frozen(None)));
+}
+
+/// Only some seeds are late. See journal/bugs/failover_on_a_troubled_bucket.md.
 #[test]
 #[should_panic(expected = "too late for P5")]
 fn so_is_that_of_one_whose_owner_is_cut_off_from_the_bucket() {
-    fail_a_hot_databases_owner_among_stalls(1, Some(Failure::Route(BucketFault::Unreachable)));
+    fail_a_hot_databases_owner_among_stalls(20, Some(Failure::Route(BucketFault::Unreachable)));
 }
 
 #[test]

@@ -23,6 +23,7 @@ pub(crate) struct Place {
     pub lane: Lane,
     throttle: Arc<Throttle>,
     tasks: Tasks,
+    given: Instant,
 }
 
 /// A call's turn at a [`Place`]. Dropping it leaves the queue.
@@ -123,7 +124,7 @@ impl Throttle {
         drop(windows);
         for (handoff, lane) in due {
             let (throttle, tasks) = (self.clone(), tasks.clone());
-            handoff.give(Place { lane, throttle, tasks });
+            handoff.give(Place { lane, throttle, tasks, given: now });
         }
     }
 }
@@ -149,6 +150,7 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         let mut windows = self.throttle.0.lock();
+        windows.handle_round_trip(self.lane, self.tasks.now() - self.given);
         windows.handle_place_freed(self.lane);
         self.throttle.give_places(&self.tasks, windows);
     }

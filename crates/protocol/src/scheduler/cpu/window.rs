@@ -18,8 +18,11 @@
 //!
 //! A request that an overload left unanswered comes back again and again. If each copy had a newcomer's chance,
 //! new requests would join the backlog for as long as there was one. So retries have a fourth lane, which is
-//! always a window, aims at half the wait, and closes while any other holds calls back.
+//! always a window, aims at a shorter wait, and closes while any other holds calls back.
 //! It thus takes what the others leave, as LEDBAT does beside TCP.
+//!
+//! Stalls and hang-ups are also what a failover looks like, when the new owner is idle and its backlog is urgent.
+//! So until an answer tells of a long wait for the CPU, all four windows grow quickly, and none gives way.
 //!
 //! A held call may lose its client at any moment, so a backlog that is old, or that clients are leaving, is
 //! served newest first. Newcomers may never stop coming. So a call that has outlasted the attempts of hasty
@@ -37,8 +40,8 @@ use crate::scheduler::backlog::{Backlog, End, Waiter};
 use crate::scheduler::shedding::PerSecond;
 use crate::scheduler::tuning::cpu::{
     CHEAPEST_CALL, FEWEST_FROM_FLEET, FIRST_WINDOW, LARGEST_CUT, LONGEST_REST, LONGEST_WAIT,
-    NARROWED_AFTER, OVERLOAD_MEMORY, PATIENT_PLACE_EVERY, QUICK_GROWTH, SLICE, SMALLEST_SLICE,
-    STALLED_PER_PLACE, TARGET_WAIT,
+    NARROWED_AFTER, OVERLOAD_MEMORY, PATIENT_PLACE_EVERY, QUICK_GROWTH, RETRIES_TARGET_WAIT, SLICE,
+    SMALLEST_SLICE, STALLED_PER_PLACE, TARGET_WAIT,
 };
 
 /// What a call met at the owner.
@@ -89,6 +92,8 @@ struct Window<W> {
     last_abandoned: Option<Instant>,
     /// No place is given before this. It has no timer: the next call that comes or ends finds the rest over.
     rests_until: Instant,
+    /// A moving average of how long a call keeps its place.
+    round_trip: Duration,
 }
 
 enum Width {
@@ -120,8 +125,17 @@ impl<W> Default for Windows<W> {
                 true => Width::Narrowed { places: FIRST_WINDOW, needed: Instant::default() },
                 false => Width::Open { strikes: 0 },
             };
-            let rests_until = Instant::default();
-            Window { width, in_flight, backlog, patient, places_given, last_abandoned, rests_until }
+            let (rests_until, round_trip) = Default::default();
+            Window {
+                width,
+                in_flight,
+                backlog,
+                patient,
+                places_given,
+                last_abandoned,
+                rests_until,
+                round_trip,
+            }
         });
         let fewest_places = FIRST_WINDOW;
         Self {
@@ -233,13 +247,19 @@ impl<W: Waiter> Windows<W> {
         })
     }
 
+    /// A call has kept its place for this `time`.
+    pub fn handle_round_trip(&mut self, lane: Lane, time: Duration) {
+        let round_trip = &mut self.lanes[lane as usize].round_trip;
+        *round_trip = (*round_trip * 7 + time.min(LONGEST_WAIT)) / 8;
+    }
+
     pub fn handle_place_freed(&mut self, lane: Lane) {
         self.lanes[lane as usize].in_flight -= 1;
     }
 
     /// The client of a call that was made at `began` has left. If clients leave sooner than a call is sent
-    /// back, no answer need ever say how long they wait. So this counts as a long wait, if the call had a
-    /// `place` or the owner has answered nothing since. Otherwise it may just have waited for a wake.
+    /// back, no answer need ever say how long they wait. So this counts as a long wait, if the owner has answered
+    /// nothing since, or is short of CPU and the call had a `place`. Otherwise it may just have waited for the bucket.
     pub fn handle_abandoned(
         &mut self,
         account: &Account,
@@ -248,13 +268,10 @@ impl<W: Waiter> Windows<W> {
         now: Instant,
     ) {
         let is_unheard = self.last_answer < began && now - began > TARGET_WAIT;
-        if is_recent(began, now) && (place.is_some() || is_unheard) {
-            self.handle_wait(
-                account,
-                Feedback { waited: LONGEST_WAIT, used: Duration::ZERO },
-                place,
-                now,
-            );
+        let may_have_queued = is_unheard || place.is_some() && self.was_short_of_cpu(now);
+        if is_recent(began, now) && may_have_queued && !self.is_stalled(now) {
+            let guess = Feedback { waited: LONGEST_WAIT, used: Duration::ZERO };
+            self.handle_wait(account, guess, place, now);
         }
     }
 
@@ -326,15 +343,17 @@ impl<W: Waiter> Windows<W> {
         let lane = place.unwrap_or_else(|| self.lane_for_arrival(account, now));
         // In one round trip a window usually at most doubles. A very long wait takes away more than a short one
         // adds, or the accounts that the owner serves first would keep it wide while all others were sent back.
-        let step_for = |target| (1.0 - feedback.waited.div_duration_f64(target)).max(-LARGEST_CUT);
-        let change = match lane {
-            Lane::Retry if self.is_holding_before(lane) => (-1.0, self.fewest_places / 2.0),
-            Lane::Retry => (step_for(TARGET_WAIT / 2), self.fewest_places / 2.0),
+        let step_for =
+            |target| self.lanes[lane as usize].step(feedback.waited, target).max(-LARGEST_CUT);
+        let step = match lane {
             _ if place.is_some() && self.may_grow_quickly(lane, feedback, now) => {
-                (step_for(TARGET_WAIT) * QUICK_GROWTH, self.fewest_places)
+                step_for(TARGET_WAIT) * QUICK_GROWTH
             }
-            _ => (step_for(TARGET_WAIT), self.fewest_places),
+            Lane::Retry if self.is_holding_before(lane) => -1.0,
+            Lane::Retry => step_for(RETRIES_TARGET_WAIT),
+            _ => step_for(TARGET_WAIT),
         };
+        let change = (step, self.fewest_places / if lane == Lane::Retry { 2.0 } else { 1.0 });
         self.lanes[lane as usize].handle_feedback(account, feedback, place.is_some(), change, now);
         // One retry from each node of a large fleet is enough to fill an owner. So with one place left
         // that lane rests between calls, for longer the larger the fleet is and the longer the call waited.
@@ -353,6 +372,15 @@ impl<W: Waiter> Windows<W> {
 }
 
 impl<W: Waiter> Window<W> {
+    /// The places that one answer adds, or takes away.
+    ///
+    /// A call spends much of its round trip waiting for the bucket, so a small change in the window makes a large
+    /// one in the owner's queue. One round trip's answers together must only make up the difference from the `target`,
+    /// as in FAST TCP, or the window would swing between a long queue and an idle owner.
+    fn step(&self, waited: Duration, target: Duration) -> f64 {
+        (target.as_secs_f64() - waited.as_secs_f64()) / target.max(self.round_trip).as_secs_f64()
+    }
+
     fn narrow(&mut self, places: f64, now: Instant) {
         if let Width::Open { .. } = self.width {
             self.width = Width::Narrowed { places: places.max(1.0), needed: now };
@@ -590,10 +618,18 @@ mod tests {
 
     #[test]
     fn retries_give_way_at_a_wait_that_others_grow_at_and_take_what_is_idle() {
-        let wait = TARGET_WAIT * 3 / 4;
+        let wait = TARGET_WAIT * 4 / 5;
         assert!(settled_places(BusyAccount, 2, wait) > 100);
         assert_eq!(settled_places(Lane::Retry, 2, wait), 2);
-        assert!(settled_places(Lane::Retry, 2, wait / 2) > 100);
+        assert!(settled_places(Lane::Retry, 2, RETRIES_TARGET_WAIT * 3 / 4) > 100);
+    }
+
+    #[test]
+    fn the_longer_a_round_trip_is_the_less_a_wait_moves_the_window() {
+        let mut windows = narrowed::<char>();
+        (0..100).for_each(|_| windows.handle_round_trip(Calm, 4 * TARGET_WAIT));
+        let percent = |waited| (windows.lanes[0].step(waited, TARGET_WAIT) * 100.0).round();
+        assert_eq!([Duration::ZERO, TARGET_WAIT / 5, LONG].map(percent), [25.0, 20.0, -25.0]);
     }
 
     #[test]

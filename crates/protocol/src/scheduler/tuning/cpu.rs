@@ -50,6 +50,9 @@ pub const DROPPED_MEMORY: Duration = Duration::from_secs(60);
 /// How long calls should wait at a busy owner: long enough that it never runs dry between two
 /// segments of its log. An account whose call waits longer is using more than its share.
 pub const TARGET_WAIT: Duration = Duration::from_millis(100);
+/// Retries aim lower, so that they give way. Replies leave an owner in batches, as its segments land,
+/// and at half of the usual target it runs dry between them.
+pub const RETRIES_TARGET_WAIT: Duration = Duration::from_millis(75);
 /// Clients give an attempt a few seconds. So a call that has not begun by now is sent back, and a
 /// backlog that is older is served newest first, or each request would get its turn as its client left.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
