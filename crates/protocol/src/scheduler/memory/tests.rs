@@ -352,8 +352,8 @@ fn reads_run_beside_writes_that_have_grown_to_the_threshold_and_a_step_that_is_p
         let ledger = Ledger::new(192 * MIB);
         let busy = holder(&ledger, "t", "busy");
         let _writes = Vec::from_iter(std::iter::from_fn(|| busy.try_charge_arrival(size, 0).ok()));
-        let mut their_sql = busy.charge(Use::Requests, 0).beside(size);
-        while their_sql.try_resize(their_sql.bytes() + 1024).is_ok() {}
+        let grow = || busy.try_charge(Use::Requests, 1024).ok();
+        let _their_sql = Vec::from_iter(std::iter::from_fn(grow));
         let _step = busy.try_charge_step(5 * MIB, 0).unwrap();
         let read = || {
             let (head, arrival) = (busy.try_charge_head()?, busy.try_charge_arrival(12 << 10, 0)?);
