@@ -7,7 +7,7 @@
 **Cause.** One pass sees each name at another moment. It can see an effect, the deletion, without its cause, the fork.
 
 **Fix.** `backup/passes.rs`. A pass that finds any change is followed by another, which lists the records again and copies those that were replaced. A replacement destroys the target's copy only after that, so a run that is killed loses nothing either.
-That also covers a new name that was in use before, and an old name that is used again.
+That also covers a new name that was in use before, or an old name that is used again. For both at once, see [killed_backup_loses_rotation](killed_backup_loses_rotation.md).
 
 **Test.** `contents_that_move_to_a_name_which_a_run_has_passed_are_in_the_backup_at_every_moment`, and the script of this name.
 

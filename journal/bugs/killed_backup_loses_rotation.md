@@ -1,13 +1,16 @@
-# killed_backup_loses_rotation: a killed backup lost contents that had moved from one name in use to another
+# killed_backup_loses_rotation: a killed backup lacked contents that had moved between two names in use
 
-**Status:** open. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester.
 
-**How it showed.** `current` was forked to `previous`, deleted and written anew. A run was killed while it copied `previous`, and the backup had those contents under neither name.
+**How it showed.** `previous` was deleted, `current` was forked to it, and `current` was deleted and written again. A run was killed while it uploaded `previous`. The backup had those contents under neither name.
 
-**Cause.** Both names were replaced at once. The small one landed first, and deleted the only copy.
+**Cause.** Both replacements were [held back](backup_misses_a_rename.md), and then applied side by side. The small one landed first, and deleted the only copy.
 
-**A fix to try.** A run could copy a fork before it replaces the fork's source. See [backup_misses_a_rename](backup_misses_a_rename.md).
+**Fix.** `Passes::apply` in `backup/passes.rs` copies a fork before any database whose layers it has on loan.
 
-**What that would leave.** A fork that shares no layer with its source, and names that were forked to each other.
+**Test.** The script of this name.
 
-**Test.** None in the repository.
+**Cost.** A chain of such replacements is copied one link at a time.
+
+**What is left.** A fork with nothing on loan does not say where its contents came from: it fitted in its record, was copied, or has returned its loans. The script's `small` case is expected to fail.
+Names that were forked to each other have no safe order. In both cases the next run has the contents again.

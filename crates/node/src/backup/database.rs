@@ -53,6 +53,8 @@ pub(super) enum Replacements {
 pub(super) struct Outcome {
     /// The target was left as it is. `exists` then says what it would have had.
     pub is_held_back: bool,
+    /// The databases whose layers it has on loan in the original.
+    pub lenders: Vec<DatabaseName>,
     /// Whether the name stands for a database in the target, and whether it did before.
     pub exists: bool,
     pub existed: bool,
@@ -142,6 +144,7 @@ impl<'a> Copier<'a> {
         progress.outcome = Outcome {
             is_held_back: progress.replacements == Replacements::HoldBack
                 && held.record.as_ref().is_some_and(is_destroyed),
+            lenders: record.loans().map(|fork| fork.parent).collect(),
             exists: exists(&record),
             existed: held.record.as_ref().is_some_and(exists),
             rests_on_marker: record.rests_on_marker(),

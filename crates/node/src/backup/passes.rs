@@ -47,6 +47,11 @@ struct Entry {
     listed: Option<u64>,
 }
 
+struct Refilled {
+    name: DatabaseName,
+    lenders: Vec<DatabaseName>,
+}
+
 struct Passes<'a, T> {
     backup: &'a Backup,
     copier: &'a Copier<'a>,
@@ -59,7 +64,7 @@ struct Passes<'a, T> {
     /// What the first pass held back, and is still neither applied nor counted.
     owed: FxHashSet<DatabaseName>,
     /// What the latest pass held back, apart from deletions.
-    refilled: Vec<DatabaseName>,
+    refilled: Vec<Refilled>,
     unreadable: FxHashSet<DatabaseName>,
     needs_another: bool,
 }
@@ -88,7 +93,7 @@ pub(super) async fn copy_all(backup: &Backup, tell: impl FnMut(Event)) -> Result
         }
         let refilled = std::mem::take(&mut passes.refilled);
         passes.visit_changed().await?;
-        passes.visit(Pass::Applying, entries(refilled)).await?;
+        passes.apply(refilled).await?;
     }
     passes.visit(Pass::Applying, entries(Vec::from_iter(passes.owed.clone()))).await?;
 
@@ -110,6 +115,18 @@ impl<T: FnMut(Event)> Passes<'_, T> {
         self.visit(Pass::Later, records(&self.backup.original).filter(is_new).boxed()).await?;
         listed.append(&mut self.listed);
         self.listed = listed;
+        Ok(())
+    }
+
+    /// A fork goes before its lender, whose copy may be the only one of its contents. A ring goes all at once.
+    async fn apply(&mut self, mut waiting: Vec<Refilled>) -> Result<(), Stopped> {
+        while !waiting.is_empty() {
+            let lenders = FxHashSet::from_iter(waiting.iter().flat_map(|it| it.lenders.clone()));
+            let is_ring = waiting.iter().all(|it| lenders.contains(&it.name));
+            let ready = waiting.extract_if(.., |it| is_ring || !lenders.contains(&it.name));
+            let ready = Vec::from_iter(ready.map(|it| it.name));
+            self.visit(Pass::Applying, entries(ready)).await?;
+        }
         Ok(())
     }
 
@@ -163,7 +180,8 @@ impl<T: FnMut(Event)> Passes<'_, T> {
     fn note(&mut self, pass: Pass, name: DatabaseName, outcome: &Outcome) {
         self.needs_another |= outcome.is_held_back || outcome.written_bytes > 0;
         if outcome.is_held_back {
-            self.refilled.extend(outcome.exists.then(|| name.clone()));
+            let refilled = || Refilled { name: name.clone(), lenders: outcome.lenders.clone() };
+            self.refilled.extend(outcome.exists.then(refilled));
             self.owed.extend((pass == Pass::First).then_some(name));
             return;
         }
