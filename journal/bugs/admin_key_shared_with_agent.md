@@ -16,7 +16,7 @@ Marked records are still recognised.
 
 **Cost.** Two bytes in such a record.
 
-**A `db` and a `prefix` of one name** have one tenant, and were one scope. They are now two, in the same test. A record or a call of an earlier release does not say which of the two it is, and matches both, so no repeat is refused in a deploy.
-The first attempt refused the first token's own repeat, since both found the record of the second's refusal. That record now has a scope too.
+**A `db` and a `prefix` of one name** have one tenant, and are one scope, so they still share replies. The script's `prefix` case is expected to fail.
+Storing two more scopes told them apart, and was undone: [a rollback could not read them](rollback_forgets_key_scope.md). It needs a new format version.
 
 **Limits.** An owner of an earlier release does not check these scopes, even against an admin's. It could be made to only by another hash, and it would then refuse true repeats, as above.

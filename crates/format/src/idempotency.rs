@@ -98,15 +98,13 @@ impl Step {
     }
 }
 
-/// The kind of token that sent a request, if it named neither a subject nor a tenant. Every kind can
+/// The kind of token that sent a request, if it named neither a subject nor a tenant. Both kinds can
 /// have the database pay, so the hashes of their requests can be the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyScope {
     Admin = 0,
-    /// One of the next two. An earlier release does not say which.
+    /// For one database, or for a prefix.
     Named = 1,
-    Database = 2,
-    Prefix = 3,
 }
 
 impl KeyScope {
@@ -116,12 +114,7 @@ impl KeyScope {
         Step { stream: 0, sequence: self as u64 }
     }
 
-    pub fn may_be(self, other: Self) -> bool {
-        let both = [self, other];
-        self == other || both.contains(&Self::Named) && !both.contains(&Self::Admin)
-    }
-
-    /// What is XORed into a request's hash wherever no record's scope can tell an admin from the others.
+    /// What is XORed into a request's hash wherever no record's scope can tell the two kinds apart.
     pub fn mark(self) -> u64 {
         if self == Self::Admin { xxhash_rust::xxh3::xxh3_64(b"admin") } else { 0 }
     }
@@ -168,9 +161,7 @@ impl IdempotencyRecord {
 
     /// `None` if its request had none, or if an earlier release wrote it.
     pub fn scope(&self) -> Option<KeyScope> {
-        [KeyScope::Admin, KeyScope::Named, KeyScope::Database, KeyScope::Prefix]
-            .into_iter()
-            .find(|it| self.step == Some(it.as_step()))
+        [KeyScope::Admin, KeyScope::Named].into_iter().find(|it| self.step == Some(it.as_step()))
     }
 
     /// Its step's key finds it too, but only in a block that has been found by another of its keys.

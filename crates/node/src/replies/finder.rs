@@ -48,15 +48,13 @@ impl Finder<'_> {
         former: Option<&FormerKey>,
     ) -> Result<KeyUse, Failure> {
         let former = former.map(|it| Identity { key: it.key, hash: it.request, scope: None });
-        let reuse = request.as_reuse();
-        for request in [reuse, request].into_iter().chain(former) {
+        for request in [request.as_reuse(), request].into_iter().chain(former) {
             match self.read_for(request, look_up(request.key), request.key).await? {
                 Some(record) if request.has_left(&record) => {
                     return Ok(KeyUse::ThisRequest(record));
                 }
-                Some(_) if request.key != reuse.key => return Ok(KeyUse::AnotherRequest),
-                // The refusal of another scope's request says nothing of this one.
-                _ => {}
+                Some(_) => return Ok(KeyUse::AnotherRequest),
+                None => {}
             }
         }
         Ok(KeyUse::Nothing)

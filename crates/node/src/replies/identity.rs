@@ -28,7 +28,7 @@ impl Identity {
     /// A record with no scope may be an earlier release's, of this very request.
     pub fn has_left(self, record: &IdempotencyRecord) -> bool {
         [self.hash, self.marked_hash()].contains(&record.request)
-            && self.scope.zip(record.scope()).is_none_or(|(own, found)| own.may_be(found))
+            && self.scope.zip(record.scope()).is_none_or(|(own, found)| own == found)
     }
 
     pub fn record(self, reply: Bytes) -> IdempotencyRecord {
@@ -43,6 +43,6 @@ impl Identity {
     /// Under which its refusal is kept, if another request has its key.
     pub fn as_reuse(self) -> Self {
         let hash = self.marked_hash();
-        Self { key: self.key.of_reuse(hash), hash, ..self }
+        Self { key: self.key.of_reuse(hash), hash, scope: None }
     }
 }
