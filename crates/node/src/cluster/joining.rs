@@ -5,8 +5,9 @@
 //! a fleet of any size, and attempts that fail cannot add up to a flood. The jury stays the same from one
 //! attempt to the next, or a node on the smaller side of a split would get in by trying often.
 //!
-//! A node that was sealed for being out of reach must also be in touch with its sealer, while that lives. The
-//! rest of its side may not have been sealed yet, and would let it in. They could then outvote the sealer.
+//! A node that was sealed for being out of reach must also be in touch with its sealer at first. The rest of its
+//! side may not have been sealed yet, and would let it in. They could then outvote the sealer. Once the sealer
+//! has had time to seal them, the jurors that are left decide, since it may now be the one that is cut off.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +33,8 @@ use crate::world::{CallError, Instant};
 const JURORS: usize = 15;
 /// A living node renews its record more often than this.
 const RENEWED_WITHIN: Duration = Duration::from_secs(6);
+/// A sealer that still reaches the bucket this long after one seal has begun those of the whole side.
+const SIDE_SEALED_WITHIN: Duration = Duration::from_secs(4);
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// Some networks drop a machine's calls to its own public address. A restart there waits this long.
 const OWN_ADDRESS_LIMIT: Duration = Duration::from_secs(1);
@@ -67,6 +70,10 @@ impl Renewals {
             *last = (record.revision, now);
         }
         record.state == TermState::Open && now - last.1 < RENEWED_WITHIN
+    }
+
+    fn was_seen_renewed_after(&self, term: TermId, time: Instant) -> bool {
+        self.0.get(&term).is_some_and(|&(_, seen)| seen > time)
     }
 
     /// When the next juror will count as dead, unless it has renewed its record by then.
@@ -108,13 +115,19 @@ pub(crate) async fn wait_until_reachable(
         let is_sealer_alive = sealer.is_some_and(is_alive);
         // With this node, they make more than half.
         let needed = living.len().div_ceil(2);
+        let is_left_to_the_jury = |sealer: &Peer| {
+            is_sealer_alive
+                && needed > 0
+                && renewals.was_seen_renewed_after(sealer.member.term, began + SIDE_SEALED_WITHIN)
+        };
+        let must_reach = sealer.filter(|sealer| !is_left_to_the_jury(sealer));
         let same_address = view.ring.iter().filter(|peer| peer.member.address == us.address);
         let is_taken = join_all(same_address.map(|peer| is_held_by_another(cluster, &peer.member)));
         let is_taken = is_taken.await.contains(&true);
         let arrive =
             async { !is_taken && do_pings_arrive(cluster, us, &living, needed, joiner).await };
         let (is_reached, is_in_touch) =
-            join(arrive, is_in_touch(cluster, us, sealer, &living)).await;
+            join(arrive, is_in_touch(cluster, us, must_reach, &living)).await;
         if is_reached
             && (is_in_touch || !is_sealer_alive)
             && (joiner != Joiner::WasCutOff

@@ -537,6 +537,45 @@ fn a_stall_of_the_bucket_lets_no_sealed_side_back_in() {
     }
 }
 
+/// Either peer may be the sealer, so each is cut off in turn. No client uses the other.
+#[test]
+fn a_healed_node_joins_the_majority_though_its_sealer_is_now_cut_off() {
+    for (next, pause) in [(1, 0), (2, 0), (1, 30), (2, 30)] {
+        play(3, config(), move |stage| async move {
+            let (healed, next) = (Machine(0), Machine(next));
+            let cut_off = |one| stage.network.split(&[one], &stage.all_but(one), Cut::Silent);
+            let via = |machine| Manner { via: Some(machine), ..Manner::DOGGED };
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let cuts = cut_off(healed);
+            stage.write_all(DATABASES, via(Machine(1))).await;
+            stage.until(|| stage.times(Moment::SealBegun) > 0).await;
+            stage.sim.sleep(seconds(pause)).await;
+            drop(cuts);
+            let _cuts = cut_off(next);
+            let written = stage.sim.within(seconds(20), stage.write_all(DATABASES, via(healed)));
+            assert!(written.await.is_some(), "too late for P5: {next:?} after {pause} s");
+        });
+    }
+}
+
+/// See journal/bugs/dead_sealer_replaced_late.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_sealed_node_takes_over_in_time_when_its_sealer_vanishes_on_a_slow_bucket() {
+    play(2, config(), async |stage| {
+        let via = |machine| Manner { via: Some(machine), ..Manner::DOGGED };
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let _cuts = split_into(&stage, &[1, 1], Cut::Silent);
+        stage.write_all(DATABASES, via(Machine(0))).await;
+        let slow = BucketFault::SlowRoute { by: Duration::from_millis(600), over: seconds(1) };
+        let _slow = stage.bucket.inject(None, slow);
+        stage.sim.sleep(seconds(5)).await;
+        stage.crash(Machine(0));
+        let took = stage.write_all(DATABASES, via(Machine(1))).await;
+        assert!(took < seconds(20), "too late for P5: {took:?}");
+    });
+}
+
 /// Cuts the running machines, in their order, into sides of these sizes.
 fn split_into(stage: &Stage, sides: &[usize], cut: Cut) -> Vec<InForce> {
     let mut rest = stage.running();
