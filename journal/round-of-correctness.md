@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 350 bugs here, 247 are fixed, 66 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 350 bugs here, 248 are fixed, 66 fixed in part and 36 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -311,7 +311,7 @@ Of the 350 bugs here, 247 are fixed, 66 fixed in part and 37 open. Earlier bugs 
 | [backup_record_silently_wins](bugs/backup_record_silently_wins.md) | lost data | an independent tester | during it | fixed |
 | [breakpoint_answer_used_twice](bugs/breakpoint_answer_used_twice.md) | wrong answer | an independent tester | during it | fixed |
 | [command_applies_twice_after_keys_lost](bugs/command_applies_twice_after_keys_lost.md) | wrong answer | an independent tester | during it | fixed |
-| [cut_off_sealer_keeps_node_out](bugs/cut_off_sealer_keeps_node_out.md) | hang (P5, D45) | an independent tester | during it | open |
+| [cut_off_sealer_keeps_node_out](bugs/cut_off_sealer_keeps_node_out.md) | hang (P5, D45) | an independent tester | during it | fixed |
 | [dead_sealer_replaced_late](bugs/dead_sealer_replaced_late.md) | broken promise (P5) | an independent tester | during it | open |
 | [deleted_fork_keeps_loan](bugs/deleted_fork_keeps_loan.md) | leak (D37, D114) | the check of history, whose last wait was sometimes many minutes | during it | fixed in part |
 | [drill_command_refused](bugs/drill_command_refused.md) | documentation | an independent tester | during it | fixed |

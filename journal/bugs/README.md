@@ -22,10 +22,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost (fixed in part) |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
 | [crowd_refuses_commit](crowd_refuses_commit.md) | hang | Writes that wait for a transaction leave no memory for its COMMIT (fixed in part) |
-| [cut_off_sealer_keeps_node_out](cut_off_sealer_keeps_node_out.md) | hang (P5, D45) | A healed node stays out while its sealer is cut off |
 | [damage_hides_earlier_states](damage_hides_earlier_states.md) | broken promise | While the latest state was damaged, nodes gave no earlier one (fixed for an export and a fork; open for a restore and for the history's extent) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) |
-| [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | broken promise (P5) | A sealed node is late to replace the survivor of a split |
+| [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | hang (P5) | If the survivor of a split vanishes on a slow bucket, the sealed node serves after 21 to 23 s |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) |
 | [deleted_fork_keeps_loan](deleted_fork_keeps_loan.md) | leak (D37, D114) | A deleted database's layers stayed for a whole retention after its last fork had gone (fixed in part) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
@@ -206,6 +205,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [copied_thread_takes_no_turn](copied_thread_takes_no_turn.md) | wrong answer | A copied thread raised `Conflict` for good |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
 | [cut_off_node_ignores_settings](cut_off_node_ignores_settings.md) | security | A keyless node that was cut off from the bucket kept the fleet open |
+| [cut_off_sealer_keeps_node_out](cut_off_sealer_keeps_node_out.md) | hang (P5) | A healed node stayed out while its sealer was cut off, though it reached a majority |
 | [damage_called_too_busy](damage_called_too_busy.md) | wrong answer | `export --bucket` called a damaged state too busy to read |
 | [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
 | [damaged_fleet_hides_backup](damaged_fleet_hides_backup.md) | wrong answer | One bad bit in a backup's `fleet` made it look empty |
