@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 350 bugs here, 248 are fixed, 66 fixed in part and 36 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 350 bugs here, 250 are fixed, 68 fixed in part and 32 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -128,7 +128,7 @@ Of the 350 bugs here, 248 are fixed, 66 fixed in part and 36 open. Earlier bugs 
 | [export_from_bucket_gives_up](bugs/export_from_bucket_gives_up.md) | other broken promise | the checker of history | earlier | fixed |
 | [unexplained_stalls](bugs/unexplained_stalls.md) | hang | someone who worked on Roost; it is not recorded who | earlier | open |
 | [cold_start_late](bugs/cold_start_late.md) | broken promise (P5) | someone who worked on Roost; it is not recorded who | earlier | open |
-| [failover_on_a_troubled_bucket](bugs/failover_on_a_troubled_bucket.md) | broken promise (P5) | measuring the fix of lost_replies_excuse_an_owner | earlier | open |
+| [failover_on_a_troubled_bucket](bugs/failover_on_a_troubled_bucket.md) | broken promise (P5) | measuring the fix of lost_replies_excuse_an_owner | earlier | fixed in part |
 | [recovery_needs_cpu](bugs/recovery_needs_cpu.md) | broken promise (P5) | the lab's workloads | earlier | open |
 | [overload_all](bugs/overload_all.md) | broken promise ("An overload ends when its work is done") | the review of `b536d18` | earlier | fixed in part |
 | [smaller_successor](bugs/smaller_successor.md) | broken promise | a tester of the core | earlier | fixed in part |
@@ -300,7 +300,7 @@ Of the 350 bugs here, 248 are fixed, 66 fixed in part and 36 open. Earlier bugs 
 | [three_nodes_all_cut](bugs/three_nodes_all_cut.md) | hang | an independent tester | during it | fixed in part |
 | [transfer_steps_have_own_deadlines](bugs/transfer_steps_have_own_deadlines.md) | broken promise (D1) | someone who worked on Roost; it is not recorded who | during it | fixed |
 | [unwell_again_and_again](bugs/unwell_again_and_again.md) | broken promise (P5) | a run of an earlier build on 24 machines | during it | fixed in part |
-| [witnessed_overload_ends_late](bugs/witnessed_overload_ends_late.md) | a missed bound of a scenario | playing the simulator's `cpu.rs` with the default read again | during it | open |
+| [witnessed_overload_ends_late](bugs/witnessed_overload_ends_late.md) | a missed bound of a scenario | playing the simulator's `cpu.rs` with the default read again | during it | fixed |
 | [wrong_key_pops_all](bugs/wrong_key_pops_all.md) | lost data | an independent tester, by reading | during it | fixed in part |
 | [keys_lost_with_damage](bugs/keys_lost_with_damage.md) | wrong answer | someone who showed it in the simulator; it is not recorded who | earlier | fixed in part |
 | [temp_lost_near_a_move](bugs/temp_lost_near_a_move.md) | broken promise (D50) | `tests/promises/check.py --seed 2`, in 1 of 1,138 cases of one run, with three times as many busy threads as cores | earlier | fixed in part |
@@ -311,8 +311,8 @@ Of the 350 bugs here, 248 are fixed, 66 fixed in part and 36 open. Earlier bugs 
 | [backup_record_silently_wins](bugs/backup_record_silently_wins.md) | lost data | an independent tester | during it | fixed |
 | [breakpoint_answer_used_twice](bugs/breakpoint_answer_used_twice.md) | wrong answer | an independent tester | during it | fixed |
 | [command_applies_twice_after_keys_lost](bugs/command_applies_twice_after_keys_lost.md) | wrong answer | an independent tester | during it | fixed |
-| [cut_off_sealer_keeps_node_out](bugs/cut_off_sealer_keeps_node_out.md) | hang (P5, D45) | an independent tester | during it | fixed |
-| [dead_sealer_replaced_late](bugs/dead_sealer_replaced_late.md) | broken promise (P5) | an independent tester | during it | open |
+| [cut_off_sealer_keeps_node_out](bugs/cut_off_sealer_keeps_node_out.md) | hang (P5) | an independent tester | during it | fixed |
+| [dead_sealer_replaced_late](bugs/dead_sealer_replaced_late.md) | hang (P5) | an independent tester | during it | open |
 | [deleted_fork_keeps_loan](bugs/deleted_fork_keeps_loan.md) | leak (D37, D114) | the check of history, whose last wait was sometimes many minutes | during it | fixed in part |
 | [drill_command_refused](bugs/drill_command_refused.md) | documentation | an independent tester | during it | fixed |
 | [dry_run_skips_deferred_key](bugs/dry_run_skips_deferred_key.md) | misleading report | an independent tester of the fixes to jobs, before they were released | during it | fixed |
@@ -338,7 +338,7 @@ Of the 350 bugs here, 248 are fixed, 66 fixed in part and 36 open. Earlier bugs 
 | [js_subagent_tool_starts_after_abort](bugs/js_subagent_tool_starts_after_abort.md) | wrong answer | an independent tester | during it | fixed |
 | [js_task_takes_answer_for_unshown_question](bugs/js_task_takes_answer_for_unshown_question.md) | wrong answer | an independent tester | during it | fixed |
 | [js_transaction_outlives_rollback](bugs/js_transaction_outlives_rollback.md) | wrong answer | an independent tester | during it | fixed |
-| [killed_backup_loses_rotation](bugs/killed_backup_loses_rotation.md) | lost data | an independent tester | during it | open |
+| [killed_backup_loses_rotation](bugs/killed_backup_loses_rotation.md) | lost data | an independent tester | during it | fixed in part |
 | [killed_backup_pages_for_damage](bugs/killed_backup_pages_for_damage.md) | a false alarm | an independent tester | during it | fixed |
 | [older_answer_replaces_newer](bugs/older_answer_replaces_newer.md) | wrong answer | an independent tester, by reading | during it | fixed |
 | [past_state_outgrows_node](bugs/past_state_outgrows_node.md) | broken promise (D68) | an independent tester | during it | fixed in part |
@@ -346,7 +346,7 @@ Of the 350 bugs here, 248 are fixed, 66 fixed in part and 36 open. Earlier bugs 
 | [repair_destroys_sound_fork](bugs/repair_destroys_sound_fork.md) | lost data | an independent tester | during it | fixed in part |
 | [resumed_job_flags_the_middle](bugs/resumed_job_flags_the_middle.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed in part |
 | [returning_rollback_autocommits](bugs/returning_rollback_autocommits.md) | wrong answer | an independent tester | during it | fixed |
-| [rollback_forgets_key_scope](bugs/rollback_forgets_key_scope.md) | wrong answer | an independent tester | during it | open |
+| [rollback_forgets_key_scope](bugs/rollback_forgets_key_scope.md) | wrong answer | an independent tester | during it | fixed |
 | [second_call_gives_first_result](bugs/second_call_gives_first_result.md) | wrong answer | an independent tester | during it | fixed |
 | [second_cancel_skips_the_wait](bugs/second_cancel_skips_the_wait.md) | broken promise | a reader of the code | during it | fixed |
 | [second_restore_revives_revoked](bugs/second_restore_revives_revoked.md) | security | an independent tester | during it | fixed in part |
