@@ -360,10 +360,11 @@ impl<'a> Checkpoint<'a> {
                 backend.store.report_damage(&damaged, "layers cannot be merged");
             }
         }
-        let is_under_quota = expired == ExpiredReplies::Shed;
+        // Replies that must be shed are also counted, and it is their memory that counts them.
+        let are_counted = expired == ExpiredReplies::Shed;
         let older = layers.iter().map(|stock| &stock.layer.reference);
         let has_table = key_tables::is_worthwhile(&backend.config, &whole)
-            && (!is_under_quota || key_tables::fits_under_quota(older, record.age));
+            && (!are_counted || key_tables::has_room_for_more(older, record.age));
         let were_in_memory = Vec::from_iter(held.iter().map(|block| block.replies_at.is_none()));
         let table = if has_table { Some(key_tables::build(tasks, held).await) } else { None };
         let id = LayerId { epoch: record.epoch, number: record.revision };
@@ -372,7 +373,7 @@ impl<'a> Checkpoint<'a> {
             .in_parts_of(backend.config.part_bytes);
         let keys = || layer.reference.kept_blocks(&layer.bytes).expect("it has just been encoded");
         self.written_blocks = match has_table {
-            true if is_under_quota => (whole.into_iter().zip(keys()).zip(were_in_memory))
+            true if are_counted => (whole.into_iter().zip(keys()).zip(were_in_memory))
                 .map(|((whole, keys), was_in_memory)| if was_in_memory { whole } else { keys })
                 .collect(),
             true => keys(),

@@ -54,7 +54,7 @@ pub(super) fn reply_bytes<'a>(layers: impl Iterator<Item = &'a LayerRef>, age: A
 
 /// Whether a database under a quota may have another table beside those of its `older` layers.
 /// With no limit, each change of owner would let it store another node's worth of replies.
-pub(super) fn fits_under_quota<'a>(older: impl Iterator<Item = &'a LayerRef>, age: Age) -> bool {
+pub(super) fn has_room_for_more<'a>(older: impl Iterator<Item = &'a LayerRef>, age: Age) -> bool {
     reply_bytes(older, age) < MAX_RECOVERY_BYTES as u64
 }
 
