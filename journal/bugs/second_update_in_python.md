@@ -20,4 +20,4 @@ JavaScript's rule, that any update to the same questions is a repeat, would have
 
 - equal_command_is_dropped: a run that ended with no step to take, or whose stream was closed, noted no stop. An equal `Command` then passed for a repeat. Both now count.
 - A repeat kept its first place, before a different `Command` that had come between. It now goes last.
-- update_saved_after_its_reducer, in both languages: a reducer that works in place changed the update before it was saved. A copy is now taken first. In JavaScript that covers collections and plain objects, but not other instances.
+- update_saved_after_its_reducer, in both languages: a reducer that works in place changed the update before it was saved. A copy is now taken first. JavaScript also [serializes it first](update_saved_after_its_reducer.md).

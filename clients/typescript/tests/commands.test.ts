@@ -311,6 +311,36 @@ test("an update is saved as it was before its reducer", async () => {
   expect((await graph.getState(thread)).values).toEqual({ log: [..."abc"] });
 });
 
+class Basket {
+  readonly #items: string[];
+  constructor(...items: string[]) {
+    this.#items = items;
+  }
+  take() {
+    return this.#items.pop();
+  }
+  toJSON() {
+    return this.#items;
+  }
+}
+
+test.for([
+  ["an instance of a class", () => new Basket("a", "b"), (it: Basket) => it.take(), ["a", "b"]],
+  ["a Buffer", () => Buffer.of(1), (it: Buffer) => it.fill(2), Uint8Array.of(1)],
+] as const)("so is %s", async ([, make, change, saved]) => {
+  const reducer = (count: number, update: unknown) => change(update as never) && count + 1;
+  const count = Annotation<unknown>({ reducer: reducer as never, default: () => 0 });
+  const graph = new StateGraph(Annotation.Root({ count }))
+    .addNode("ask", () => interrupt(1) && interrupt(2) && {})
+    .addEdge(START, "ask")
+    .compile({ checkpointer });
+  const thread = newThread();
+  await graph.invoke({}, thread);
+  await graph.invoke(new Command({ resume: "yes", update: { count: make() } }), thread);
+  const writes = (await checkpointer.getTuple(thread))?.pendingWrites;
+  expect(writes).toContainEqual([NULL_TASK_ID, "count", saved]);
+});
+
 test("an edited subgraph takes no answer to its neighbour's question", async () => {
   const [pay, thread] = [vi.fn(), newThread()];
   // The sleep lets the subgraph ask first.

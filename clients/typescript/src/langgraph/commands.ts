@@ -61,33 +61,55 @@ export function keepUpdates(loop: Loop, graph: Caller): void {
   };
 }
 
-/** An update that a channel refuses would fail every later read, so it is saved only once taken. */
-export function saveUpdatesOnceTaken(loop: Loop, onSaving: () => void): void {
+/**
+ * An update that a channel refuses would fail every later read, so it is sent only once taken. The
+ * saver is given it at once all the same, and serializes it before a reducer can change it in place.
+ */
+export function saveUpdatesOnceTaken(loop: Loop, graph: Caller, onSaving: () => void): void {
   if (!isCommand(loop.input)) return;
-  const put = loop.putWrites.bind(loop);
-  let held: Parameters<Loop["putWrites"]>[] | undefined = [];
-  loop.putWrites = (...args) => {
+  const [put, takeInput] = [loop.putWrites.bind(loop), loop._first.bind(loop)];
+  let decide: ((isTaken: boolean) => void) | undefined;
+  graph.isInputTaken = new Promise((resolve) => {
+    decide = resolve;
+  });
+  let hasUpdates = false;
+  const settle = (isTaken: boolean): void => {
+    if (decide && hasUpdates) onSaving();
+    decide?.(isTaken);
+    decide = undefined;
+  };
+  loop.putWrites = (taskId, writes, isCached) => {
+    if (!decide) return put(taskId, writes, isCached);
+    hasUpdates ||= writes.some(([channel]) => channel !== RESUME);
+    // This saves nothing, but gives the messages their ids.
     const { durability } = loop;
-    if (held) loop.durability = "exit";
+    loop.durability = "exit";
     try {
-      put(...args);
-      // By now its messages have their ids. A reducer may yet change it in place.
-      const copy = (it: PendingWrite): PendingWrite => (it[0] === RESUME ? it : copyOf(it));
-      held?.push([args[0], args[1].map(copy)]);
+      put(taskId, writes, isCached);
     } finally {
       loop.durability = durability;
     }
+    // The saver gets copies, since a wrapper may pass them on only after the reducers have run.
+    const given = loop.checkpointPendingWrites;
+    const copies = writes.map((it) => (it[0] === RESUME ? it : copyOf(it)));
+    put(taskId, copies);
+    loop.checkpointPendingWrites = given;
   };
   for (const name of ["_putCheckpoint", "_emitValuesWithCheckpointMeta"] as const) {
     const goOn = loop[name].bind(loop);
     loop[name] = (...args) => {
-      const taken = held ?? [];
-      held = undefined;
-      for (const it of taken) put(...it);
-      if (taken.some(([, writes]) => writes.some(([channel]) => channel !== RESUME))) onSaving();
+      settle(true);
       return goOn(...args);
     };
   }
+  loop._first = async (keys) => {
+    try {
+      await takeInput(keys);
+      settle(true);
+    } finally {
+      settle(false);
+    }
+  };
 }
 
 export function noteStops(loop: Loop, save: Save): void {

@@ -19,8 +19,9 @@ export function copyOf<T>(value: T, copies = new Map<unknown, unknown>()): T {
       for (const it of value) copy.add(copyOf(it, copies));
     });
   }
+  // A `Buffer`'s own `slice` does not copy.
+  if (value instanceof Uint8Array) return Uint8Array.prototype.slice.call(value) as T;
   const kind = value != null && Object.getPrototypeOf(value);
-  if (kind === Uint8Array.prototype) return structuredClone(value);
   if (kind !== Array.prototype && kind !== Object.prototype) return value;
   return filled(Object(Array.isArray(value) ? [...value] : { ...value }), (copy) => {
     for (const key of Object.keys(copy)) copy[key] = copyOf(copy[key], copies);

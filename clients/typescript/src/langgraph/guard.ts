@@ -105,7 +105,7 @@ class Guard {
       this.#run.failure ??= { error };
     });
     await (this.#calledBy?.untimed(resuming) ?? resuming);
-    saveUpdatesOnceTaken(this.#loop, () => {
+    saveUpdatesOnceTaken(this.#loop, graph, () => {
       this.#updatesSaved = this.#settled;
     });
     keepUpdates(this.#loop, graph);

@@ -85,6 +85,8 @@ export class Caller {
   savedFor: string | null = null;
   /** The checkpoint at which each save of a `Command` has the earlier ones' updates too. */
   sendsAllUpdatesAt: string | undefined;
+  /** For a graph that is given a `Command`: resolves to whether its channels have accepted that. */
+  isInputTaken: Promise<boolean> | undefined;
   deltaChannels: readonly string[] = [];
   /** The latest checkpoint that it has read or saved, by thread and namespace. */
   readonly latest = new Map<string, string | null>();

@@ -97,6 +97,7 @@ export class Thread extends Reader {
       return [...before, [sql.PUT_WRITE, [ns, id, taskId, taskPath, index, channel, ...stored]]];
     };
     const statements = (await Promise.all(writes.map(putWrite))).flat();
+    if ((await caller.isInputTaken) === false) return;
     if (taskId === NULL_TASK_ID && writes.length > 0 && id === caller.sendsAllUpdatesAt) {
       statements.unshift([sql.DROP_RESULTS, [ns, id, taskId]]);
     }
