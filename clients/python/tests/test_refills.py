@@ -20,10 +20,12 @@ import roost
 from roost.agents import RoostSession, _refills
 
 
-@pytest.fixture
-def unrecognised(monkeypatch: pytest.MonkeyPatch) -> None:
-    """As for a wrapper that makes its session only once it needs one."""
-    monkeypatch.setattr(_refills, "note_session", lambda _: None)
+@pytest.fixture(params=[True, False], ids=["recognised", "unrecognised"])
+def is_recognised(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> bool:
+    """A wrapper that makes its session only once it needs one is not, and meets later guards."""
+    if not request.param:
+        monkeypatch.setattr(_refills, "note_session", lambda _: None)
+    return bool(request.param)
 
 
 async def test_a_compaction_that_would_clear_and_refill_through_a_wrapper_is_refused(
@@ -89,7 +91,7 @@ class InAnotherLoop(InTasks):
 
 
 @pytest.mark.parametrize(("kind", "prefix"), [(InTasks, "outer-"), (InAnotherLoop, "")])
-@pytest.mark.usefixtures("unrecognised")
+@pytest.mark.usefixtures("is_recognised")
 async def test_nor_can_a_wrapper_that_has_another_id_or_another_event_loop(
     client: roost.Client, name: str, kind: type[InTasks], prefix: str
 ) -> None:
@@ -148,7 +150,7 @@ async def test_nor_can_a_wrapper_that_only_queues_its_changes(
 
 
 @pytest.mark.parametrize("has_a_cache", [False, True])
-@pytest.mark.usefixtures("unrecognised")
+@pytest.mark.usefixtures("is_recognised")
 async def test_nor_can_a_wrapper_that_also_clears_a_mirror(
     client: roost.Client, name: str, has_a_cache: bool
 ) -> None:
@@ -172,9 +174,8 @@ async def test_nor_can_a_wrapper_that_also_clears_a_mirror(
 
 
 @pytest.mark.parametrize("has_a_cache", [False, True])
-@pytest.mark.usefixtures("unrecognised")
 async def test_nor_can_a_wrapper_that_writes_behind(
-    client: roost.Client, name: str, has_a_cache: bool
+    client: roost.Client, name: str, has_a_cache: bool, is_recognised: bool
 ) -> None:
     stored, queued = RoostSession(name, client), list[Any]()
 
@@ -194,16 +195,17 @@ async def test_nor_can_a_wrapper_that_writes_behind(
     with contextlib.suppress(roost.Rejected):
         await compacting(cast(Any, WritingBehind())).run_compaction({"force": True})
     await other_worker(client, name, "news")
-    with pytest.raises(roost.Conflict) if has_a_cache else contextlib.nullcontext():
+    is_refilled = has_a_cache and not is_recognised
+    assert bool(queued) == is_refilled
+    with pytest.raises(roost.Conflict) if is_refilled else contextlib.nullcontext():
         for change in queued:
             await change()
     assert await stored.get_items() == [*HISTORY, *said("news")], "an acknowledged turn is gone"
 
 
 @pytest.mark.parametrize("moment", ["add_items", "get_items"])
-@pytest.mark.usefixtures("unrecognised")
 async def test_a_refill_that_is_cancelled_is_watched_until_its_queue_is_empty(
-    client: roost.Client, name: str, moment: str
+    client: roost.Client, name: str, moment: str, is_recognised: bool
 ) -> None:
     stored, queued, moments = RoostSession(name, client), list[Any](), [moment]
 
@@ -236,7 +238,8 @@ async def test_a_refill_that_is_cancelled_is_watched_until_its_queue_is_empty(
     await stored.add_items(HISTORY)
     session = compacting(cast(Any, Queueing()))
     compaction = asyncio.create_task(session.run_compaction({"force": True}))
-    with pytest.raises(asyncio.CancelledError):
+    refusal = pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION")
+    with refusal if is_recognised else pytest.raises(asyncio.CancelledError):
         await compaction
     await other_worker(client, name, "news")
     assert await session.get_items() == [*HISTORY, *said("news")]
@@ -260,9 +263,8 @@ async def test_another_store_is_compacted_again_after_a_refill_was_cancelled_at_
     assert await session.get_items() == SUMMARY
 
 
-@pytest.mark.usefixtures("unrecognised")
 async def test_a_refused_refill_does_not_put_back_what_another_worker_has_cleared(
-    client: roost.Client, name: str
+    client: roost.Client, name: str, is_recognised: bool
 ) -> None:
     other = RoostSession(name, client)
     wrapper = cast(Any, InAnotherLoop(RoostSession(name, client)))
@@ -276,7 +278,8 @@ async def test_a_refused_refill_does_not_put_back_what_another_worker_has_cleare
     await other.add_items(HISTORY)
     with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
         await compacting(wrapper).run_compaction({"force": True})
-    assert await other.get_items() == []
+    # One that is recognised is refused before its clear, and so before the other worker's.
+    assert await other.get_items() == (HISTORY if is_recognised else [])
 
 
 @pytest.mark.parametrize("method", ["clear_session", "add_items"])
