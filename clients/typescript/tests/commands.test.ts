@@ -13,16 +13,12 @@ import {
   StateGraph,
   task,
 } from "@langchain/langgraph";
-import { expect, inject, test, vi } from "vitest";
-import { Client } from "../src/index.js";
-import { RoostSaver } from "../src/langgraph/index.js";
+import { expect, test, vi } from "vitest";
 import { NULL_TASK_ID, RESUME } from "../src/langgraph/private-types.js";
 import { Death, Disturbed } from "./disturbed.js";
 import { asker, newThread, State } from "./graphs.js";
 import { Delta } from "./shapes.js";
-
-const client = new Client(inject("urls"));
-const checkpointer = new RoostSaver(client);
+import { checkpointer, client, dyingAtAWriteTo } from "./shared-saver.js";
 
 test.for(Object.entries({ State, Delta }))(
   "each answer's update is saved, and counts once if it is sent again: %s",
@@ -111,19 +107,14 @@ test("an update that its reducer refuses is not saved", async () => {
 });
 
 test.for(["plainly", "by id"])("an answer is not kept without its update: %s", async (how) => {
-  class Dying extends RoostSaver {
-    override async putWrites(...args: Parameters<RoostSaver["putWrites"]>) {
-      // The sleep is time for any save that does not wait for this one.
-      if (args[1].some(([channel]) => channel === "log")) throw await sleep(100, new Death());
-      return super.putWrites(...args);
-    }
-  }
+  // The sleep is time for any save that does not wait for this one.
+  const saver = dyingAtAWriteTo("log", () => sleep(100, true));
   const [pay, thread] = [vi.fn(), newThread()];
   const graph = asker(pay).compile({ checkpointer });
   await graph.invoke({}, thread);
   const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
   const resume = how === "by id" ? { [id]: "yes" } : "yes";
-  const dying = asker(pay).compile({ checkpointer: new Dying(client) });
+  const dying = asker(pay).compile({ checkpointer: saver });
   await expect(
     dying.invoke(new Command({ resume, update: { log: ["only 5"] } }), thread),
   ).rejects.toThrow(Death);
@@ -263,20 +254,14 @@ test("a stored answer that names no question goes to none", async () => {
 
 test("a task's question that the thread does not show yet takes no answer", async () => {
   let questions = 0;
-  class Dying extends RoostSaver {
-    override async putWrites(...args: Parameters<RoostSaver["putWrites"]>) {
-      const asks = args[1].some(([channel]) => channel === "__interrupt__");
-      if (asks && ++questions === 2) throw new Death();
-      return super.putWrites(...args);
-    }
-  }
+  const saver = dyingAtAWriteTo("__interrupt__", () => ++questions === 2);
   const pay = task("pay", async (): Promise<string[]> => [interrupt(5), interrupt(9000)]);
   const builder = new StateGraph(State)
     .addNode("node", async () => ({ log: await pay() }))
     .addEdge(START, "node");
   const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
   await graph.invoke({}, thread);
-  const dying = builder.compile({ checkpointer: new Dying(client) });
+  const dying = builder.compile({ checkpointer: saver });
   await expect(dying.invoke(new Command({ resume: "yes" }), thread)).rejects.toThrow(Death);
   expect((await graph.getState(thread)).tasks[0]?.interrupts).toMatchObject([{ value: 5 }]);
   await graph.invoke(new Command({ resume: "yes" }), thread);

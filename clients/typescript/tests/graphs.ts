@@ -9,6 +9,8 @@ export const State = Annotation.Root({
 
 export const newThread = () => ({ configurable: { thread_id: `user ${randomUUID()}` } });
 
+export type Log = typeof State.State;
+
 /** Makes a plan, and then acts on it. */
 export function planner(act: () => unknown = () => {}) {
   const tool = async () => {

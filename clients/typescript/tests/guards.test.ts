@@ -15,19 +15,16 @@ import {
   StateGraph,
 } from "@langchain/langgraph";
 import { tool } from "langchain";
-import { expect, inject, test, vi } from "vitest";
+import { expect, test, vi } from "vitest";
 import { z } from "zod";
-import { Client, Conflict } from "../src/index.js";
+import { Conflict } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
 import { Disturbed } from "./disturbed.js";
-import { newThread, planner, State } from "./graphs.js";
+import { type Log, newThread, planner, State } from "./graphs.js";
 import { build, stateOf, take } from "./shapes.js";
+import { checkpointer, client } from "./shared-saver.js";
 
-const client = new Client(inject("urls"));
-const checkpointer = new RoostSaver(client);
 const input = { log: [] };
-
-type Log = { log: string[] };
 
 function of(node: (state: Log) => Partial<Log> | Promise<Partial<Log>>, options = {}) {
   const LastLog = Annotation.Root({ log: Annotation<string[]> });
