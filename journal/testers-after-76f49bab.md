@@ -23,7 +23,7 @@ This page has the rest: what held, what they made of changed tests, and the lead
 ## Verdicts on changed tests
 
 - **Narrower:** the expected failure for a step's timeout plays only `ainvoke`.
-- **As strict, but off the shipped path:** five tests in `test_refills.py` hide their session from the new early refusal, so as to reach the later guards. The tester asked for both ways.
+- **As strict, but off the shipped path:** five tests in `test_refills.py` hide their session from the new early refusal, so as to reach the later guards. The tester asked for both ways, and they now run so.
 - **Narrower, with the documented behaviour:** `a_rollback_that_the_client_asked_for_loses_nothing`. A new test asserts its old case the other way.
 - **Slightly weaker, as first changed:** after an unseen rollback, the oracle of the differential test of streams accepted `TRANSACTION_LOST` for a read, and did not demand it of a `RETURNING` write or a `SAVEPOINT`.
 - **Slightly laxer:** the simulator accepts any well-formed key under `clocks/`, whether or not a clock was wrong. With outside stores the fleet's harness sets `ROOST_STORE_IS_CONFIGURED`, which `doctor` reads too.
@@ -76,7 +76,7 @@ Each of these was seen once.
 - A retry policy begins a subgraph in a new namespace. JavaScript then loses what it remembered, and Python asks an answered question again.
 - In JavaScript, as under LangGraph's own saver: a `Command` by id that is repeated after its step adds its update twice; one plain answer approves two parallel nodes' questions; and a turn that a node's timer begins for another thread is not in that thread's state while the first run lasts.
 - In JavaScript, after a node's error, a different plain answer is ignored, and the node gets the first again.
-- Two of Python's random graphs differ from `76f49bab`. In seed 85, an unsaved subgraph drops the answer that follows one with a `checkpoint_id`. In seed 80, a resume after a second input runs no node.
+- Two of Python's random graphs differ from `76f49bab`. In seed 85, an unsaved subgraph drops the answer that follows one with a `checkpoint_id`. In seed 80, a resume after a second input runs no node. [A later search](stopped-turns.md) found no regression.
 - Read: a Python `Command` that holds a set has another digest in another process, so its repeat counts twice.
 
 [The earlier leads](testers-after-05a408a2.md#leads-that-nobody-followed) stand too, but for those that now have a row in the round's table.
