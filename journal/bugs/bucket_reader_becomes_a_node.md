@@ -11,3 +11,5 @@
 **Test.** `a_peer_is_answered_only_once_it_has_written_to_the_bucket`, `a_baton_signed_with_the_buckets_secret_reaches_no_other_callers_transaction`, and `tests/repro/bucket_reader_becomes_a_node.py`.
 
 **Cost.** One more write before each term, and an empty object that stays. One listing for each node when members join. Two more exchanges in each peer connection's greeting.
+
+**The test of what is left.** `a_reader_of_the_bucket_is_no_peer_although_a_node_of_an_earlier_release_has_a_term` is expected to fail.

@@ -19,3 +19,5 @@ So a small request is now judged without the larger requests' bodies and without
 A step whose baton comes after the first 256 KiB of its body is not known for one. Over 512 refused requests at once, on a database that is past its threshold, can still keep a step's head out.
 
 **Test.** `tests/repro/crowd_refuses_commit.py` and its variant `--large` judge the `COMMIT` and a read. `--reads` sends many, and fails at `76f49bab`. In the ledger, `reads_run_beside_writes_that_have_grown_to_the_threshold_and_a_step_that_is_past_it` and `a_commit_has_room_whatever_the_writes_and_the_other_steps_that_wait_for_it_hold`.
+
+**The test of what is left.** `a_read_passes_thousands_of_small_writes_that_wait_for_a_transaction`, in the simulator, is expected to fail.

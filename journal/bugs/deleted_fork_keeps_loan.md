@@ -23,3 +23,5 @@
 **Cost.** Two more reads for each deletion or replacement, and two for each living fork of such a database.
 
 **What is left.** A node makes its other notes one after another, each for up to 390 s, so several very slow searches can still delay a later one.
+
+**The test of what is left.** `a_parents_layers_go_with_its_last_fork_while_the_searches_of_other_databases_hang`, in the simulator, is expected to fail. The bucket stalls on the layers of six other deleted databases, and the parent's outlast the 15 minutes.

@@ -17,3 +17,5 @@
 **When the merge fails.** A damaged index, a merge that ran out of time and one that passed SQLite's limit on memory or on a value all gave a copy with its indexes as they were. Now the index is rebuilt from the table's rows, if the table has them itself. Failing that, a fork gets 400. A purge that runs out of time gets 503, for an export too. The test is `a_search_index_that_cannot_be_merged_is_rebuilt_for_a_fork_or_else_the_fork_is_refused`; running out of time has none.
 
 **What is left.** An export has its indexes as they are if the database is in quarantine, or if an index can be neither merged nor rebuilt. The manual has always said so, and refusing would leave the owner no way to save the database through a node.
+
+**The test of what is left.** `the_export_of_a_database_in_quarantine_has_no_deleted_words` is expected to fail.

@@ -13,3 +13,5 @@
 **A second form.** If an index's only write was the deletion of a row that it never had, as is possible with external content, it passed for clean. Now only a segment that a full merge wrote is trusted, and any other is [read](../proving-an-index-clean.md). The test is `a_deletion_counts_although_it_is_the_only_write_that_an_index_has_had`.
 
 **Cost.** The first fork of such a state reads its index.
+
+**What is left.** A fork that an earlier release has made is never purged. `tests/repro/fork_keeps_merged_words.py` shows that, and is expected to fail.

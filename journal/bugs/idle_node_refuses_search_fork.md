@@ -11,3 +11,5 @@
 **Test.** `idle_node_refuses_search_fork.py`.
 
 **What is left.** The export of that database still gets 429. A table with external content or none is not rebuilt, so after a deletion it still needs the memory.
+
+**The test of what is left.** `tests/repro/small_node_refuses_search_export.py` is expected to fail. Such a node also answered 429 to the import of a like table that stock SQLite had written.

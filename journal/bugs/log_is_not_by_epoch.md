@@ -6,4 +6,4 @@
 
 **Cause.** [By design](../baseline.md): the databases of a node share one log.
 
-**Test.** None. It changes no answer, and `crates/layout` has the names that tests expect.
+**Test.** `each_epoch_of_a_database_is_logged_under_a_prefix_of_its_own`, in the simulator, is expected to fail. The departure changes no answer.

@@ -10,7 +10,7 @@ Beside 1,500 larger ones, 11 of 20 had their connections cut and the rest got 42
 **Fix.** On the fleet's routes, each token has an account of its own, for both. That left an admin token its thousands of databases, each a tenant with a share, and beside those 13 of 20 revocations still got 429.
 So a rule's body that states a length of up to 1 KiB needs no room in the ledger. What its connection is charged for the request covers it.
 
-**Test.** `one_operators_unfinished_bodies_get_no_revocation_of_anothers_refused` and `a_revocation_is_taken_by_a_node_that_stays_full`. Each fails without its fix. No test covers the connections.
+**Test.** `one_operators_unfinished_bodies_get_no_revocation_of_anothers_refused` and `a_revocation_is_taken_by_a_node_that_stays_full`. Each fails without its fix. `one_operators_connections_get_no_revocation_of_anothers_cut` covers the connections.
 On real nodes, ten revocations of ten then succeeded beside 6,000 such bodies, for rules or for as many databases.
 
 **Cost.** None that was measured.
@@ -18,3 +18,5 @@ On real nodes, ten revocations of ten then succeeded beside 6,000 such bodies, f
 **Limits.** An operator who has only the stolen token shares its connections' account with the thief, so they may be cut.
 
 **What failed.** The accounts alone, as above.
+
+**The test of what is left.** `nor_do_a_thiefs_if_the_operator_has_only_the_stolen_token` is expected to fail.

@@ -16,3 +16,5 @@
 To find them, the first run of this release reads every database's records once, which is four reads for each.
 
 **Limits.** A repair by a node of an earlier release counts from zero. That is its own code, which nothing stored can change.
+
+**The test of what is left.** `tests/repro/restored_epoch_is_lower.py` is expected to fail: a repair by `f8073616` takes the epoch from 8.8 trillion to 1.8.

@@ -13,3 +13,5 @@
 **Cost.** The first fork of a state at each node reads its search indexes, unless they are fully merged.
 
 **What is left.** An index with no deletion is still copied if the proof fails: FTS4 with `order=desc` and several segments, an FTS5 merge that is half done and has consumed a whole segment, or FTS3 docids too scattered for the inspection's memory.
+
+**The test of what is left.** `a_fork_shares_a_search_index_in_descending_order_from_which_nothing_was_deleted`, in the simulator, is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** A few reads in each run of a backup.
 
 **Limits.** A backup by an earlier release has no such record, and an earlier release's command ignores it.
+
+**The test of what is left.** The variant `--earlier` of that script, in which `f8073616` makes the second backup, is expected to fail.

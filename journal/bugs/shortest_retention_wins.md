@@ -14,4 +14,6 @@
 
 **In the upgrade of a stopped fleet.** The node that stores the first settings expires nothing for 15 minutes, so that the others can state their flags (`tests/repro/first_upgraded_node_is_lax.py`).
 
-**What is left.** A short flag still applies if no node with a longer one starts in that time, or if another with the short one starts first. For a lone node no fix exists: a restart with a shorter flag is how `f8073616` shortens the retention, so the mistake and the intent give the same bucket and the same flags.
+**What is left.** A short flag still applies if no node with a longer one starts in that time. For a lone node no fix exists: a restart with a shorter flag is how `f8073616` shortens the retention, so the mistake and the intent give the same bucket and the same flags.
+
+**The test of what is left.** `the_short_retention_of_a_first_upgraded_node_that_runs_alone_destroys_no_history`, in the simulator, is expected to fail. On real nodes, a second node with the short flag did not end the 15 minutes.

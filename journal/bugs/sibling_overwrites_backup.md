@@ -18,3 +18,5 @@ It costs a run two reads. A fleet that has moved needs a new backup, or that obj
 Recording the terms that a run has seen was rejected: a copy that is made after the last run has them all.
 
 **What is left.** A backup that has no `backup/source`, because only earlier releases have written it, goes to the first related fleet that runs there. Each of two copies is as good a successor of what it holds as the other.
+
+**The test of what is left.** `tests/repro/sibling_overwrites_backup.py` is expected to fail: a staging copy replaces a row in a backup that `f8073616` wrote.

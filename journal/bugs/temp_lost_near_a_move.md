@@ -16,3 +16,5 @@ The check's reads have no key, and the 1.1 s fit. But the records of the two run
 **Test.** `a_stream_keeps_its_temp_objects_when_its_call_is_sent_again_by_another_way`, in the simulator's `handover.rs`, got `STREAM_EXPIRED` before.
 
 **Cost.** A slow statement on such a stream is no longer stopped when its client hangs up, but only by its limits, as one in a transaction is.
+
+**What is left.** Only the doubt about those two runs. No other cause is known, so no test can be expected to fail.

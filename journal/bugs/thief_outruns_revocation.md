@@ -28,3 +28,5 @@ Removing the key that signed them takes no swap.
 In the simulator, three stolen tokens on three nodes were revoked together within 3 s. One after another they took up to 30 s, with one 504. But a stolen token that is left can reinstate the others, so for several the key should be removed.
 A thief on a node that could call its peers, and not be called, was revoked in a second. On real nodes with one of the released build among them, the message harmed nothing, and a thief on that one put its revocation off for 9 s.
 By reading: a thief can hold back only a token whose id it knows, which it could as well revoke.
+
+**The test of what is left.** `so_is_one_whose_side_of_a_partition_has_most_of_the_nodes` and `two_stolen_admin_tokens_can_be_revoked_one_after_the_other`, in the simulator, are expected to fail. With five of nine nodes on the thief's side, a revocation that needs 0.8 s took up to 15 s, and once ended in 504.

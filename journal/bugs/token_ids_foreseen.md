@@ -14,3 +14,5 @@ Two tokens that were made with the same flags in one second were also one token,
 **Cost.** A token is about 33 characters longer. Whoever signs tokens with another library must add such a claim, as docs/security.md says.
 
 **What failed.** Nothing.
+
+**The test of what is left.** `a_token_with_no_jti_cannot_be_revoked_before_it_is_made` is expected to fail.

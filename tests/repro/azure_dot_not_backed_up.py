@@ -1,6 +1,7 @@
 """Azure drops the dots that end a blob's name, and a database's name may end in one. `acme-inc.` then takes and keeps writes,
 but its record is listed under another name. Listings and `verify` pass it over, and `roost backup` succeeds without it.
 With --earlier, the release in $ROOST_OLD creates the databases, under names that include one which is now refused.
+With --crowded as well, that name follows five in its shard whose keys could also have lost a dot (azure_listing_drops_dots).
 """
 import http.client, http.server, json, os, re, subprocess, sys, threading
 from datetime import datetime
@@ -100,6 +101,8 @@ def one_by_one(prefix):
 names = ["acme", "acme-inc."]
 if EARLIER:
     names = sorted([*names, "acme-1.", "acme-inc", "acme-inc-2", "acme-inc...", "acme-inc.x", *(f"acme-inc-{i}." for i in range(8))])
+    if "--crowded" in sys.argv:  # With a final dot or without, each of these hashes to the first shard.
+        names = ["acme", "acme-18123", "acme-24091", "acme-27321", "acme-28335", "acme-31632", "acme-36359."]
     harness.BIN = Path(os.environ["ROOST_OLD"]).resolve()
 fleet.start(0, env=AZURE, endpoint=port, bucket="az://repro/live")
 fill = "CREATE TABLE t(x)", "INSERT INTO t VALUES ('paid')", f"CREATE TABLE u AS {rows(100, 3000)}"
@@ -112,6 +115,8 @@ if EARLIER:
     harness.BIN = BIN
     fleet.start(0, env=AZURE, endpoint=port, bucket="az://repro/live")
 listed = json.loads(fleet.http(0, "GET", "/db")[1])["databases"]
+if sorted(listed) != written:
+    verdict(False, f"{written} were written, and {listed} are listed")
 for prefix in "acme", "acme-inc.":
     if (paged := list(one_by_one(prefix))) != [name for name in written if name.startswith(prefix)]:
         verdict(False, f"{written} were written, and pages of one with the prefix {prefix} have {paged}")

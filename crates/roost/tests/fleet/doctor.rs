@@ -126,6 +126,18 @@ async fn a_node_starts_on_a_store_that_loses_data_by_default_only_if_it_is_said_
     }
 }
 
+/// See journal/bugs/unsafe_store_passes_doctor.md.
+#[tokio::test]
+#[should_panic(expected = "the backup trusts a store that loses data")]
+async fn no_backup_is_written_to_such_a_store_unless_it_is_said_to_be_configured() {
+    let (live, vault) = (Fleet::start(1).await, Fleet::start(0).await);
+    live.db(0, "notes").create_notes().await;
+    let server_name = "SeaweedFS 30GB 4.48".parse().ok();
+    vault.bucket.set_settings(Settings { server_name, ..Settings::default() });
+    let ran = live.back_up_into(&vault).await;
+    assert_ne!(ran.exit, 0, "the backup trusts a store that loses data");
+}
+
 #[tokio::test]
 async fn a_running_node_leaves_a_bucket_that_is_given_an_expiry() {
     let mut fleet = Fleet::start(1).await;

@@ -349,3 +349,49 @@ async fn a_revocation_is_taken_by_a_node_that_stays_full() {
     let reply = revoke.body(r#"{"expires": null}"#).send().await;
     assert_eq!(reply.status, 200, "{reply:?}");
 }
+
+/// Sends the head of a revocation from this address, which stands for a token. Returns once it is admitted.
+#[cfg(target_os = "linux")]
+async fn begin_revocation(node: &OwnNode, from: [u8; 4]) -> TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind((from, 0).into()).unwrap();
+    let mut stream = socket.connect(node.address).await.unwrap();
+    let head = "PUT /revocations/token-0000000000000001 HTTP/1.1\r\nHost: localhost\r\n\
+                Expect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut interim = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    stream.read_exact(&mut interim).await.unwrap();
+    assert!(interim.starts_with(b"HTTP/1.1 100"));
+    stream
+}
+
+#[cfg(target_os = "linux")]
+async fn revoke_beside_more_connections_than_fit(thief: [u8; 4]) {
+    let node = OwnNode::start().await;
+    let mut operator = begin_revocation(&node, [127, 0, 0, 2]).await;
+    let mut unfinished = Vec::new();
+    for _ in 0..120 {
+        unfinished.push(begin_revocation(&node, thief).await);
+    }
+    let mut status = *b"HTTP/1.1 ???";
+    let finish = async {
+        operator.write_all(b"{}").await?;
+        operator.read_exact(&mut status).await
+    };
+    finish.await.expect("the operator is cut off");
+    assert_eq!(&status, b"HTTP/1.1 200");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_operators_connections_get_no_revocation_of_anothers_cut() {
+    revoke_beside_more_connections_than_fit([127, 0, 0, 3]).await;
+}
+
+/// See journal/bugs/operators_share_one_account.md.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the operator is cut off")]
+async fn nor_do_a_thiefs_if_the_operator_has_only_the_stolen_token() {
+    revoke_beside_more_connections_than_fit([127, 0, 0, 2]).await;
+}

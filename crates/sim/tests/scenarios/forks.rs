@@ -297,6 +297,32 @@ fn a_review_that_has_failed_for_half_an_hour_is_made_soon_after_it_can_be() {
     });
 }
 
+/// A known issue: see journal/bugs/deleted_fork_keeps_loan.md.
+#[test]
+#[should_panic(expected = "layers stay")]
+fn a_parents_layers_go_with_its_last_fork_while_the_searches_of_other_databases_hang() {
+    play_seeds(1, 1, sharing(), async |stage| {
+        stage.fill_the_parent().await;
+        stage.fork(0, 1).await;
+        stage.delete(0).await.unwrap();
+        crowd_the_bucket(&stage);
+        let mut stalls = Vec::new();
+        for other in 2..8 {
+            stage.run(other, &[FILL]).await;
+            stage.until_asleep(other).await;
+        }
+        for other in 2..8 {
+            stage.delete(other).await.unwrap();
+            let layers = &*keys::layers(&name(other)).leak();
+            stalls.push(stage.bucket.inject(None, BucketFault::StallUnder(layers)));
+            stage.sim.sleep(seconds(60)).await;
+        }
+        stage.sim.sleep(seconds(900)).await;
+        stage.delete(1).await.unwrap();
+        stage.expect_the_parents_layers_to_go().await;
+    });
+}
+
 #[test]
 fn deleting_a_parent_whose_record_is_lost_takes_nothing_from_its_fork() {
     play_seeds(1, 1, sharing(), async |stage| {
@@ -410,6 +436,21 @@ fn a_fork_has_no_deleted_words_and_its_own_forks_share_again() {
 fn shares_all(stage: &Stage, fork: usize) -> bool {
     let layers = stage.audit.record(&name(fork)).unwrap().layers.clone();
     !layers.is_empty() && layers.iter().all(|it| it.id.is_on_loan())
+}
+
+/// A known issue: see journal/bugs/search_forks_refused.md.
+#[test]
+#[should_panic(expected = "the source is copied")]
+fn a_fork_shares_a_search_index_in_descending_order_from_which_nothing_was_deleted() {
+    play_seeds(1, 1, sharing(), async |stage| {
+        stage.run(0, &["CREATE VIRTUAL TABLE s USING fts4(x, order=desc)", FILL]).await;
+        for _ in 0..3 {
+            stage.run(0, &["INSERT INTO s SELECT hex(randomblob(99)) FROM t"]).await;
+        }
+        stage.until_asleep(0).await;
+        stage.fork(0, 1).await;
+        assert!(shares_all(&stage, 1), "the source is copied");
+    });
 }
 
 #[test]

@@ -12,7 +12,7 @@ use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Climate, Machine, Refuser, Requests};
 
 use crate::damage::{REMOVE, expect_damage, replace_the_node};
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds, sleepy};
 
 /// Every write of the bad spell lands unheard, so a round later every condition is out of date.
 #[test]
@@ -268,5 +268,23 @@ fn a_database_that_a_loss_stops_for_good_can_be_saved_from_the_bucket() {
         let file = stage.inspect(Machine(9), 1000.0, export).await;
         stage.import(Account::own(&name(0)), "restore", &file).await.unwrap();
         stage.read_back(1).await;
+    });
+}
+
+/// A known issue: see journal/bugs/log_is_not_by_epoch.md.
+#[test]
+#[should_panic(expected = "two epochs share a prefix")]
+fn each_epoch_of_a_database_is_logged_under_a_prefix_of_its_own() {
+    play(1, sleepy(), async |stage| {
+        let mut epochs = Vec::new();
+        for _ in 0..2 {
+            let requests = stage.bucket.requests_during(stage.write(0, ROW)).await;
+            let segment = requests.iter().rfind(|it| layout::selects(layout::LOG, &it.key));
+            let prefix = segment.unwrap().key.rsplit_once('/').unwrap().0.to_owned();
+            epochs.push((stage.audit.record(&name(0)).unwrap().epoch, prefix));
+            stage.until_asleep(0).await;
+        }
+        assert_ne!(epochs[0].0, epochs[1].0);
+        assert_ne!(epochs[0].1, epochs[1].1, "two epochs share a prefix");
     });
 }

@@ -1,7 +1,7 @@
 //! Older copies that are put back, seals that have expired, and what can still be read after damage.
 
 use futures::TryStreamExt;
-use roost_format::{Format, Point, Stored, TermRecord, TermState, keys};
+use roost_format::{Format, Point, Stored, TermRecord, TermState, TxId, keys};
 use roost_layout as layout;
 use roost_node::{Account, Caller, Config, Edit, Failure, Inspector, Node};
 use roost_sim::Unanswered;
@@ -41,6 +41,21 @@ impl Stage {
         self.sim.sleep(seconds(1)).await;
         self.bucket.tamper(&record, |_| Some(older));
         file
+    }
+
+    /// Both commits are only in the log. Returns the first, which has one row.
+    async fn lose_the_second_commit(&self) -> TxId {
+        let account = || Account::own(&name(0));
+        self.run(0, &[CREATE, INSERT]).await;
+        let history = async move |node: Node| node.history(&account()).await;
+        let sound = self.call(Machine(0), history).await.unwrap().newest.txid;
+        self.sim.sleep(seconds(10)).await;
+        let spared = self.bucket.keys(layout::PACKS);
+        self.run(0, &[INSERT]).await;
+        self.sim.sleep(seconds(10)).await;
+        replace_the_node(self, || remove_all_but(self, layout::PACKS, &spared)).await;
+        expect_damage(self, layout::PACKS).await;
+        sound
     }
 }
 
@@ -200,19 +215,28 @@ fn sound_earlier_states_are_exported_and_forked_while_the_latest_is_damaged() {
 fn so_is_a_state_that_is_only_in_the_log_before_the_damage() {
     play(1, Config { format: Format::V4, ..config() }, async |stage| {
         let account = || Account::own(&name(0));
-        stage.run(0, &[CREATE, INSERT]).await;
-        let history = async move |node: Node| node.history(&account()).await;
-        let sound = stage.call(Machine(0), history).await.unwrap().newest.txid;
-        stage.sim.sleep(seconds(10)).await;
-        let spared = stage.bucket.keys(layout::PACKS);
-        stage.run(0, &[INSERT]).await;
-        stage.sim.sleep(seconds(10)).await;
-        replace_the_node(&stage, || remove_all_but(&stage, layout::PACKS, &spared)).await;
-        expect_damage(&stage, layout::PACKS).await;
+        let sound = stage.lose_the_second_commit().await;
         let export = async move |node: Node| {
             Ok(node.export_at(&account(), Some(Point::TxId(sound))).await?.txid)
         };
         assert_eq!(stage.call(stage.running()[0], export).await.unwrap(), sound);
+    });
+}
+
+/// A known issue: see journal/bugs/damage_hides_earlier_states.md.
+#[test]
+#[should_panic(expected = "a sound state cannot be restored")]
+fn a_sound_earlier_state_is_restored_while_the_latest_is_damaged() {
+    play(1, Config { format: Format::V4, ..config() }, async |stage| {
+        let sound = Point::TxId(stage.lose_the_second_commit().await);
+        let restore = async move |node: Node| {
+            node.restore(&Account::own(&name(0)), sound, Caller::ANY_WRITER, None).await
+        };
+        let restored = stage.call(stage.running()[0], restore).await;
+        let is_refused = matches!(restored, Err(Unanswered::Failed(Failure::Damaged(_))));
+        assert!(!is_refused, "a sound state cannot be restored");
+        restored.unwrap();
+        assert_eq!(stage.rows_unless_damaged().await, Some(1));
     });
 }
 

@@ -1386,6 +1386,24 @@ fn so_is_one_whose_node_hears_from_no_peer() {
     });
 }
 
+/// A known issue: see journal/bugs/thief_outruns_revocation.md.
+#[test]
+#[should_panic(expected = "the thief has put off its revocation")]
+fn so_is_one_whose_side_of_a_partition_has_most_of_the_nodes() {
+    // The race is one of chance, which the thief wins in about half of all seeds.
+    play_seeds(16, 9, config(), async |stage| {
+        let nodes = stage.running();
+        let (operators, thiefs) = nodes.split_at(4);
+        let _cuts = stage.network.split(operators, thiefs, Cut::Refused);
+        let work = async {
+            let (revoked, took) = stage.timed(stage.edit_as(2, operators[0], revoke(1))).await;
+            assert!(took < seconds(5), "the thief has put off its revocation for {took:?}");
+            revoked.unwrap();
+        };
+        stage.beside_a_thief(thiefs, 1000, work).await;
+    });
+}
+
 #[test]
 fn so_is_one_that_keeps_the_list_of_rules_full() {
     play_seeds(2, 2, config(), async |stage| {

@@ -1,9 +1,9 @@
 //! A fleet of format 3 moves to format 4 under load.
 
 use futures::future::join;
-use roost_format::{Damage, Format, Point, keys};
+use roost_format::{Damage, Format, Point, SettingsRecord, Stored, TxId, keys};
 use roost_layout as layout;
-use roost_node::{Account, Config, Failure, Node, Upgrade};
+use roost_node::{Account, Config, Failure, Node, Retention, Upgrade};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Machine, Requests};
@@ -245,4 +245,42 @@ fn a_node_of_the_earlier_build_that_is_frozen_holds_the_upgrade_up() {
             "the upgrade shuts out a node"
         );
     });
+}
+
+/// A known issue: see journal/bugs/shortest_retention_wins.md.
+#[test]
+#[should_panic(expected = "the history is gone")]
+fn the_short_retention_of_a_first_upgraded_node_that_runs_alone_destroys_no_history() {
+    play(
+        1,
+        of_format_4(Config { retain: Retention(seconds(86_400)), ..config() }),
+        async |stage| {
+            stage.run(0, &["CREATE TABLE t AS SELECT 1"]).await;
+            stage.drain(Machine(0)).await;
+            stage.crash(Machine(0));
+            let retain = Retention(seconds(0));
+            // What such a node stores in a fleet that only earlier releases have served.
+            let first =
+                SettingsRecord { retain: retain.0, expects_peers: true, ..Default::default() };
+            stage.bucket.tamper(keys::SETTINGS, |_| Some(first.encode().into()));
+            stage.start_with(
+                Machine(1),
+                Config { retain, is_retain_given: true, ..stage.config.clone() },
+            );
+            stage.sim.sleep(seconds(16 * 60)).await;
+            stage.run(0, &["DELETE FROM t"]).await;
+            stage.export(0).await.unwrap();
+
+            stage.grow(1).await;
+            let export = async |node: Node| {
+                node.export_at(&Account::own(&name(0)), Some(Point::TxId(TxId(1)))).await.map(drop)
+            };
+            let exported = stage.call(Machine(1), export).await;
+            assert!(
+                !format!("{exported:?}").contains(Failure::HISTORY_EXPIRED),
+                "the history is gone"
+            );
+            exported.unwrap();
+        },
+    );
 }
