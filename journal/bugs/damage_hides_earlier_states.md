@@ -15,4 +15,4 @@ Such a fork copies all its pages, since no owner can lend a layer. The command a
 
 **What is left.** `GET /db/NAME/history` answers `DAMAGED`, since the newest transaction is unknown. So does a restore: export the state, and import that.
 
-**The test of what is left.** `a_sound_earlier_state_is_restored_while_the_latest_is_damaged`, in the simulator, is expected to fail.
+**The test of what is left.** `a_sound_earlier_state_is_restored_while_the_latest_is_damaged` and `the_history_names_a_sound_state_while_the_latest_is_damaged`, in the simulator, are expected to fail.

@@ -25,4 +25,4 @@ The bound on TLS was attacked by reading only. Strangers are suspected as before
 
 **Since then,** `tls.rs` charges for TLS by itself, and its test is `very_many_idle_connections_of_a_tenant_are_not_cut_near_the_limit`.
 
-**The test of what is left.** That of [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) shows one request that gets a shared connection cut.
+**The test of what is left.** That of [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md), `nor_do_those_that_hold_only_padding`, shows one request that gets a shared connection cut.

@@ -25,4 +25,4 @@ Nor does a node hold large races, since a fleet that restarts waits for its prob
 
 Older pages of Tigris's manual offer a header, `X-Tigris-Consistent`, that sends a request to the leader. The present ones make consistency depend on the bucket's kind alone, and the header cannot be tested from one region, so nothing rests on it.
 
-**The test of what is left.** `no_backup_is_written_to_such_a_store_unless_it_is_said_to_be_configured` is expected to fail. No test can show a false word of the operator's, since no request tells it from a true one, nor what needs a real cloud.
+**The test of what is left.** `no_backup_is_written_to_such_a_store_unless_it_is_said_to_be_configured` and `no_node_serves_on_a_store_whose_large_conditional_writes_are_not_atomic` are expected to fail. No test can show a false word of the operator's, since no request tells it from a true one, nor what needs a real cloud.

@@ -138,6 +138,18 @@ async fn no_backup_is_written_to_such_a_store_unless_it_is_said_to_be_configured
     assert_ne!(ran.exit, 0, "the backup trusts a store that loses data");
 }
 
+/// See journal/bugs/unsafe_store_passes_doctor.md.
+#[tokio::test]
+#[should_panic(expected = "a write is acknowledged on an unsafe store")]
+async fn no_node_serves_on_a_store_whose_large_conditional_writes_are_not_atomic() {
+    let mut fleet = Fleet::start(0).await;
+    let racy = Settings { racy_above_bytes: Some(100 << 10), ..Settings::default() };
+    fleet.bucket.set_settings(racy);
+    fleet.add_nodes(1).await;
+    let write = fleet.db(0, "a").call(&["CREATE TABLE t AS SELECT randomblob(200000)"]);
+    assert_ne!(write.executed().await.status, 200, "a write is acknowledged on an unsafe store");
+}
+
 #[tokio::test]
 async fn a_running_node_leaves_a_bucket_that_is_given_an_expiry() {
     let mut fleet = Fleet::start(1).await;

@@ -240,6 +240,20 @@ fn a_sound_earlier_state_is_restored_while_the_latest_is_damaged() {
     });
 }
 
+/// The same issue.
+#[test]
+#[should_panic(expected = "the history is hidden")]
+fn the_history_names_a_sound_state_while_the_latest_is_damaged() {
+    play(1, Config { format: Format::V4, ..config() }, async |stage| {
+        let sound = stage.lose_the_second_commit().await;
+        let history = async |node: Node| node.history(&Account::own(&name(0))).await;
+        let extent = stage.call(stage.running()[0], history).await;
+        let is_refused = matches!(extent, Err(Unanswered::Failed(Failure::Damaged(_))));
+        assert!(!is_refused, "the history is hidden");
+        assert!(extent.unwrap().oldest.txid <= sound);
+    });
+}
+
 /// A known issue: the bucket is just as it rightly was before the edit.
 #[test]
 #[should_panic(expected = "the suspension is undone")]
