@@ -2,7 +2,21 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 350 bugs here, 250 are fixed, 68 fixed in part and 32 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 350 bugs here, 251 are fixed, 67 fixed in part and 32 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+
+Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
+
+| promise | what was given up | for |
+|---|---|---|
+| N6 | Only a quick read passes over others' commits. A default one waits for the bucket. | [stale_read_after_hidden_pause](bugs/stale_read_after_hidden_pause.md) |
+| N21 | A keyless write that changes nothing waits for the bucket. | [unchanged_write_trusts_clock](bugs/unchanged_write_trusts_clock.md) |
+| N28 | An import no longer ends an unused `foreign_keys = OFF`. | [restore_forgets_off](bugs/restore_forgets_off.md) |
+| N33 | A lone `BEGIN` on a socket that ignores pings fails after 10 s, where it succeeded after 500 ms. | [slow_pong_tells_another_task](bugs/slow_pong_tells_another_task.md) |
+| N68 | The LangGraph.js saver wraps methods of LangGraph's, where it patched nothing. | [js_commonjs_has_no_gate](bugs/js_commonjs_has_no_gate.md) |
+| N81 | A restored fleet's epochs need 64 bits. | [restored_epoch_is_lower](bugs/restored_epoch_is_lower.md) |
+| D80 | A missing or malformed file of keys no longer leaves the keys as they were. | [bad_keys_file_keeps_old_keys](bugs/bad_keys_file_keeps_old_keys.md) |
+
+These are the bugs:
 
 | bug | kind | found by | when, in the round | state |
 |---|---|---|---|---|
@@ -355,4 +369,4 @@ Of the 350 bugs here, 250 are fixed, 68 fixed in part and 32 open. Earlier bugs 
 | [stopped_reader_is_never_idle](bugs/stopped_reader_is_never_idle.md) | broken promise | an independent tester | during it | fixed |
 | [subgraph_stores_whole_list](bugs/subgraph_stores_whole_list.md) | cost | an independent tester | during it | open |
 | [unsaved_subgraph_takes_later_yes](bugs/unsaved_subgraph_takes_later_yes.md) | wrong answer | independent testers | during it | fixed |
-| [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed in part |
+| [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |

@@ -1,6 +1,6 @@
 # operators_share_one_account: a thief's unfinished bodies got its revocation refused
 
-**Status:** fixed. **Kind:** security. **Found by** [an attack on revocation and refusals](../attack-on-the-sandbox-and-revocation.md).
+**Status:** fixed in part. **Kind:** security. **Found by** [an attack on revocation and refusals](../attack-on-the-sandbox-and-revocation.md).
 
 **How it showed.** On a real node of 512 MB, a stolen admin token kept 6,000 changes of the rules waiting for the last byte of their bodies. Each revocation by another token got 429, and the command gave up after a minute.
 Beside 1,500 larger ones, 11 of 20 had their connections cut and the rest got 429.

@@ -1,6 +1,6 @@
 # thief_outruns_revocation: a stolen operator's token could put off its own revocation
 
-**Status:** fixed. **Kind:** security. **Found by** an attack on the fix of [rule_change_repeated](rule_change_repeated.md).
+**Status:** fixed in part. **Kind:** security. **Found by** an attack on the fix of [rule_change_repeated](rule_change_repeated.md).
 
 **How it showed.** In the simulator, with round trips of 100 ms, a thief kept changes of the rules under way at one node while its token was revoked through another. Beside 16 of them the revocation took up to 7 s.
 Beside 64 it ended in 504 in one run of three. A thief that had filled the list of rules could also take each place that an operator freed for the revocation.

@@ -1,6 +1,6 @@
 # token_ids_foreseen: a thief revoked the operator's tokens before they were made
 
-**Status:** fixed. **Kind:** security. **Found by** a tester of the operator's tools.
+**Status:** fixed in part. **Kind:** security. **Found by** a tester of the operator's tools.
 
 **How it showed.** With a stolen admin token, the thief revoked one id for each coming second. Every admin token that the operator then made was refused, so none could revoke the thief's.
 Two tokens that were made with the same flags in one second were also one token, and were revoked together.
