@@ -25,7 +25,8 @@ impl Node {
             Err(refusal) => return refusal.into(),
         };
         let reply = match message {
-            Message::Call(call) => {
+            Message::Call(mut call) => {
+                call.complete_caller();
                 let mut feedback = Feedback::default();
                 let outcome =
                     server.service.serve(to, call, Origin::Peer(hang_up), &mut feedback).await;
