@@ -67,7 +67,7 @@ impl Stock {
     pub fn follow(&mut self, sql: &str, outcome: &str) -> Result<(), String> {
         self.has_unseen_rollback &=
             !sql.starts_with("BEGIN") && !matches!(sql, "COMMIT" | "ROLLBACK");
-        if self.has_unseen_rollback && (outcome == LOST || outcome.is_empty() && self.writes(sql)) {
+        if self.is_behind_unseen_rollback(sql) {
             (self.has_unseen_rollback, self.is_lost) = (false, true);
         }
         let was_open = !self.connection.is_autocommit();
@@ -87,8 +87,14 @@ impl Stock {
         Err(format!("{sql} gave {outcome:.400}, and in stock SQLite {expected:.400}"))
     }
 
-    fn writes(&self, sql: &str) -> bool {
-        self.connection.prepare(sql).is_ok_and(|statement| !statement.readonly())
+    /// Whether the statement could commit something, and so must find its transaction lost. No other may.
+    pub fn is_behind_unseen_rollback(&self, sql: &str) -> bool {
+        // SQLite may call each of these a read.
+        let may_write =
+            sql.starts_with("SAVEPOINT") || sql.starts_with("DROP") || sql.contains("optimize");
+        self.has_unseen_rollback
+            && !sql.starts_with("BEGIN")
+            && self.connection.prepare(sql).is_ok_and(|it| may_write || !it.readonly())
     }
 
     pub(crate) fn run(&self, sql: &str) -> rusqlite::Result<String> {

@@ -83,7 +83,7 @@ impl Belief {
         if self.is_halted && !is_limit && ![EXPIRED, CLOSED].contains(&outcome) {
             return Err(format!("{sql} ran behind a refusal, and gave {outcome}"));
         }
-        self.may_lose |= outcome == LOST && self.stock.has_unseen_rollback;
+        self.may_lose |= outcome == LOST && self.stock.is_behind_unseen_rollback(sql);
         // That query swallows the error that makes SQLite roll back.
         self.may_lose |= is_limit || outcome == LOST && sql.contains("pragma_table_list");
         if [LOST, EXPIRED, CLOSED].contains(&outcome) && !self.may_lose {

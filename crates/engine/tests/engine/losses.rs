@@ -116,16 +116,24 @@ async fn a_rollback_that_no_statement_reports_is_noticed() {
 async fn a_rollback_that_the_client_asked_for_loses_nothing() {
     let db = TestDatabase::with_table().await;
     let step = json!({"condition": {"type": "is_autocommit"}, "stmt": {"sql": SUM}});
-    for learning in [
-        vec![json!({"type": "get_autocommit"})],
-        vec![json!({"type": "batch", "batch": {"steps": [step]}})],
-        vec![execute("ROLLBACK")],
-        vec![execute("BEGIN"), execute("COMMIT")],
+    let before = ["CREATE TEMP TABLE kept AS SELECT 7", "BEGIN", ROLLS_BACK].map(execute);
+    let after = ["INSERT INTO t VALUES (2)", SUM, "SELECT * FROM kept"].map(execute);
+    for (learning, told) in [
+        (vec![json!({"type": "get_autocommit"})], &[""][..]),
+        (vec![json!({"type": "batch", "batch": {"steps": [step]}})], &[""]),
+        (vec![execute("ROLLBACK")], &["SQLITE_ERROR"]),
+        (vec![execute("BEGIN"), execute("COMMIT")], &["", ""]),
     ] {
-        let mut client = db.fail_over().client();
-        assert_eq!(client.all(&["BEGIN", ROLLS_BACK]).await, ["", "SQLITE_CONSTRAINT"]);
-        client.send(&learning).await;
-        assert_eq!(client.all(&["INSERT INTO t VALUES (2)", SUM]).await, ["", "3"], "{learning:?}");
+        let all = [&before, &learning[..], &after].concat();
+        let told = [&["", "", "SQLITE_CONSTRAINT"], told, &["", "3", "7"]].concat();
+        for per_request in [1, all.len()] {
+            let (mut client, mut outcomes) = (db.fail_over().client(), vec![]);
+            for request in all.chunks(per_request) {
+                outcomes.extend(client.send(request).await.iter().map(outcome));
+            }
+            assert_eq!(outcomes, told, "{learning:?}, {per_request}");
+            assert_eq!(client.db.client().sql(SUM).await, "3", "the write has committed");
+        }
     }
 }
 
