@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use indicatif::ProgressBar;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::redirect::Policy;
-use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Body, Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use roost_node::{Failure, KeyStamp};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,6 +31,8 @@ const SPARE_COPIES: [(Duration, Duration); 2] = [
     (Duration::from_secs(60), Duration::from_secs(90)),
     (Duration::from_secs(300), Duration::from_secs(470)),
 ];
+/// A spare copy of a larger import or export could take the disk that the first needs.
+pub const LARGEST_SPARE_BYTES: u64 = 256 << 20;
 const MAX_PATIENCE: Duration = Duration::from_secs(240);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// The fourth. By then a person wonders.
@@ -329,17 +331,20 @@ impl Client {
 
     /// For a request that takes as long as a database is large. It is given up only if `progress` stands still,
     /// and not while a node that has all of the request is alive: its check or its copy may take any time.
+    ///
+    /// `spare_body` gives the body of a spare copy, or `None` if there is to be none now.
     pub async fn send_long<T: DeserializeOwned>(
         &self,
         request: RequestBuilder,
+        body: impl Into<Body>,
+        spare_body: impl Fn() -> Option<Body>,
         progress: &ProgressBar,
         may_be_under_way: impl AsyncFn() -> bool,
     ) -> std::result::Result<T, Miss> {
         let exchange = |request| async move { self.json(self.send(request).await?).await };
-        // An upload cannot be cloned.
         let spare = request.try_clone();
-        let copy = || spare.as_ref()?.try_clone().map(exchange);
-        let mut answer = std::pin::pin!(with_spare_copies(exchange(request), copy));
+        let copy = || Some(exchange(spare.as_ref()?.try_clone()?.body(spare_body()?)));
+        let mut answer = std::pin::pin!(with_spare_copies(exchange(request.body(body)), copy));
         let (mut position, mut moved) = (progress.position(), Instant::now());
         while moved.elapsed() < COPY_TIME {
             match timeout(Duration::from_secs(1), &mut answer).await {
@@ -358,16 +363,33 @@ impl Client {
         Err(self.silent())
     }
 
-    /// For the head of a reply that a node may take any time to prepare.
-    pub async fn while_alive<T>(
+    /// For the head of an export, which a node may take long to prepare. `size_bytes` asks for the database's
+    /// size, and is called only if the reply is late.
+    pub async fn send_export(
         &self,
-        head: impl Future<Output = T>,
-    ) -> std::result::Result<T, Miss> {
-        let mut head = std::pin::pin!(head);
+        request: RequestBuilder,
+        size_bytes: impl AsyncFn() -> Option<u64>,
+    ) -> std::result::Result<Response, Miss> {
+        let (began, known_bytes, spare) = (Instant::now(), Cell::new(None), request.try_clone());
+        let send_spare = async |spare| {
+            known_bytes.set(size_bytes().await.or(known_bytes.get()));
+            match known_bytes.get() {
+                Some(..=LARGEST_SPARE_BYTES) => self.send(spare).await.ok(),
+                _ => None,
+            }
+        };
+        let mut head = std::pin::pin!(async {
+            tokio::select! {
+                first = self.send(request) => first,
+                spare = spare_copies(|| spare.as_ref()?.try_clone().map(send_spare)) => Ok(spare),
+            }
+        });
         loop {
             match self.in_time(&mut head).await {
-                Err(_) if self.is_alive().await => {}
-                outcome => return outcome,
+                Err(_)
+                    if began.elapsed() < longest_silence(known_bytes.get().unwrap_or_default())
+                        && self.is_alive().await => {}
+                outcome => return outcome?,
             }
         }
     }
@@ -432,22 +454,14 @@ async fn with_spare_copies<T, F: Future<Output = std::result::Result<T, Miss>>>(
     first: F,
     copy: impl Fn() -> Option<F>,
 ) -> std::result::Result<T, Miss> {
-    let (began, has_spare) = (Stopwatch::start(), Cell::new(false));
+    let has_spare = Cell::new(false);
     let settles =
         |ended: &std::result::Result<T, Miss>| ended.as_ref().err().is_none_or(Miss::binds_its_key);
-    let spares = async {
-        for (from, until) in SPARE_COPIES {
-            began.until(from).await;
-            let Some(spare) = copy() else { break };
-            has_spare.set(true);
-            tokio::select! {
-                biased;
-                () = began.until(until) => {}
-                ended = spare => if settles(&ended) { return ended },
-            }
-        }
-        std::future::pending().await
-    };
+    let spares = spare_copies(|| {
+        let spare = copy()?;
+        has_spare.set(true);
+        Some(async { Some(spare.await).filter(settles) })
+    });
     let ended = tokio::select! {
         ended = first => ended,
         ended = spares => ended,
@@ -456,6 +470,26 @@ async fn with_spare_copies<T, F: Future<Output = std::result::Result<T, Miss>>>(
         Err(miss) if has_spare.get() && !miss.binds_its_key() => Err(Miss::InDoubt(miss.why())),
         ended => ended,
     }
+}
+
+/// Sends each `copy` at its time, and returns only if one of them gives something.
+async fn spare_copies<T, F: Future<Output = Option<T>>>(copy: impl Fn() -> Option<F>) -> T {
+    let began = Stopwatch::start();
+    for (from, until) in SPARE_COPIES {
+        began.until(from).await;
+        let Some(spare) = copy() else { continue };
+        tokio::select! {
+            biased;
+            () = began.until(until) => {}
+            ended = spare => if let Some(ended) = ended { return ended },
+        }
+    }
+    std::future::pending().await
+}
+
+/// How long a living node may take to check or prepare a file. After that a proxy has probably lost the reply.
+pub fn longest_silence(size_bytes: u64) -> Duration {
+    Duration::from_secs(3600 * (1 + size_bytes / LARGEST_SPARE_BYTES))
 }
 
 /// Of the message of `KEYS_LOST`: how long ago the loss was.
@@ -497,7 +531,7 @@ fn patience(text: &str) -> std::result::Result<Duration, String> {
 }
 
 /// A fork has nothing to send, so its progress has no length.
-fn is_all_sent(progress: &ProgressBar) -> bool {
+pub fn is_all_sent(progress: &ProgressBar) -> bool {
     progress.length().is_none_or(|length| length == progress.position())
 }
 

@@ -125,8 +125,11 @@ impl Draft<'_> {
                 _ => {}
             }
         }
+        let size_bytes = async || {
+            client.get::<serde_json::Value>(&format!("db/{db}")).await.ok()?["size_bytes"].as_u64()
+        };
         let attempt = async |request: RequestBuilder| {
-            let mut response = client.while_alive(client.send(request)).await??;
+            let mut response = client.send_export(request, size_bytes).await?;
             let txid = response
                 .headers()
                 .get("roost-txid")

@@ -120,7 +120,8 @@ pub async fn restore(Restore { db, when, connection }: Restore, output: Output) 
     let attempt = async |request: reqwest::RequestBuilder| {
         let began = Instant::now();
         let may_be_under_way = async || began.elapsed() < LONGEST_RESTORE;
-        client.send_long(request.body(body.clone()), &progress, may_be_under_way).await
+        let spare_body = || Some(body.clone().into());
+        client.send_long(request, body.clone(), spare_body, &progress, may_be_under_way).await
     };
     let reply: Value = client.persist(Method::POST, &format!("db/{db}/restore"), attempt).await?;
     progress.finish_and_clear();

@@ -1,5 +1,6 @@
 //! `roost import`.
 
+use std::cell::OnceCell;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -7,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::stream;
-use indicatif::HumanBytes;
+use indicatif::{HumanBytes, ProgressBar};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder};
 use roost_format::DatabaseName;
@@ -15,9 +16,10 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::fs;
+use tokio::time::Instant;
 
 use super::{TRANSFER, confirm_loss, log_beside, reindex};
-use crate::client::{Client, Connection};
+use crate::client::{Client, Connection, LARGEST_SPARE_BYTES, is_all_sent, longest_silence};
 use crate::error::{Error, Result};
 use crate::output::Output;
 use crate::sql::dump;
@@ -161,10 +163,8 @@ async fn upload(client: &Client, db: &DatabaseName, file: &File, output: Output)
     let file = Arc::new(file.try_clone().map_err(unreadable)?);
     let progress = output.progress(TRANSFER);
     progress.set_length(size_bytes);
-    let attempt = async |request: RequestBuilder| {
-        progress.reset();
-        progress.set_message("");
-        let (file, sent) = (file.clone(), progress.clone());
+    let body = |sent: ProgressBar| {
+        let file = file.clone();
         // By offset, since an attempt that was given up may still be reading.
         let read = move |offset: u64| {
             let mut chunk = vec![0; CHUNK_BYTES.min((size_bytes - offset) as usize)];
@@ -178,9 +178,22 @@ async fn upload(client: &Client, db: &DatabaseName, file: &File, output: Output)
             }
             io::Result::Ok(chunk)
         };
-        let chunks = stream::iter((0..size_bytes).step_by(CHUNK_BYTES).map(read));
-        let request = request.header(CONTENT_LENGTH, size_bytes).body(Body::wrap_stream(chunks));
-        client.send_long::<IgnoredAny>(request, &progress, async || true).await
+        Body::wrap_stream(stream::iter((0..size_bytes).step_by(CHUNK_BYTES).map(read)))
+    };
+    let spare_body = || {
+        (size_bytes <= LARGEST_SPARE_BYTES && is_all_sent(&progress))
+            .then(|| body(ProgressBar::hidden()))
+    };
+    let attempt = async |request: RequestBuilder| {
+        progress.reset();
+        progress.set_message("");
+        let first_look = OnceCell::new();
+        let may_be_under_way =
+            async || first_look.get_or_init(Instant::now).elapsed() < longest_silence(size_bytes);
+        let (request, first) = (request.header(CONTENT_LENGTH, size_bytes), body(progress.clone()));
+        client
+            .send_long::<IgnoredAny>(request, first, spare_body, &progress, may_be_under_way)
+            .await
     };
     client.persist(Method::PUT, &format!("db/{db}/file"), attempt).await?;
     progress.finish_and_clear();

@@ -47,7 +47,8 @@ pub async fn fork(Fork { from, to, when, connection }: Fork, output: Output) -> 
             may_be_held(&client.get(&format!("db/{to}/record")).await)
                 && may_be_copying(began.elapsed(), &client.get(&format!("db/{to}")).await)
         };
-        client.send_long(request.body(body.clone()), &progress, may_be_under_way).await
+        let spare_body = || Some(body.clone().into());
+        client.send_long(request, body.clone(), spare_body, &progress, may_be_under_way).await
     };
     let reply: Value = client.persist(Method::POST, &format!("db/{from}/fork"), attempt).await?;
     progress.finish_and_clear();
