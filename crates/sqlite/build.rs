@@ -63,6 +63,7 @@ const PATCHES: &[&str] = &[
     "patches/one-returned-row.patch",
     "patches/mended-keys.patch",
     "patches/fts3-large-levels.patch",
+    "patches/malformed-keys.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -1,6 +1,6 @@
 # job_rebuild_leaves_orphans: a job that rebuilt a parent with foreign keys on committed orphans
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
+**Status:** fixed. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
 
 **How it showed.** A script turned foreign keys on, dropped a parent, and gave its name to a table with fewer rows. The shell refuses that. The job exited 0.
 
@@ -12,4 +12,6 @@
 
 **Cost.** Two scans of that table's children.
 
-**Limits.** The count fails with "foreign key mismatch", and so refuses the job, if a child also has a malformed key to another table.
+**A regression.** SQLite's check fails with "foreign key mismatch" for a whole table if any of its keys is malformed. So the job was refused if a child had such a key to another table, or if the rebuild was meant to give the parent the unique index that it lacked.
+While the job counts, a malformed key now counts as one whose parent is missing (`malformed-keys.patch`). A rebuild that makes a used key malformed therefore still fails. To skip such children would have needed no patch, but would have let their orphans through.
+The script has all three cases, and fails on `0629eded`. An owner of an earlier release ignores the pragma, and refuses as before.

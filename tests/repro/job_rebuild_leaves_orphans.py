@@ -1,13 +1,19 @@
 """A job turns foreign keys on, drops a parent, and gives its name to a table that lacks one of its rows. SQLite refuses that, and the job committed an orphan.
-A whole copy must still apply, even beside an older orphan and another table's malformed key."""
+A whole copy must still apply, even beside an older orphan and malformed keys: another table's, a child's to another table, and one that the rebuild mends."""
 import subprocess
 from fleet import BIN, Fleet, verdict
 
 fleet, got = Fleet(nodes=1), {}
 for db, copied in ("part", "id = 1"), ("whole", "1"):
-    fleet.sql(0, db, "CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE c(p REFERENCES P)", "INSERT INTO p VALUES (1), (2)", "CREATE TABLE odd(x REFERENCES c(p))",
-              "PRAGMA foreign_keys = OFF", "INSERT INTO c VALUES (1), (2), (9)", "PRAGMA foreign_keys = ON")
+    fleet.sql(0, db, "CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE c(p REFERENCES P, x REFERENCES odd(x))", "INSERT INTO p VALUES (1), (2)", "CREATE TABLE odd(x REFERENCES c(p))",
+              "PRAGMA foreign_keys = OFF", "INSERT INTO c(p) VALUES (1), (2), (9)", "PRAGMA foreign_keys = ON")
     script = f"PRAGMA foreign_keys = ON; CREATE TABLE n(id INTEGER PRIMARY KEY); INSERT INTO n SELECT * FROM p WHERE {copied}; DROP TABLE p; ALTER TABLE n RENAME TO p"
     code = subprocess.run([BIN / "roost", "sql", "--url", f"http://127.0.0.1:{fleet.ports[0]}", "--prefix", db, script]).returncode
-    got[db] = code, len(fleet.sql(0, db, "PRAGMA foreign_key_check(c)")[1][0])
-verdict(got == {"part": (1, 1), "whole": (0, 1)}, f"(exit code, orphans) is {got}")
+    got[db] = code, len(fleet.sql(0, db, "SELECT p FROM c WHERE p NOT IN p")[1][0])
+for db, old, new in ("mended", "", "UNIQUE"), ("spoilt", "UNIQUE", ""):
+    fleet.sql(0, db, f"CREATE TABLE p(id {old})", "CREATE TABLE c(p REFERENCES p(id))", "INSERT INTO p VALUES (1)",
+              "PRAGMA foreign_keys = OFF", "INSERT INTO c VALUES (1)", "PRAGMA foreign_keys = ON")
+    script = f"PRAGMA foreign_keys = ON; CREATE TABLE n(id {new}); INSERT INTO n SELECT * FROM p; DROP TABLE p; ALTER TABLE n RENAME TO p"
+    got[db] = subprocess.run([BIN / "roost", "sql", "--url", f"http://127.0.0.1:{fleet.ports[0]}", "--prefix", db, script]).returncode
+assert all("mismatch" in fleet.sql(0, db, "PRAGMA foreign_key_check")[1][0] for db in ("part", "whole"))
+verdict(got == {"part": (1, 1), "whole": (0, 1), "mended": 0, "spoilt": 1}, f"(exit code, orphans) is {got}")

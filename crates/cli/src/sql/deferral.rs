@@ -8,7 +8,7 @@
 use std::borrow::Cow;
 use std::path::Path;
 
-use super::foreign_keys::{is_pragma, replaced_table, sets, turns_on};
+use super::foreign_keys::{is_pragma, names_of, replaced_table, sets, turns_on};
 use super::{controls, dump, guards};
 
 const PRAGMA: &str = "defer_foreign_keys";
@@ -58,8 +58,9 @@ pub fn steps<'a>(statements: &[&'a str], is_dry_run: bool) -> rusqlite::Result<V
         }
         // The job lets the DROP of a rebuild ignore the table's children, which the script did not ask for.
         let rebuilt = replaced_table(&statements[index..]).filter(|_| has_said_on);
-        let (before, after) = rebuilt.map(|table| guards::no_new_orphans(&table, index)).unzip();
-        steps.extend(before.as_deref().map(added));
+        let names = rebuilt.map(|table| names_of(table, &statements[index..]));
+        let (before, after) = names.map(|names| guards::no_new_orphans(&names, index)).unzip();
+        steps.extend(before.iter().flatten().map(|sql| added(sql)));
         steps.push(Step { sql: sql.into(), is_in_script: true });
         // The script may yet make the new table's indexes, or mend its children.
         at_end.extend(after.iter().flatten().map(|sql| added(sql)));

@@ -96,12 +96,28 @@ pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
 /// The table that the first statement drops, if the second gives its name to another.
 pub fn replaced_table(statements: &[&str]) -> Option<String> {
     let [first, second, ..] = statements else { return None };
-    let words = |sql| {
-        let words = split::words(sql).filter(|it| *it != ";");
-        Vec::from_iter(words.map(|it| unquoted(it).to_ascii_lowercase()))
-    };
-    let dropped = drops_table(first).then(|| words(first))?.pop()?;
-    words(second).ends_with(&["rename".into(), "to".into(), dropped.clone()]).then_some(dropped)
+    let dropped = drops_table(first).then(|| plain_words(first))?.pop()?;
+    let ending = ["rename".into(), "to".into(), dropped.clone()];
+    plain_words(second).ends_with(&ending).then_some(dropped)
+}
+
+/// Every name that `table` has while these statements run. Its children follow it through a rename.
+pub fn names_of(table: String, statements: &[&str]) -> Vec<String> {
+    let mut names = vec![table];
+    for sql in statements.iter().filter(|sql| split::first_word(sql) == "alter") {
+        if let [.., from, rename, to, new] = &plain_words(sql)[..]
+            && [rename, to] == ["rename", "to"]
+            && names.contains(from)
+        {
+            names.push(new.clone());
+        }
+    }
+    names
+}
+
+fn plain_words(sql: &str) -> Vec<String> {
+    let words = split::words(sql).filter(|it| *it != ";");
+    Vec::from_iter(words.map(|it| unquoted(it).to_ascii_lowercase()))
 }
 
 fn unquoted(word: &str) -> &str {

@@ -17,28 +17,39 @@ pub fn owner_knows_pragmas() -> [String; 5] {
         "SAVEPOINT _probe".into(),
         DEFER.into(),
         CHECK_AND_END.into(),
-        fail_if("(SELECT * FROM pragma_defer_foreign_keys)", message),
+        fail_if("(SELECT * FROM builtin.pragma_defer_foreign_keys)", message),
         "RELEASE _probe".into(),
     ]
 }
 
-/// The statement to run before a table is rebuilt, and those that fail afterwards if it has more orphans.
-/// Each rebuild in a script needs its own `id`.
-pub fn no_new_orphans(parent: &str, id: usize) -> (String, [String; 2]) {
-    let parent = parent.replace('\'', "''");
+/// The statements to run before a table is rebuilt, and those that fail afterwards if it has more orphans.
+/// `names` are all that it has from then on. Each rebuild in a script needs its own `id`.
+///
+/// A malformed key counts as one whose parent is missing. Otherwise any such key of a child, even to
+/// another table, would fail the count, as it does on an owner that does not know these pragmas.
+pub fn no_new_orphans(names: &[String], id: usize) -> (Vec<String>, Vec<String>) {
+    let leniently = |sql| {
+        vec![
+            "PRAGMA roost_pass_malformed_keys".into(),
+            sql,
+            "PRAGMA roost_fail_malformed_keys".into(),
+        ]
+    };
+    let names = Vec::from_iter(names.iter().map(|it| format!("'{}'", it.replace('\'', "''"))));
+    let names = names.join(", ");
     let orphans = format!(
         "SELECT count(*) AS orphans FROM main.sqlite_schema AS child \
-         CROSS JOIN pragma_foreign_key_check(child.name, 'main') \
-         WHERE child.type = 'table' AND parent = '{parent}' COLLATE NOCASE AND '{parent}' COLLATE NOCASE \
-         IN (SELECT \"table\" FROM pragma_foreign_key_list(child.name, 'main'))"
+         CROSS JOIN builtin.pragma_foreign_key_check(child.name, 'main') \
+         WHERE child.type = 'table' AND parent COLLATE NOCASE IN ({names}) AND EXISTS (\
+         SELECT 1 FROM builtin.pragma_foreign_key_list(child.name, 'main') \
+         WHERE \"table\" COLLATE NOCASE IN ({names}))"
     );
     let message = "FOREIGN KEY constraint failed: a rebuilt table lacks rows that others refer to";
     let check =
         fail_if(&format!("({orphans}) > (SELECT orphans FROM temp._roost_before_{id})"), message);
-    (
-        format!("CREATE TEMP TABLE _roost_before_{id} AS {orphans}"),
-        [check, format!("DROP TABLE temp._roost_before_{id}")],
-    )
+    let mut after = leniently(check);
+    after.push(format!("DROP TABLE temp._roost_before_{id}"));
+    (leniently(format!("CREATE TEMP TABLE _roost_before_{id} AS {orphans}")), after)
 }
 
 /// Leaves only the guard's own message, if the error is a guard's.
