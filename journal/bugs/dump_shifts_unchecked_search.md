@@ -11,3 +11,4 @@
 **Test.** `tests/repro/dump_shifts_unchecked_search.py`, which also has dumps that must be accepted.
 
 **Cost.** Such a copy is refused even if no query joins it. A dump does not hold the application's queries, so a shift still passes if no trigger shows the link and the text was changed on its way in.
+`dump_shift_goes_unseen.py changed` shows that, and is expected to fail. To refuse it, an import would have to refuse every dump that has both a search table and a table with hidden rowids, since a sound database can have the same dump.

@@ -10,6 +10,6 @@
 
 A search table with no content names no table, so nothing can be compared. It is refused if no table has all of its ids as rowids, and a renumbered one has enough rows to have had them, but ends below the highest.
 
-**What is left.** That misses one which keeps no sizes, or whose highest id is still a rowid. The second is byte for byte the dump of a sound database that has indexed other words for those rows.
+**What is left.** That misses an FTS4 table which keeps no sizes (FTS5's ids are then read from its index), and a table whose highest id is still a rowid. The second is byte for byte the dump of a sound database that has indexed other words for those rows.
 
-**Test.** `tests/repro/dump_shifts_viewed_rows.py` and `dumps_differential.py`.
+**Test.** `tests/repro/dump_shifts_viewed_rows.py` and `dumps_differential.py`. `dump_shift_goes_unseen.py` is expected to fail.

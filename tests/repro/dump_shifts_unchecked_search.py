@@ -5,7 +5,8 @@ from fleet import BIN, Fleet, verdict
 
 BY_ROWID, BY_ID = ("rowid", "rowid"), ("rowid", "id")
 # The search table, and which of its columns holds which of `docs`.
-KINDS = [*((module, link) for module in ("fts5(words)", "fts4(words)", "fts3(words)", "fts5(words, content='')") for link in (BY_ROWID, BY_ID)),
+KINDS = [*((module, link) for module in ("fts5(words)", "fts4(words)", "fts3(words)", "fts5(words, content='')", "fts5(words, content='', columnsize=0)")
+           for link in (BY_ROWID, BY_ID)),
          ("fts5(words, content=docs)", BY_ROWID), ("fts5(doc UNINDEXED, words)", ("doc", "id"))]
 fleet, wrong = Fleet(nodes=1), []
 for number, (module, (column, key)) in enumerate(KINDS):

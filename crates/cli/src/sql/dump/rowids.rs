@@ -2,7 +2,8 @@
 //!
 //! A plain `.dump` numbers the rows of a table with no `INTEGER PRIMARY KEY` anew, but copies a search
 //! index as it is. A search would then find other rows than those that match. So an index that the dump has
-//! copied, and whose content has such rowids, is checked against that content.
+//! copied, and whose content has such rowids, is checked against that content. An R-tree and a `vec0` table
+//! count as search tables that name no content.
 
 mod unnamed;
 
@@ -13,12 +14,19 @@ use rusqlite::{Connection, ErrorCode};
 use crate::error::{Error, Result};
 use crate::sql::split;
 
-/// Tables whose rowid is no column. An `INTEGER PRIMARY KEY` is the only primary key with no index.
-const TABLES_WITH_HIDDEN_ROWIDS: &str = "
-    SELECT name FROM pragma_table_list AS list
-    WHERE schema = 'main' AND list.type = 'table' AND NOT wr AND list.name NOT GLOB 'sqlite_*'
-    AND (NOT EXISTS (SELECT 1 FROM pragma_table_info(list.name) WHERE pk)
-        OR EXISTS (SELECT 1 FROM pragma_index_list(list.name) WHERE origin = 'pk'))";
+/// The application's own tables. This SQLite has no `vec0`, and so does not know that module's inner tables.
+const TABLES: &str = "
+    SELECT name, wr FROM builtin.pragma_table_list AS list
+    WHERE schema = 'main' AND list.type = 'table' AND list.name NOT GLOB 'sqlite_*' AND NOT EXISTS (
+        SELECT 1 FROM sqlite_schema AS module WHERE NOT rootpage AND sql LIKE '%using%vec0%'
+        AND rtrim(list.name, '0123456789') IN (
+            module.name || '_rowids', module.name || '_chunks', module.name || '_info',
+            module.name || '_auxiliary', module.name || '_vector_chunks',
+            module.name || '_metadatachunks', module.name || '_metadatatext'))";
+/// Of those, one whose rowid is no column. An `INTEGER PRIMARY KEY` is the only primary key with no index.
+const HAS_HIDDEN_ROWIDS: &str = "
+    NOT wr AND (NOT EXISTS (SELECT 1 FROM builtin.pragma_table_info(list.name) WHERE pk)
+        OR EXISTS (SELECT 1 FROM builtin.pragma_index_list(list.name) WHERE origin = 'pk'))";
 const VIRTUAL_TABLES: &str =
     "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND NOT rootpage";
 
@@ -55,7 +63,12 @@ fn find_shifted(sqlite: &Connection, statements: &[&str]) -> rusqlite::Result<Op
     let renumbered = renumbered(sqlite, &filled)?;
     for (name, sql) in tables {
         let is_copied = |suffix| filled.contains(&format!("{name}_{suffix}").to_ascii_lowercase());
+        let module = module_of(&sql).unwrap_or_default();
         let is_shifted = match content_of(&sql).as_deref() {
+            _ if module.starts_with("rtree") => {
+                unnamed::is_rtree_shifted(sqlite, &name, &renumbered)?
+            }
+            _ if module == "vec0" => unnamed::are_vectors_shifted(sqlite, &name, &renumbered)?,
             _ if !is_copied("data") && !is_copied("segdir") => false,
             None => unnamed::is_copy_shifted(sqlite, &name, &renumbered)?,
             Some("") => unnamed::is_index_shifted(sqlite, &name, &renumbered)?,
@@ -85,7 +98,8 @@ fn filled_without_rowids(sql: &str) -> Option<String> {
 
 fn renumbered(sqlite: &Connection, filled: &BTreeSet<String>) -> rusqlite::Result<Vec<Renumbered>> {
     let mut found = Vec::new();
-    for name in sqlite.prepare(TABLES_WITH_HIDDEN_ROWIDS)?.query_map([], |row| row.get(0))? {
+    let tables = format!("{TABLES} AND {HAS_HIDDEN_ROWIDS}");
+    for name in sqlite.prepare(&tables)?.query_map([], |row| row.get(0))? {
         let name: String = name?;
         if filled.contains(&name.to_ascii_lowercase()) {
             let count = format!("SELECT count(*) FROM {}", quoted(&name));
@@ -93,6 +107,10 @@ fn renumbered(sqlite: &Connection, filled: &BTreeSet<String>) -> rusqlite::Resul
         }
     }
     Ok(found)
+}
+
+fn module_of(create: &str) -> Option<String> {
+    words(create).skip_while(|it| it != "using").nth(1)
 }
 
 /// FTS5 takes any start of an option's name for it.
@@ -135,7 +153,7 @@ fn is_keyed_by(sqlite: &Connection, content: &str, key: &str, tables: &[Renumber
 /// Has the module compare its index with its content. `None` if it cannot, as when their columns' names differ.
 fn differs(sqlite: &Connection, name: &str, create: &str) -> Option<bool> {
     let name = quoted(name);
-    let check = match words(create).skip_while(|it| it != "using").nth(1).as_deref() {
+    let check = match module_of(create).as_deref() {
         Some("fts5") => format!("INSERT INTO {name}({name}, rank) VALUES ('integrity-check', 1)"),
         _ => format!("INSERT INTO {name}({name}) VALUES ('integrity-check')"),
     };

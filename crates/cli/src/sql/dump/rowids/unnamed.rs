@@ -5,13 +5,13 @@
 
 use rusqlite::{Connection, Params, Result};
 
-use super::{Renumbered, holds, is_rowid, quoted, words};
+use super::{Renumbered, TABLES, holds, is_rowid, quoted, words};
 
-const COLUMNS: &str = "SELECT name FROM pragma_table_xinfo(?)";
+const COLUMNS: &str = "SELECT name FROM builtin.pragma_table_xinfo(?)";
 
 /// The ids of a search table's rows.
 struct Ids {
-    /// The quoted name of an inner table that has them as its rowids.
+    /// The quoted name of an inner table, or a subquery, that has them as its `rowid`.
     table: String,
     count: i64,
     lowest: i64,
@@ -21,7 +21,21 @@ struct Ids {
 impl Ids {
     /// `None` if there is no such inner table, or it is empty.
     fn read(sqlite: &Connection, inner: &str) -> Option<Self> {
-        let table = quoted(inner);
+        Self::of(sqlite, quoted(inner))
+    }
+
+    /// For an FTS5 table that keeps no sizes, and so has its ids only in its index.
+    fn read_index(sqlite: &Connection, name: &str) -> Option<Self> {
+        let words = format!("temp.{}", quoted(&format!("_roost_words_of_{name}")));
+        let create = format!(
+            "CREATE VIRTUAL TABLE {words} USING fts5vocab(main, {}, instance)",
+            quoted(name)
+        );
+        sqlite.execute(&create, []).ok()?;
+        Self::of(sqlite, format!("(SELECT DISTINCT doc AS rowid FROM {words})"))
+    }
+
+    fn of(sqlite: &Connection, table: String) -> Option<Self> {
         let extent = format!("SELECT count(*), min(rowid), max(rowid) FROM {table}");
         let (count, lowest, highest) = sqlite.query_row(&extent, [], |row| row.try_into()).ok()?;
         Some(Self { table, count, lowest, highest })
@@ -38,7 +52,6 @@ impl Ids {
 
     /// Whether some table has each of them once, in a column or as rowids that the dump has kept.
     fn are_kept(&self, sqlite: &Connection, renumbered: &[Renumbered]) -> Result<bool> {
-        const TABLES: &str = "SELECT name, wr FROM pragma_table_list WHERE type = 'table' AND name NOT GLOB 'sqlite_*'";
         for table in sqlite.prepare(TABLES)?.query_map([], |row| row.try_into())? {
             let (table, is_without_rowid): (String, bool) = table?;
             let mut columns = texts(sqlite, COLUMNS, [&table])?;
@@ -67,13 +80,54 @@ pub fn is_index_shifted(
     name: &str,
     renumbered: &[Renumbered],
 ) -> Result<bool> {
-    let Some(ids) = Ids::read(sqlite, &format!("{name}_docsize")) else { return Ok(false) };
+    let ids = Ids::read(sqlite, &format!("{name}_docsize"));
+    let Some(ids) = ids.or_else(|| Ids::read_index(sqlite, name)) else { return Ok(false) };
     for table in renumbered {
         if !ids.are_rowids_of(table) && gives_its_rowids(sqlite, table, name)? {
             return Ok(true);
         }
     }
     Ok(renumbered.iter().any(|it| ids.may_be_lost_by(it)) && !ids.are_kept(sqlite, renumbered)?)
+}
+
+pub fn is_rtree_shifted(
+    sqlite: &Connection,
+    name: &str,
+    renumbered: &[Renumbered],
+) -> Result<bool> {
+    let inner = format!("{name}_rowid");
+    // Its auxiliary columns follow an id and a node.
+    let has_own_data = texts(sqlite, COLUMNS, [&inner])?.len() > 2;
+    are_ids_lost(sqlite, &inner, has_own_data, renumbered)
+}
+
+/// For a `vec0` table.
+pub fn are_vectors_shifted(
+    sqlite: &Connection,
+    name: &str,
+    renumbered: &[Renumbered],
+) -> Result<bool> {
+    let inner = format!("{name}_rowids");
+    let has_text_keys = format!("EXISTS (SELECT 1 FROM {} WHERE id NOT NULL)", quoted(&inner));
+    let exists =
+        |suffix| texts(sqlite, COLUMNS, [format!("{name}_{suffix}")]).map(|it| !it.is_empty());
+    let has_own_data = exists("auxiliary")? || exists("metadatachunks00")?;
+    Ok(holds(sqlite, &has_text_keys) == Ok(false)
+        && are_ids_lost(sqlite, &inner, has_own_data, renumbered)?)
+}
+
+/// Whether a renumbered table may have had the rowids of `inner`, which no table has now. An index with data of
+/// its own may well stand alone, so that table must then have just as many rows.
+fn are_ids_lost(
+    sqlite: &Connection,
+    inner: &str,
+    has_own_data: bool,
+    renumbered: &[Renumbered],
+) -> Result<bool> {
+    let Some(ids) = Ids::read(sqlite, inner) else { return Ok(false) };
+    let had_them =
+        |it: &Renumbered| ids.may_be_lost_by(it) && (!has_own_data || it.rows == ids.count);
+    Ok(renumbered.iter().any(had_them) && !ids.are_kept(sqlite, renumbered)?)
 }
 
 /// For a search table that keeps its own text. Gaps in its ids show nothing by themselves, since it may
@@ -108,7 +162,7 @@ struct Copied {
 
 fn compare(sqlite: &Connection, content: &str, table: &str) -> Result<Copied> {
     const KEYS: &str =
-        "SELECT info.name FROM pragma_index_list(?) AS list, pragma_index_info(list.name) AS info
+        "SELECT info.name FROM builtin.pragma_index_list(?) AS list, builtin.pragma_index_info(list.name) AS info
         WHERE list.\"unique\" AND info.name NOT NULL";
     let (keys, sources) = (texts(sqlite, KEYS, [table])?, texts(sqlite, COLUMNS, [table])?);
     let columns = texts(sqlite, COLUMNS, [content])?;
