@@ -226,3 +226,13 @@ def test_a_subgraph_can_be_edited_after_its_parent_has_moved_on(
     inner = graph.get_state(thread(name), subgraphs=True).tasks[0].state.config
     graph.invoke({"log": []}, thread(name))
     graph.update_state(inner, {"log": ["edit"]}, as_node="ask")
+
+
+def test_a_table_may_have_the_name_of_a_function(client: roost.Client, name: str) -> None:
+    saver = RoostSaver(client)
+    client.database(saver.database_name(name)).execute("CREATE TABLE json_each(x)")
+    saved = saver.put(thread(name), empty_checkpoint(), {}, {})
+    saver.put_writes(saved, [("a", 1)], "task")
+    found = saver.get_tuple(saved)
+    assert found
+    assert found.pending_writes == [("task", "a", 1)]

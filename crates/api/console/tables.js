@@ -8,7 +8,7 @@ import { awaitRows, CHARACTERS_SHOWN, showRows } from "./rows.js";
 const PAGE = 50;
 /** The most that is fetched of all the values on a page. */
 const PAGE_BYTES = 8 << 20;
-const NAMES = `SELECT name FROM pragma_table_list
+const NAMES = `SELECT name FROM builtin.pragma_table_list
   WHERE schema = 'main' AND type != 'shadow' AND name NOT GLOB 'sqlite_*' ORDER BY name`;
 
 const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
@@ -41,7 +41,7 @@ function unpack(previewed, decoder) {
 
 /** Reads one row more than `length`, which tells whether any follow. */
 async function readPage(database, table, offset, length) {
-  const columns = { sql: "SELECT name FROM pragma_table_xinfo(?) WHERE hidden != 1", args: [{ type: "text", value: table }] };
+  const columns = { sql: "SELECT name FROM builtin.pragma_table_xinfo(?) WHERE hidden != 1", args: [{ type: "text", value: table }] };
   const found = await read(database, columns, { sql: "PRAGMA encoding" });
   const [names, [encoding]] = [firstColumn(found), firstColumn(found.slice(1))];
   if (!names.length) throw new Error(`${table} is no longer there.`);

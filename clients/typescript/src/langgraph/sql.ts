@@ -1,4 +1,7 @@
-/** A thread's tables and statements. */
+/**
+ * A thread's tables and statements.
+ * Under `builtin`, which is no schema, SQLite finds its own `json_each` and never a table.
+ */
 
 export const SCHEMA: readonly string[] = [
   // One row. Each save leaves a new stamp, as `writer.ts` explains.
@@ -57,7 +60,7 @@ export const EXPECT_NO_CHILD = expect(
   BRANCH_NEEDED,
   `EXISTS (SELECT 1 FROM writes WHERE ns = ?1 AND checkpoint = ?2 AND task = ?3 AND idx = ?4)
   OR NOT EXISTS (SELECT 1 FROM checkpoints c WHERE ns = ?1 AND id > ?2 AND parent = ?2
-    AND NOT EXISTS (SELECT 1 FROM json_each(c.versions) j CROSS JOIN pieces p
+    AND NOT EXISTS (SELECT 1 FROM builtin.json_each(c.versions) j CROSS JOIN pieces p
       ON p.ns = ?1 AND p.channel = j.key AND p.version = j.value WHERE j.key = ?5))`,
 );
 
@@ -89,9 +92,9 @@ export function latest(conditions: readonly string[], limit: number): string {
  * has a value for each of some channels (?3).
  */
 export const LINEAGE = `line(channel, id) AS (
-  SELECT value, ?2 FROM json_each(?3)
+  SELECT value, ?2 FROM builtin.json_each(?3)
   UNION SELECT line.channel, c.parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id
-  WHERE c.id = ?2 OR NOT EXISTS (SELECT 1 FROM json_each(c.versions) j CROSS JOIN pieces p
+  WHERE c.id = ?2 OR NOT EXISTS (SELECT 1 FROM builtin.json_each(c.versions) j CROSS JOIN pieces p
     ON p.ns = ?1 AND p.channel = j.key AND p.version = j.value WHERE j.key = line.channel)),
   chosen AS (SELECT DISTINCT ?1 AS ns, id FROM line)`;
 
@@ -104,7 +107,7 @@ export function contentsOf(choice: string): string[] {
       versions ->> '$.${CALLER}', metadata_type, metadata, type, data FROM ${checkpoints}
       ORDER BY id DESC, ns DESC`,
     `, needed(ns, channel, version) AS (
-      SELECT ns, j.key, j.value FROM ${checkpoints}, json_each(c.versions) j
+      SELECT ns, j.key, j.value FROM ${checkpoints}, builtin.json_each(c.versions) j
       UNION SELECT w.ns, channel, data FROM ${writes} WHERE type = '${IN_PIECES}'
       UNION SELECT ns, channel, base FROM needed CROSS JOIN pieces USING (ns, channel, version))
       SELECT pieces.* FROM needed CROSS JOIN pieces USING (ns, channel, version)`,

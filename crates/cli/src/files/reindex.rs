@@ -15,18 +15,18 @@ use crate::sql::dump;
 /// whether it needs rebuilding, and the statement that does so.
 const COMPUTED_INDEXES: &str = r#"
     SELECT list.name, 'SELECT 1', format('REINDEX main."%w"', list.name)
-    FROM sqlite_schema AS owner, pragma_index_list(owner.name) AS list
+    FROM sqlite_schema AS owner, builtin.pragma_index_list(owner.name) AS list
     WHERE owner.type = 'table' AND owner.rootpage AND (list.partial OR EXISTS (
-        SELECT 1 FROM pragma_index_xinfo(list.name) WHERE cid = -2
-        OR cid IN (SELECT cid FROM pragma_table_xinfo(owner.name) WHERE hidden = 2)))"#;
+        SELECT 1 FROM builtin.pragma_index_xinfo(list.name) WHERE cid = -2
+        OR cid IN (SELECT cid FROM builtin.pragma_table_xinfo(owner.name) WHERE hidden = 2)))"#;
 
 /// The same for search tables that keep their own content, which need it if that has a real.
 const SEARCH_TABLES: &str = r#"
     SELECT search.name,
         format('SELECT 1 FROM "%w" WHERE ''real'' IN (%s)', content.name,
-            (SELECT group_concat(format('typeof("%w")', name)) FROM pragma_table_info(content.name))),
+            (SELECT group_concat(format('typeof("%w")', name)) FROM builtin.pragma_table_info(content.name))),
         format('INSERT INTO "%w" ("%w") VALUES (''rebuild'')', search.name, search.name)
-    FROM sqlite_schema AS search, pragma_table_list(search.name || '_content') AS content
+    FROM sqlite_schema AS search, builtin.pragma_table_list(search.name || '_content') AS content
     WHERE search.type = 'table' AND NOT search.rootpage AND content.type = 'shadow'"#;
 
 /// Returns the names of the indexes and search tables that it has rebuilt.

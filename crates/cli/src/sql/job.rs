@@ -192,7 +192,8 @@ impl<'a> Job<'a> {
     /// A VACUUM changes no row, so it needs no mark. It would give a deleted database a first page,
     /// so it follows a statement that fails if there is none.
     async fn vacuum(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
-        const HAS_PAGES: &str = "SELECT json(iif(page_count, '1', '')) FROM pragma_page_count";
+        const HAS_PAGES: &str =
+            "SELECT json(iif(page_count, '1', '')) FROM builtin.pragma_page_count";
         let vacuum = self.steps.iter().filter(|_| !self.is_dry_run);
         let steps =
             [(HAS_PAGES, &[][..])].into_iter().chain(vacuum.map(|it| (&*it.sql, self.args)));

@@ -39,10 +39,10 @@ macro_rules! derived_tables {
     noded AS MATERIALIZED (SELECT name FROM modules WHERE sql LIKE '%using%rtree%'
         AND name || '_node' IN plain AND name || '_parent' IN plain AND name || '_rowid' IN plain),
     searches AS (SELECT name FROM indexed_by_words
-        WHERE name IN (SELECT lower(it.name) FROM pragma_table_xinfo(indexed_by_words.name) it WHERE hidden)),
+        WHERE name IN (SELECT lower(it.name) FROM builtin.pragma_table_xinfo(indexed_by_words.name) it WHERE hidden)),
     rtrees AS (SELECT name, format('4 + %d * json_extract(''0x'' || hex(substr(data, 3, 2)), ''$'')',
-        8 + 4 * ((SELECT count(*) - 1 FROM pragma_table_info(noded.name))
-            - (SELECT count(*) - 2 FROM pragma_table_info(noded.name || '_rowid')))) AS used FROM noded)"#
+        8 + 4 * ((SELECT count(*) - 1 FROM builtin.pragma_table_info(noded.name))
+            - (SELECT count(*) - 2 FROM builtin.pragma_table_info(noded.name || '_rowid')))) AS used FROM noded)"#
     };
 }
 pub(super) use derived_tables;

@@ -9,7 +9,10 @@ use super::{Kind, Ran, SavepointOp, run_own};
 use crate::vfs::{Connection, SqliteError, codes};
 
 /// The children of a table that is gone are let be, as they would be with foreign keys off.
-const FIND_VIOLATION: &str = "SELECT 1 FROM pragma_foreign_key_check \
+///
+/// SQLite finds its own table-valued functions under any schema's name. There is no schema `builtin`, so
+/// under that no table of a client's can stand in for one. All of Roost's own queries name them so.
+const FIND_VIOLATION: &str = "SELECT 1 FROM builtin.pragma_foreign_key_check \
     WHERE parent COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema WHERE type = 'table')";
 
 /// What the open transaction has done to SQLite's count.

@@ -31,7 +31,7 @@ _ID_GAP_BITS = 36
 _EXPECT_NEWEST = expect(CHANGED, f"({_NEWEST_ID}) IS ?")
 # These take the baseline and the ids that have been seen.
 _UNSEEN = """SELECT 1 FROM items WHERE id > coalesce((SELECT id FROM items WHERE id = ?1), 0)
-  AND id NOT IN (SELECT value FROM json_each(?2))"""
+  AND id NOT IN (SELECT value FROM builtin.json_each(?2))"""
 _EXPECT_ALL_SEEN = expect(CHANGED, f"NOT EXISTS ({_UNSEEN})")
 _EXPECT_NEWEST_SEEN = expect(CHANGED, f"NOT EXISTS ({_UNSEEN} AND id = ({_NEWEST_ID}))")
 

@@ -1,4 +1,7 @@
-"""A thread's tables and statements. None holds the thread's id, so a fork is a copy."""
+"""A thread's tables and statements. None holds the thread's id, so a fork is a copy.
+
+Under `builtin`, which is no schema, SQLite finds its own `json_each` and never a table.
+"""
 
 from .._databases import expect
 
@@ -65,7 +68,7 @@ EXPECT_NOT_PRUNED = expect(THREAD_CHANGED, "EXISTS(SELECT 1 FROM checkpoints WHE
 CHANNEL_IS_GONE = "CHANNEL_IS_GONE"
 EXPECT_CHANNELS = expect(
     CHANNEL_IS_GONE,
-    "NOT EXISTS(SELECT 1 FROM json_each(?2) j WHERE NOT EXISTS("
+    "NOT EXISTS(SELECT 1 FROM builtin.json_each(?2) j WHERE NOT EXISTS("
     "SELECT 1 FROM channels WHERE ns=?1 AND channel=j.key AND version=j.value))",
 )
 # A task's first results stand. Its errors, interrupts and resumptions, below zero, are replaced.
@@ -80,12 +83,12 @@ DROP_RESULTS = "DELETE FROM writes WHERE ns=? AND checkpoint=? AND task=? AND id
 REBUILT = "__rebuilt__"
 # EXPECT_NO_CHILD precedes PUT_WRITES. It takes a namespace, a checkpoint, a task, and the channel
 # of each of its results by index. A replayed task adds none, since its first results stand.
-_ADDED = """FROM json_each(?4) w WHERE NOT EXISTS(
+_ADDED = """FROM builtin.json_each(?4) w WHERE NOT EXISTS(
   SELECT 1 FROM writes WHERE ns=?1 AND checkpoint=?2 AND task=?3 AND idx=w.key)"""
 BRANCH_NEEDED = "BRANCH_NEEDED"
 EXPECT_NO_CHILD = expect(
     BRANCH_NEEDED,
-    f"NOT EXISTS(SELECT 1 FROM checkpoints c,json_each(c.versions,'$.{REBUILT}') j"
+    f"NOT EXISTS(SELECT 1 FROM checkpoints c,builtin.json_each(c.versions,'$.{REBUILT}') j"
     f" WHERE c.ns=?1 AND c.id>?2 AND c.parent=?2 AND j.value IN(SELECT w.value {_ADDED}))",
 )
 
@@ -106,7 +109,7 @@ def _get(wanted: str, only: str = "") -> list[str]:
     Checkpoints share the pieces of a value that has grown, and each piece is sent once.
     """
     checkpoints = "FROM wanted CROSS JOIN checkpoints c USING (ns, id)"
-    channels = f"""{checkpoints}, json_each(c.versions) j
+    channels = f"""{checkpoints}, builtin.json_each(c.versions) j
   CROSS JOIN channels v ON v.ns = c.ns AND v.channel = j.key AND v.version = j.value {only}"""
     writes = f"FROM wanted CROSS JOIN writes w ON w.ns = wanted.ns AND checkpoint = id {only}"
     return [
@@ -128,18 +131,18 @@ _ID = "coalesce(?2, (SELECT max(id) FROM checkpoints WHERE ns = ?1))"
 # It takes a namespace, and a checkpoint's id or NULL for the latest.
 GET_ONE = _get(f"wanted(ns, id) AS (SELECT ?1, {_ID})")
 # It takes a JSON list of pairs of a namespace and an id.
-GET_MANY = _get("wanted(ns, id) AS (SELECT value ->> 0, value ->> 1 FROM json_each(?1))")
+GET_MANY = _get("wanted(ns, id) AS (SELECT value ->> 0, value ->> 1 FROM builtin.json_each(?1))")
 # As GET_ONE, but only for the DeltaChannels in a JSON list, and with the checkpoint's ancestors
 # back to a snapshot of each.
 GET_ANCESTRY = _get(
     f"""line(id, name, is_start) AS (
-  SELECT {_ID}, value, 1 FROM json_each(?3)
+  SELECT {_ID}, value, 1 FROM builtin.json_each(?3)
   UNION SELECT c.parent, name, 0 FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id
-  WHERE is_start OR NOT EXISTS (SELECT 1 FROM json_each(c.versions) j
+  WHERE is_start OR NOT EXISTS (SELECT 1 FROM builtin.json_each(c.versions) j
     CROSS JOIN channels v ON v.ns = ?1 AND v.channel = j.key AND v.version = j.value
     WHERE j.key = name)),
   wanted(ns, id) AS (SELECT DISTINCT ?1, id FROM line)""",
-    only="AND +channel IN (SELECT value FROM json_each(?3))",
+    only="AND +channel IN (SELECT value FROM builtin.json_each(?3))",
 )
 
 LIST = """SELECT id, ns, metadata_type, metadata FROM checkpoints
@@ -158,7 +161,7 @@ WAS_NEVER_SAVED = """SELECT 1 WHERE ?1 > (SELECT min(id) FROM checkpoints WHERE 
 # The oldest checkpoint that a DeltaChannel (?3) is rebuilt from: the nearest with a value for it.
 DELTA_ORIGIN = """WITH RECURSIVE line(id) AS (
   SELECT ?2 UNION SELECT c.parent FROM line JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id
-  WHERE NOT EXISTS (SELECT 1 FROM json_each(c.versions) j
+  WHERE NOT EXISTS (SELECT 1 FROM builtin.json_each(c.versions) j
     CROSS JOIN channels v ON v.ns = ?1 AND v.channel = j.key AND v.version = j.value
     WHERE j.key = ?3))
   SELECT min(id) FROM line"""
@@ -182,7 +185,7 @@ EXPECT_NO_BRANCH = expect(
 )
 SWEEP = [
     """DELETE FROM channels WHERE (ns, channel, version) NOT IN (
-  SELECT c.ns, j.key, j.value FROM checkpoints c, json_each(c.versions) j)""",
+  SELECT c.ns, j.key, j.value FROM checkpoints c, builtin.json_each(c.versions) j)""",
     f"""WITH RECURSIVE needed(digest) AS (
   SELECT body FROM channels UNION SELECT data FROM writes WHERE {_IS_IN_PIECES}
   UNION SELECT base FROM needed JOIN pieces USING (digest))
