@@ -12,4 +12,8 @@
 
 **Cost.** That run reads up to 512 databases in turn, where it read about 17. A job whose very first run had `--after`, and that is finished without it, applies everywhere but exits 1.
 
-**Limits.** A flag still stays if a run with `--keep-going` failed on about the first 500 databases, and the job is then finished with an `--after` beyond it.
+**Flags far into the listing.** A run with `--keep-going` that fails on the first 512 databases sets its flags beyond them. A later run that passed those with no failure then advised an `--after` beyond them, and they stayed.
+Such a run now removes each flag as it passes, since an earlier database has the mark and the flag no longer counts. The script's second half shows it, and fails on `0629eded`.
+To look further at the end instead would wake every database that `--after` is there to spare.
+
+**Limits.** A flag still stays there if the user picks an `--after` beyond databases that have failed, so that the job has not really finished, or if the last run that passed it began with `--after` just before it.

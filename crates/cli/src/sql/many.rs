@@ -174,6 +174,12 @@ async fn run_on_each(
     let mut printer = Labelled::new(output, args.csv);
     while let Some((done, name)) = ran.try_next().await? {
         progress.inc(1);
+        let done = match done {
+            Ok(Done::Before { is_flagged: true }) if would_strand_flag(totals, args) => {
+                job.remove_flag(client, &name).await.and(done)
+            }
+            done => done,
+        };
         let results = match done {
             Ok(Done::Read(results)) => {
                 totals.read += 1;
@@ -211,6 +217,13 @@ async fn run_on_each(
         }
     }
     stop.take().map_or(Ok(()), Err)
+}
+
+/// Whether a flag in the next database must go now. It would not count, since an earlier database has the mark.
+/// And the `--after` that this run advises could pass over it, far from where [`remove_flags`] looks.
+fn would_strand_flag(totals: &Totals, args: &Args) -> bool {
+    let passed = if args.after.is_some() { 1 } else { MOST_AT_ONCE.into() };
+    totals.succeeded() >= passed && totals.setbacks.total() == 0 && !args.dry_run
 }
 
 fn summary(totals: &Totals, job: &Job, args: &Args) -> String {
