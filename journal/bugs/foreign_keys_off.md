@@ -76,3 +76,5 @@ This was weighed by reading, and not built. The record could note the address or
 A client whose address has changed could never end its own `OFF`, nor could an operator end it with `roost sql`.
 
 `PRAGMA foreign_keys = 256` was suspected of being read differently from SQLite. This SQLite also takes it for on, as `the_pragmas_value_is_read_as_sqlite_reads_it` checks.
+
+The simulator's `another_clients_on_does_not_end_an_off_of_the_same_subject` shows what is left, and is expected to fail.

@@ -3,7 +3,7 @@
 use roost_node::{Caller, Config, Request, Subject};
 
 use crate::repeats::{NEW, batch, told};
-use crate::stage::{Stage, config, name, play, seconds, sleepy};
+use crate::stage::{Stage, config, name, play, play_seeds, seconds, sleepy};
 use crate::upgrade::of_format_4;
 
 const OFF: &str = "PRAGMA foreign_keys = OFF";
@@ -59,6 +59,19 @@ fn a_delete_on_a_later_stream_than_the_pragmas_keeps_children() {
             assert_eq!(stage.rows().await, "1", "the children were deleted");
         });
     }
+}
+
+/// An open bug: see journal/bugs/foreign_keys_off.md.
+#[test]
+#[should_panic(expected = "the children were deleted")]
+fn another_clients_on_does_not_end_an_off_of_the_same_subject() {
+    play_seeds(1, 1, config(), async |stage| {
+        stage.make_family("CASCADE").await;
+        for statement in [OFF, ON, DELETE] {
+            stage.tells("shared by two clients", &[statement]).await;
+        }
+        assert_eq!(stage.rows().await, "1", "the children were deleted");
+    });
 }
 
 #[test]
