@@ -12,6 +12,9 @@
 //! base, token
 //! ```
 
+// Proving that a connection's task is `Send` goes about as deep as the default limit allows.
+#![recursion_limit = "256"]
+
 mod accept;
 mod admit;
 mod authorize;
