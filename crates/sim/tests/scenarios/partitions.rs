@@ -558,21 +558,48 @@ fn a_healed_node_joins_the_majority_though_its_sealer_is_now_cut_off() {
     }
 }
 
-/// See journal/bugs/dead_sealer_replaced_late.md.
 #[test]
-#[should_panic(expected = "too late for P5")]
 fn a_sealed_node_takes_over_in_time_when_its_sealer_vanishes_on_a_slow_bucket() {
-    play(2, config(), async |stage| {
+    lose_the_sealer_on_a_slow_bucket(seconds(5));
+}
+
+/// The sealer dies at each point between two renewals, and between two attempts to join, which are far apart by then.
+#[test]
+fn so_it_does_late_in_a_long_split() {
+    (60..67).map(seconds).for_each(lose_the_sealer_on_a_slow_bucket);
+}
+
+fn lose_the_sealer_on_a_slow_bucket(after: Duration) {
+    play(2, config(), move |stage| async move {
         let via = |machine| Manner { via: Some(machine), ..Manner::DOGGED };
         stage.write_all(DATABASES, Manner::DOGGED).await;
         let _cuts = split_into(&stage, &[1, 1], Cut::Silent);
         stage.write_all(DATABASES, via(Machine(0))).await;
         let slow = BucketFault::SlowRoute { by: Duration::from_millis(600), over: seconds(1) };
         let _slow = stage.bucket.inject(None, slow);
-        stage.sim.sleep(seconds(5)).await;
+        stage.sim.sleep(after).await;
         stage.crash(Machine(0));
         let took = stage.write_all(DATABASES, via(Machine(1))).await;
         assert!(took < seconds(20), "too late for P5: {took:?}");
+    });
+}
+
+/// See journal/bugs/cut_off_node_locks_out_fleet.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_majority_that_restarts_takes_the_fleet_back_from_a_node_that_is_cut_off() {
+    play(3, config(), async |stage| {
+        let (majority, via) = (stage.all_but(Machine(0)), Some(Machine(1)));
+        let manner = Manner { via, ..Manner::DOGGED };
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let _cuts = split_into(&stage, &[1, 2], Cut::Silent);
+        stage.write_all(DATABASES, manner).await;
+        stage.until(|| !stage.node(Machine(0)).unwrap().is_ready()).await;
+        majority.iter().for_each(|&machine| stage.crash(machine));
+        stage.until(|| stage.has_settled()).await;
+        majority.iter().for_each(|&machine| drop(stage.start(machine)));
+        let written = stage.sim.within(seconds(20), stage.write_all(DATABASES, manner)).await;
+        assert!(written.is_some(), "too late for P5");
     });
 }
 
