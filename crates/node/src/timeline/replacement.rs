@@ -84,7 +84,11 @@ impl Timeline {
         writer.backend.return_loans(&mut record).await;
         // A spill may flush the span that has just been closed, and so hide which layers that names.
         let unspilled = record.clone();
-        let spill = Spill::write(writer, why, &mut record).await;
+        let spill = if new.is_deletion {
+            Spill::write(writer, why, &mut record).await
+        } else {
+            Box::pin(Spill::write_with_key_table(writer, why, &mut record)).await
+        };
         let why = if new.is_fork { Purpose::Hurried(&self.account) } else { why };
         let has_won = writer.swap(why, &record, base.version).await?.is_some();
         if has_won {

@@ -19,6 +19,7 @@
 use roost_format::{DatabaseRecord, IdempotencyBlock, LayerId, NewLayer};
 
 use super::gc::GcIntent;
+use super::key_tables;
 use super::writer::Writer;
 use crate::config::Config;
 use crate::runtime::purpose::Purpose;
@@ -69,11 +70,35 @@ impl Spill {
         Self::force(writer, why, record).await
     }
 
-    /// The same for a record of any size.
+    /// The same for a replacement's record. That has every live reply, however many were behind
+    /// [key tables](key_tables), so its layer gets one as a checkpoint's would.
+    pub(super) async fn write_with_key_table(
+        writer: &Writer,
+        why: Purpose<'_>,
+        record: &mut DatabaseRecord,
+    ) -> Option<Self> {
+        let (config, blocks) = (&writer.backend.config, &record.idempotency_records);
+        if !Self::is_needed(record, config) || !key_tables::is_worthwhile(config, blocks) {
+            return Self::write(writer, why, record).await;
+        }
+        let table = key_tables::build(&writer.tasks, blocks.clone()).await;
+        Self::write_layer(writer, why, record, Some(table)).await
+    }
+
+    /// As [`Self::write`], for a record of any size.
     pub(super) async fn force(
         writer: &Writer,
         why: Purpose<'_>,
         record: &mut DatabaseRecord,
+    ) -> Option<Self> {
+        Self::write_layer(writer, why, record, None).await
+    }
+
+    async fn write_layer(
+        writer: &Writer,
+        why: Purpose<'_>,
+        record: &mut DatabaseRecord,
+        key_table: Option<Vec<IdempotencyBlock>>,
     ) -> Option<Self> {
         let Writer { backend, tasks, gc, .. } = writer;
         let (pages, idempotency_records) = (
@@ -87,8 +112,9 @@ impl Spill {
             Self::write_history(writer, why, &gc_intent, record).await;
         }
         let (id, secret) = (LayerId::drawn(record.epoch, 0), backend.secret_for_layer(record));
-        let mut layer = NewLayer::new(id, secret, pages, idempotency_records.clone())
-            .in_parts_of(backend.config.part_bytes);
+        let mut layer =
+            NewLayer::with_key_table(id, secret, pages, idempotency_records.clone(), key_table)
+                .in_parts_of(backend.config.part_bytes);
         loop {
             layer.reference.id = LayerId::drawn(record.epoch, tasks.random());
             let unflushed = record.history().clone();

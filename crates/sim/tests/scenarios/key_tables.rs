@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use roost_format::{Format, Point, TxId};
 use roost_layout as layout;
-use roost_node::{Account, Config, Failure, Request};
+use roost_node::{Account, Caller, Config, Failure, Node, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
@@ -151,5 +152,55 @@ fn a_smaller_successor_takes_writes_beside_such_replies_under_a_quota_too() {
         replies.extend(stage.write_under(300..330).await);
         assert!(held_bytes(1) > 30 * 100_000, "and what its successor adds");
         stage.repeat_all(&replies).await;
+    });
+}
+
+#[test]
+fn a_smaller_successor_takes_writes_after_such_replies_were_carried_over() {
+    let cases = [(Format::V3, false), (Format::V4, false), (Format::V4, true)];
+    for (format, is_restore) in cases {
+        play_seeds(1, 1, Config { format, ..config() }, move |stage| async move {
+            let replies = stage.write_under(0..300).await;
+            // The second reads the replies from behind the table that the first wrote.
+            for (txid, key) in [(TxId(50), "first"), (TxId(51), "second")] {
+                if is_restore {
+                    let restore = async move |node: Node| {
+                        let (account, to) = (Account::own(&name(0)), Point::TxId(txid));
+                        node.restore(&account, to, Caller::ANY_WRITER, None).await
+                    };
+                    stage.call(Machine(0), restore).await.unwrap();
+                } else {
+                    let file = stage.export(0).await.unwrap();
+                    stage.import(Account::own(&name(0)), key, &file).await.unwrap();
+                }
+                stage.run(0, &["INSERT INTO t VALUES (2)"]).await;
+            }
+            stage.crash(Machine(0));
+            stage.start_with(Machine(1), Config { format, memory_bytes: 256 << 20, ..cramped() });
+            stage.sim.sleep(seconds(10)).await;
+            stage.rows_written().await;
+            let written = stage.keyed(999, "INSERT INTO t VALUES (3)").await;
+            assert!(written.is_ok(), "the successor takes no write: {written:?}");
+            stage.repeat_all(&replies).await;
+        });
+    }
+}
+
+/// See journal/bugs/smaller_successor.md.
+#[test]
+#[should_panic(expected = "its replies have stopped its writes")]
+fn a_database_under_a_quota_takes_writes_though_its_replies_outgrow_its_share_of_memory() {
+    play_seeds(1, 1, cramped(), async |stage| {
+        stage.allow_bytes(1 << 30).await;
+        stage.write_under(0..1).await;
+        for key in 1..400 {
+            if stage.keyed(key, WRITE).await.is_err() {
+                // No checkpoint that is merely late can still be the cause then.
+                stage.sim.sleep(seconds(20)).await;
+                let written = stage.keyed(key, WRITE).await.map(drop);
+                assert!(written.is_ok(), "its replies have stopped its writes: {written:?}");
+            }
+            stage.sim.sleep(ROUND_TRIP * 2).await;
+        }
     });
 }
