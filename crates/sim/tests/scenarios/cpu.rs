@@ -16,8 +16,8 @@ use roost_sim::{CpuCost, Process, Unanswered};
 use serde_json::json;
 
 use crate::stage::{
-    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, play_with_each_read, seconds,
-    with_quick_reads,
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, play_seeds_with_each_read,
+    play_with_each_read, seconds, with_quick_reads,
 };
 
 /// Several times a real machine's, so that a few hundred requests a second are too many.
@@ -147,7 +147,7 @@ fn databases_that_together_overload_their_node_are_spread_and_then_keep_up() {
 
 #[test]
 fn a_runaway_tenant_causes_no_move_of_its_neighbours() {
-    play(3, config(), async |stage| {
+    play_with_each_read(3, config(), async |stage| {
         let owned = prepare(&stage, 6).await;
         let (runaways, neighbours) = owned.split_at(3);
         let run_away = async |&database| {
@@ -235,7 +235,7 @@ fn a_crowd_of_small_tenants_keeps_its_owner_at_useful_work() {
 /// A few places at each node would together be more calls than the owner can take.
 #[test]
 fn so_does_a_crowd_that_comes_through_many_nodes() {
-    play_seeds(1, 17, fixed(), async |stage| crowd(&stage, 100).await);
+    play_seeds_with_each_read(1, 17, fixed(), async |stage| crowd(&stage, 100).await);
 }
 
 /// A request that has had its burst waits behind every newcomer, while first turns come at once.
@@ -268,7 +268,7 @@ fn a_crowd_is_not_let_loose_on_its_owner_by_a_stall_of_the_bucket() {
 
 #[test]
 fn a_client_that_keeps_waiting_is_served_though_a_crowds_newcomers_never_stop_coming() {
-    play(4, fixed(), async |stage| {
+    play_with_each_read(4, fixed(), async |stage| {
         let (stage, others) = (&stage, &stage.all_but(OWNER));
         let write = move |database, number: usize| async move {
             stage.sim.sleep(seconds(5 + number as u64)).await;
@@ -311,7 +311,7 @@ fn an_owner_that_says_it_is_busy_is_not_pinged_for_each_call_that_is_overdue() {
 
 #[test]
 fn writes_that_are_sent_back_and_retried_apply_once_although_their_overloaded_owner_dies() {
-    play(4, fixed(), async |stage| {
+    play_with_each_read(4, fixed(), async |stage| {
         let owned = prepare(&stage, 3).await;
         let manner = Manner { timeout: ATTEMPT_TIMEOUT, ..Manner::DOGGED };
         let write = async |number: usize| {
@@ -329,7 +329,7 @@ fn writes_that_are_sent_back_and_retried_apply_once_although_their_overloaded_ow
 
 #[test]
 fn a_tenant_with_200_runaway_queries_gets_one_share_and_no_node_is_sealed() {
-    play(2, fixed(), async |stage| {
+    play_with_each_read(2, fixed(), async |stage| {
         let owned = prepare(&stage, 201).await;
         let (&calm, runaways) = owned.split_first().unwrap();
         let slow_query = count_to(SLOW, None, calm);
@@ -357,7 +357,7 @@ fn a_tenant_with_200_runaway_queries_gets_one_share_and_no_node_is_sealed() {
 /// runaway, and each is refused until it is sent again and has the thread to itself.
 #[test]
 fn runaway_queries_that_share_their_threads_are_each_stopped_before_their_deadline() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let run_away = async |&database| {
             stage.timed(stage.request(OWNER, count_to(ENDLESS, None, database))).await
         };
@@ -374,7 +374,7 @@ fn runaway_queries_that_share_their_threads_are_each_stopped_before_their_deadli
 
 #[test]
 fn a_runaway_that_can_have_its_time_before_its_deadline_is_told_that_it_is_one() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let owned = prepare(&stage, 2).await;
         let runaway = stage.timed(stage.request(OWNER, count_to(ENDLESS, None, owned[0])));
         let slow = count_to(15 * SLOW, None, owned[1]);
@@ -386,7 +386,7 @@ fn a_runaway_that_can_have_its_time_before_its_deadline_is_told_that_it_is_one()
 
 /// Each of the runaways is another tenant's, so the query has too small a share to end in time.
 fn count_beside_runaways(rows: u64, runaways: usize) {
-    play(1, fixed(), move |stage| async move {
+    play_with_each_read(1, fixed(), move |stage| async move {
         let owned = prepare(&stage, runaways + 1).await;
         let (&calm, others) = owned.split_first().unwrap();
         let query = count_to(rows, None, calm);
@@ -417,7 +417,7 @@ fn a_query_of_several_seconds_is_not_taken_for_a_runaway() {
 /// Twelve queries of two seconds. Each has a twelfth of the thread, so none can end by its deadline.
 #[test]
 fn slow_queries_that_are_too_many_to_end_together_end_in_turn() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let ask_until_answered = async |&database| {
             let query = count_to(5 * SLOW, None, database);
             while stage.request(OWNER, query.clone()).await.is_err() {}
@@ -434,7 +434,7 @@ fn slow_queries_that_are_too_many_to_end_together_end_in_turn() {
 /// Even two at a time are too many.
 #[test]
 fn queries_that_each_need_a_whole_thread_end_in_turn() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let ask_until_answered = async |&database| {
             let query = count_to(21 * SLOW, None, database);
             while stage.request(OWNER, query.clone()).await.is_err() {}
@@ -447,7 +447,7 @@ fn queries_that_each_need_a_whole_thread_end_in_turn() {
 
 #[test]
 fn slow_queries_whose_clients_give_up_early_end_in_turn_and_hold_up_no_small_commit() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let databases = prepare(&stage, 16).await;
         let ask = async |&database| insist(&stage, &count_to(SLOW, None, database)).await;
         let all = stage.sim.within(seconds(20), join_all(databases.iter().map(&ask)));
@@ -463,7 +463,7 @@ fn slow_queries_whose_clients_give_up_early_end_in_turn_and_hold_up_no_small_com
 
 #[test]
 fn slow_queries_whose_retries_have_other_bodies_end_in_turn() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let databases = prepare(&stage, 16).await;
         let ask = async |&database| {
             for rows in SLOW.. {
@@ -480,7 +480,7 @@ fn slow_queries_whose_retries_have_other_bodies_end_in_turn() {
 
 /// Each attempt of `count` clients on `databases` has another body, and ends with the node's answer.
 fn ask_in_other_words(count: usize, databases: usize, rows: u64, time: Duration) {
-    play_seeds(1, 1, fixed(), move |stage| async move {
+    play_seeds_with_each_read(1, 1, fixed(), move |stage| async move {
         let (stage, databases) = (&stage, &prepare(&stage, databases).await);
         let ask = async |client: usize| {
             let database = databases[client % databases.len()];
@@ -512,7 +512,7 @@ fn so_do_hundreds() {
 
 #[test]
 fn the_reruns_of_two_tenants_runaways_get_no_other_tenants_rerun_refused() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let databases = prepare(&stage, 3).await;
         let give_up_and_ask_again = async |request: Request, pause| {
             let first = stage.request(OWNER, request.clone());
@@ -529,7 +529,7 @@ fn the_reruns_of_two_tenants_runaways_get_no_other_tenants_rerun_refused() {
 
 #[test]
 fn a_readers_runaway_queries_do_not_stop_their_databases_writers() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let database = prepare(&stage, 1).await[0];
         let caller = Caller { read_only: true, ..Caller::ANY_WRITER };
         let endless = Request { caller, ..count_to(ENDLESS, Some("guest"), database) };
@@ -541,7 +541,7 @@ fn a_readers_runaway_queries_do_not_stop_their_databases_writers() {
 
 #[test]
 fn a_guests_runaway_queries_do_not_stop_another_tenant_of_their_database() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let database = prepare(&stage, 1).await[0];
         let endless = count_to(ENDLESS, Some("guest"), database);
         let runaways = join_all((0..200).map(|_| stage.request(OWNER, endless.clone())));
@@ -572,7 +572,7 @@ fn copies_of_a_waiting_write_join_it_and_take_no_turns_from_their_database() {
 
 #[test]
 fn a_client_that_retries_each_refusal_at_once_makes_few_attempts() {
-    play(1, Config { memory_bytes: 1 << 30, ..fixed() }, async |stage| {
+    play_with_each_read(1, Config { memory_bytes: 1 << 30, ..fixed() }, async |stage| {
         let database = prepare(&stage, 1).await[0];
         let too_large = pipeline(database, vec![0; 50 << 20]);
         let holder = stage.node(OWNER).unwrap().memory().holder(&Account::own(&name(database)));
@@ -592,7 +592,7 @@ fn a_client_that_retries_each_refusal_at_once_makes_few_attempts() {
 
 #[test]
 fn a_begin_that_was_slow_and_dropped_gets_no_other_clients_refused() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let database = prepare(&stage, 1).await[0];
         let query = format!(
             "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {}) \
@@ -617,7 +617,7 @@ fn a_begin_that_was_slow_and_dropped_gets_no_other_clients_refused() {
 
 #[test]
 fn writers_that_gave_up_waiting_for_their_turn_wait_again_and_are_not_refused() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let database = prepare(&stage, 1).await[0];
         let give_up_and_ask_again = async |writer| {
             let query = format!(

@@ -14,7 +14,10 @@ use roost_sim::{CpuCost, Fleet, Process};
 use serde_json::{Value, json};
 
 use crate::cpu::{ATTEMPT_TIMEOUT, beside, fixed, neighbours_wait};
-use crate::stage::{ROUND_TRIP, Stage, pipeline, play, play_seeds, seconds};
+use crate::stage::{
+    ROUND_TRIP, Stage, pipeline, play_seeds, play_seeds_with_each_read, play_with_each_read,
+    seconds,
+};
 
 const DATABASES: usize = 60;
 /// After so many attempts a client gives its commit up.
@@ -146,7 +149,7 @@ impl Agents {
 /// Without shedding the neighbour waits for seconds.
 #[test]
 fn a_flood_of_retries_is_shed_while_a_neighbour_is_served() {
-    play_seeds(1, 3, fixed(), async |stage| {
+    play_seeds_with_each_read(1, 3, fixed(), async |stage| {
         prepare(&stage, FLOOD_COST).await;
         let owner = stage.owner(0);
         let neighbour = (1..DATABASES).find(|&database| stage.owner(database) == owner).unwrap();
@@ -175,7 +178,7 @@ fn a_flood_of_retries_is_shed_while_a_neighbour_is_served() {
 
 #[test]
 fn goodput_holds_at_one_and_a_half_times_capacity() {
-    play_seeds(1, 3, fixed(), async |stage| {
+    play_seeds_with_each_read(1, 3, fixed(), async |stage| {
         let agents = Agents::new(&stage, ATTEMPT_TIMEOUT).await;
         let capacity = agents.capacity_per_s().await;
         let goodput = agents.offer(1.5 * capacity, seconds(10)).await;
@@ -187,7 +190,7 @@ fn goodput_holds_at_one_and_a_half_times_capacity() {
 /// If the retries reached the owners, they alone would keep them busy for good.
 #[test]
 fn a_fleet_recovers_from_three_times_capacity_with_attempts_of_a_second() {
-    play_seeds(1, 3, fixed(), async |stage| {
+    play_seeds_with_each_read(1, 3, fixed(), async |stage| {
         let agents = Agents::new(&stage, seconds(1)).await;
         let capacity = agents.capacity_per_s().await;
         agents.offer(3.0 * capacity, seconds(20)).await;
@@ -211,7 +214,7 @@ async fn work_behind_a_backlog(stage: &Stage) -> (f64, Duration) {
 
 #[test]
 fn retries_take_the_time_that_new_commits_leave() {
-    play_seeds(1, 2, fixed(), async |stage| {
+    play_seeds_with_each_read(1, 2, fixed(), async |stage| {
         let (goodput, _) = work_behind_a_backlog(&stage).await;
         assert!(goodput > 0.7, "goodput fell to {goodput:.2} of capacity");
     });
@@ -229,7 +232,7 @@ fn new_commits_are_served_as_usual_while_retries_take_the_rest_of_the_fleets_tim
 
 /// Each retry goes to another node, so few of them reach a node that has seen them before.
 fn pass_a_backlog_on_many_nodes(seeds: u64, most_slow: f64) {
-    play_seeds(seeds, 10, fixed(), move |stage| async move {
+    play_seeds_with_each_read(seeds, 10, fixed(), move |stage| async move {
         let agents = Agents::at_cost(&stage, ATTEMPT_TIMEOUT, DEAR_SQL).await;
         let capacity = agents.capacity_per_s().await;
         agents.offer(3.0 * capacity, seconds(6)).await;
@@ -252,7 +255,7 @@ fn all_but_one_in_fifty_get_past_that_backlog() {
 }
 
 fn commit_after_a_stall(seeds: u64, most_slow: f64) {
-    play_seeds(seeds, 4, fixed(), move |stage| async move {
+    play_seeds_with_each_read(seeds, 4, fixed(), move |stage| async move {
         let agents = Agents::at_cost(&stage, ATTEMPT_TIMEOUT, DEAR_SQL).await;
         let load = 0.7 * agents.capacity_per_s().await;
         let stall = stage.bucket.inject(None, BucketFault::Stall);
@@ -280,7 +283,7 @@ fn all_but_one_in_fifty_are_served_soon_after_that_stall() {
 
 #[test]
 fn a_crowd_that_is_held_through_a_long_stall_is_told_that_the_bucket_is_at_fault() {
-    play_seeds(1, 1, fixed(), async |stage| {
+    play_seeds_with_each_read(1, 1, fixed(), async |stage| {
         prepare(&stage, COST).await;
         let _stall = stage.bucket.inject(None, BucketFault::Stall);
         stage.sim.sleep(seconds(10)).await;
@@ -293,7 +296,7 @@ fn a_crowd_that_is_held_through_a_long_stall_is_told_that_the_bucket_is_at_fault
 
 #[test]
 fn a_step_of_a_transaction_is_never_shed_however_late_it_is_read() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let rulings = async |node: Node| {
             while !node.is_judging_attempts() {
                 drop(node.begin_attempt(None));
@@ -318,7 +321,7 @@ fn a_step_of_a_transaction_is_never_shed_however_late_it_is_read() {
 
 #[test]
 fn a_host_that_is_behind_sheds_retries_then_their_accounts_new_requests_and_nobody_elses() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let verdicts = async |node: Node| {
             while !node.is_judging_attempts() {
                 drop(node.begin_attempt(None));
@@ -343,7 +346,7 @@ fn a_host_that_is_behind_sheds_retries_then_their_accounts_new_requests_and_nobo
 
 #[test]
 fn a_retry_that_is_read_over_a_second_late_makes_a_flood_however_few_clients_leave() {
-    play(1, fixed(), async |stage| {
+    play_with_each_read(1, fixed(), async |stage| {
         let judge = async |key: &'static str, behind_ms| {
             let judge = async move |node: Node| {
                 let (account, behind) =

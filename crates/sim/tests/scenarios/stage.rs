@@ -93,9 +93,20 @@ pub fn play_with_each_read<F>(
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
+    play_seeds_with_each_read(SEEDS, nodes, config, story);
+}
+
+pub fn play_seeds_with_each_read<F>(
+    seeds: u64,
+    nodes: usize,
+    config: Config,
+    story: impl Fn(Stage) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
     for config in [config.clone(), with_quick_reads(config)] {
         println!("reads are {:?}", config.reads);
-        play(nodes, config, story);
+        play_seeds(seeds, nodes, config, story);
     }
 }
 

@@ -618,10 +618,61 @@ mod tests {
 
     #[test]
     fn retries_give_way_at_a_wait_that_others_grow_at_and_take_what_is_idle() {
-        let wait = TARGET_WAIT * 4 / 5;
-        assert!(settled_places(BusyAccount, 2, wait) > 100);
-        assert_eq!(settled_places(Lane::Retry, 2, wait), 2);
-        assert!(settled_places(Lane::Retry, 2, RETRIES_TARGET_WAIT * 3 / 4) > 100);
+        let places = |lane, wait_ms| settled_places(lane, 2, Duration::from_millis(wait_ms));
+        assert!(places(BusyAccount, 80) > 100);
+        assert_eq!(places(Lane::Retry, 80), 2);
+        assert!(places(Lane::Retry, 56) > 100);
+        let [below, at_target, above] = [74, 75, 76].map(|wait_ms| places(Lane::Retry, wait_ms));
+        assert!(above < at_target && at_target < below, "{below}, {at_target}, {above}");
+    }
+
+    /// How many calls a lane sends in each round trip after a stall, if each uses so much time and none waits.
+    fn after_a_stall<const N: usize>(lane: Lane, nodes: usize, used_us: u64) -> [usize; N] {
+        let (mut windows, one) = (Windows::default(), account("t", 0));
+        let feedback = Feedback { waited: Duration::ZERO, used: Duration::from_micros(used_us) };
+        windows.handle_fleet_size(nodes);
+        windows.handle_stall(Some(lane), at(0));
+        (0..20_000).for_each(|_| windows.push(lane, &one, 'c', at(0)));
+        let mut in_flight = places(&mut windows, at(0)).len();
+        std::array::from_fn(|_| {
+            let answered = std::mem::take(&mut in_flight);
+            for _ in 0..answered {
+                windows.handle_feedback(&one, feedback, Some(lane), at(0));
+                windows.handle_place_freed(lane);
+                in_flight += places(&mut windows, at(0)).len();
+            }
+            answered
+        })
+    }
+
+    #[test]
+    fn while_its_owner_has_cpu_to_spare_a_window_grows_sixteenfold_in_a_round_trip() {
+        for lane in [Calm, BusyTenant, BusyAccount, Lane::Retry] {
+            assert_eq!(after_a_stall(lane, 4, 10), [4, 64, 1024], "{lane:?}");
+        }
+    }
+
+    /// The cap is the window at which all nodes' calls take the owner a second, at 200 us or more each.
+    #[test]
+    fn past_what_its_owner_could_run_in_a_second_it_only_doubles() {
+        // The caps are 1,250, 100 and 62.5. Of a round trip's answers, 16, 3 and 4 come below them.
+        assert_eq!(after_a_stall(Calm, 4, 10), [4, 64, 1024, 2272, 4544]);
+        assert_eq!(after_a_stall(Calm, 4, 2_500), [4, 64, 170, 340]);
+        assert_eq!(after_a_stall(Calm, 16, 1_000), [1, 16, 88, 176]);
+    }
+
+    #[test]
+    fn one_long_wait_for_the_cpu_stops_quick_growth_for_ten_seconds() {
+        let places_after_an_answer = |ms| {
+            let (mut windows, busy) = (narrowed(), account("t", "busy"));
+            windows.last_short_of_cpu = None;
+            windows.handle_feedback(&account("other", 0), waited(LONG), Some(Calm), at(0));
+            (0..100).for_each(|_| windows.push(BusyAccount, &busy, 'b', at(ms)));
+            let sent = places(&mut windows, at(ms)).len();
+            windows.handle_feedback(&busy, waited(Duration::ZERO), Some(BusyAccount), at(ms));
+            sent + places(&mut windows, at(ms)).len()
+        };
+        assert_eq!([9_999, 10_000].map(places_after_an_answer), [5, 19]);
     }
 
     #[test]
