@@ -7,8 +7,8 @@ use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
     ArchiveCutoff, ArchiveId, Borrowed, Cell, Damage, DatabaseName, DatabaseRecord, DeferredSearch,
-    Epoch, LayerRef, LogRecord, PlacementRecord, Slot, Stored, TermId, TermRecord, TermState, TxId,
-    keys,
+    DoubtedTimes, Epoch, LayerRef, LogRecord, PlacementRecord, Slot, Stored, TermId, TermRecord,
+    TermState, TxId, keys,
 };
 use roost_layout::{self as layout, cell_of, records_in, term_of};
 
@@ -31,6 +31,7 @@ pub enum Change<'a> {
     /// Nor on the homes that are chosen by load.
     Placement,
     Search,
+    DoubtedTimes,
     Archive(ArchiveId),
     Cutoff(ArchiveId),
     /// A copy of this revision.
@@ -70,7 +71,14 @@ impl<'a> Change<'a> {
                 None => Self::Cutoff(ArchiveCutoff::decode(bytes)?.0),
             },
             Some(layout::SEARCHES) => DeferredSearch::decode(bytes).map(|_| Self::Search)?,
-            _ if keys::doubted_times_of(key).is_some() => Self::Fleet,
+            Some(layout::CLOCKS) => {
+                let is_sound =
+                    |&it: &DoubtedTimes| it.from < it.to && keys::doubted_times(it) == key;
+                match keys::doubted_times_of(key).filter(is_sound) {
+                    Some(_) if bytes.is_empty() => Self::DoubtedTimes,
+                    _ => return Err(Damage::Misplaced),
+                }
+            }
             _ => return Err(Damage::Misplaced),
         })
     }
@@ -143,7 +151,11 @@ impl Ledger {
             Change::Archive(id) => drop(self.archives.insert(id)),
             Change::Cutoff(last) => self.cutoff = Some(last),
             Change::Rules(revision) => self.copied_rules = self.copied_rules.max(revision),
-            Change::Fleet | Change::Jump | Change::Placement | Change::Search => {}
+            Change::Fleet
+            | Change::Jump
+            | Change::Placement
+            | Change::Search
+            | Change::DoubtedTimes => {}
             Change::Deletion(key) => {
                 if let Some((term, cell)) = cell_of(key) {
                     self.empty(term, cell);

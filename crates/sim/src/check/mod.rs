@@ -28,7 +28,7 @@ pub use self::moments::Moment;
 use crate::Sim;
 use crate::clients::State;
 use crate::record::Logs;
-use crate::world::{Machine, WALL_CLOCK_S};
+use crate::world::{CLOCK_SKEWED, CLOCK_STOPPED, Machine, WALL_CLOCK_S};
 
 /// The error is the evidence.
 type Finding = Result<(), String>;
@@ -164,6 +164,13 @@ impl Audit {
             sim.uphold(
                 "no archive expires before it is due",
                 require(is_due, || format!("{last:?}")),
+            );
+        }
+        if let Change::DoubtedTimes = change {
+            let wrong_clocks = sim.times_reached(CLOCK_STOPPED) + sim.times_reached(CLOCK_SKEWED);
+            sim.uphold(
+                "no time is doubted while every clock has been right",
+                require(wrong_clocks > 0, || key.into()),
             );
         }
         let finding = books.lives.note(&books.ledger, &change);

@@ -108,6 +108,7 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         | Change::Member(_)
         | Change::Fleet
         | Change::Search
+        | Change::DoubtedTimes
         | Change::Jump
         | Change::Rules(_) => {
             return Vec::new();

@@ -12,6 +12,7 @@ use crate::cpu::CpuCost;
 use crate::sim::{Process, Sim};
 
 pub(crate) const CLOCK_STOPPED: &str = "fault: a clock stood still";
+pub(crate) const CLOCK_SKEWED: &str = "fault: a clock drifted or jumped";
 /// Some time in 2030.
 pub(crate) const WALL_CLOCK_S: f64 = 1.9e9;
 
@@ -52,6 +53,7 @@ impl Host {
     }
 
     pub fn set_clock_rate(&self, rate: f64) {
+        self.sim.reach(CLOCK_SKEWED);
         self.clock.lock().change(self.sim.now(), |clock| clock.rate = rate);
     }
 
@@ -62,6 +64,7 @@ impl Host {
 
     /// By up to ten years, either way.
     pub fn jump_wall_clock(&self) {
+        self.sim.reach(CLOCK_SKEWED);
         let dice = self.sim.dice();
         let jump_s = dice.magnitude(1.0..3e8) * dice.pick(&[-1.0, 1.0]);
         self.clock.lock().wall_offset = Duration::from_secs_f64(WALL_CLOCK_S + jump_s);

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 pub use self::bucket::{Bucket, BucketFault, BucketRequest, Climate, Refuser, Requests, Verb};
 pub use self::disk::{Disk, DiskFault};
 pub use self::host::Host;
-pub(crate) use self::host::{CLOCK_STOPPED, WALL_CLOCK_S};
+pub(crate) use self::host::{CLOCK_SKEWED, CLOCK_STOPPED, WALL_CLOCK_S};
 pub use self::network::{Cut, Dropped, Network};
 use crate::Sim;
 
