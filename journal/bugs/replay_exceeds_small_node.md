@@ -16,3 +16,4 @@ and reads back from the earlier ones the pages that it changes in part. One swap
 **Cost.** Such a takeover takes about seven round trips for each slice, and a search for orphans afterwards.
 
 **What is left.** A single commit is not sliced, and needs three times its size. Deleting or replacing a database whose layers are damaged still replays its commits whole.
+`a_successor_replays_such_commits_in_time_on_a_bucket_of_half_a_second`, in `memory.rs`, shows that a successor is late, and is expected to fail. The simulator cannot see memory that is not charged, so it shows neither of the other two.

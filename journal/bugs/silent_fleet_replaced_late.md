@@ -17,3 +17,5 @@ The takeover itself has [fewer steps](../takeover-steps.md) too.
 `so_is_one_whose_route_adds_over_a_second`, in the simulator's `failover.rs`, took 23.3 s before. The cost is two looks at each log by a node that starts behind a partition.
 
 **Not built.** A shorter wait for the jury would let a node that is cut off join and take databases. With over 24 silent terms a newcomer does not look, since hundreds of newcomers would do little else.
+
+**The tests of what is left.** `so_is_a_silent_fleet_of_over_24_nodes` and `so_is_a_silent_fleet_whose_requests_take_two_seconds`, in the same `failover.rs`, are expected to fail.

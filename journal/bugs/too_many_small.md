@@ -46,3 +46,5 @@ Their p99 was about 240 ms in three runs and 16 s in a fourth. Probably one of t
 The cause is not memory. The workload begins with every database on one thread. If that thread falls behind in the first seconds, the requests of that time stay unanswered to the end while newer ones are served, as in [retry_collapse](retry_collapse.md). That is not fixed here.
 
 A second weakness failed no run. On a slow machine the first rebalance comes after 3 s, for CPU, and moves only half of the shards. In one such run the peers then made no offer for a minute, probably because handovers unsettled them until they were short of memory themselves. The crowd waited up to 7 s in such runs.
+
+**The test of what is left.** A full fleet refuses wakes for the same reason as in [wakes_past_the_limit](wakes_past_the_limit.md), whose test is expected to fail. None shows that it does so at half the rate.

@@ -16,3 +16,4 @@ It returns at once if the fleet lacks more than one node or a quarter of them, o
 **Cost.** A node whose fault has ended stays out too, for up to four minutes.
 
 **What is left.** Only load shows such a fault, so the node still tries every four minutes, which costs its databases a failover. In a fleet of two it never stays out, since its peer would have nobody to race against.
+Two tests in the same `health.rs` are expected to fail: `a_node_that_keeps_falling_ill_stays_out_of_a_fleet_of_two_as_well` and `a_node_that_kept_falling_ill_returns_soon_once_its_fault_has_ended`.

@@ -310,22 +310,36 @@ fn an_owner_that_is_cut_off_is_replaced_though_the_bucket_loses_replies() {
 /// The newcomers first take the silent for a fleet that cannot reach them.
 #[test]
 fn a_fleet_that_falls_silent_is_soon_replaced_at_new_addresses_over_a_slow_route() {
-    replace_a_silent_fleet(Duration::from_millis(700));
+    replace_a_silent_fleet(3, Duration::from_millis(700));
 }
 
 #[test]
 fn so_is_one_whose_route_adds_over_a_second() {
-    replace_a_silent_fleet(Duration::from_millis(1200));
+    replace_a_silent_fleet(3, Duration::from_millis(1200));
 }
 
-fn replace_a_silent_fleet(slower_by: Duration) {
-    play(3, config(), move |stage| async move {
+/// See journal/bugs/silent_fleet_replaced_late.md.
+#[test]
+#[should_panic(expected = "the databases are back late")]
+fn so_is_a_silent_fleet_of_over_24_nodes() {
+    replace_a_silent_fleet(25, Duration::from_millis(1200));
+}
+
+/// See journal/bugs/silent_fleet_replaced_late.md.
+#[test]
+#[should_panic(expected = "the databases are back late")]
+fn so_is_a_silent_fleet_whose_requests_take_two_seconds() {
+    replace_a_silent_fleet(3, Duration::from_millis(1900));
+}
+
+fn replace_a_silent_fleet(nodes: usize, slower_by: Duration) {
+    play(nodes, config(), move |stage| async move {
         stage.write_all(6, Manner::DOGGED).await;
         let freeze = |machine| stage.host(machine).unwrap().freeze(None);
         let _frozen = Vec::from_iter(stage.running().into_iter().map(freeze));
         let slow = BucketFault::SlowRoute { by: slower_by, over: seconds(1) };
         let _slow = stage.bucket.inject(None, slow);
-        let newcomers = [3, 4, 5].map(Machine);
+        let newcomers = [nodes, nodes + 1, nodes + 2].map(Machine);
         newcomers.iter().for_each(|&machine| drop(stage.start(machine)));
         let ask = async |database| {
             let read = || pipeline(database, r#"{"requests":[]}"#);

@@ -81,15 +81,35 @@ async fn relapse(stage: &Stage, times: usize) {
 
 #[test]
 fn a_node_that_keeps_falling_ill_stays_out_for_longer_and_then_returns() {
-    for nodes in [3, 4] {
-        play(nodes, sleepy(), async |stage| {
-            relapse(&stage, 4).await;
-            assert!(write_for(&stage, seconds(12)).await < seconds(2));
-            assert!(!stage.node(SICK).unwrap().is_ready(), "it took its databases back at once");
-            assert!(stage.sim.eventually(seconds(20), || stage.has_settled()).await);
-            stage.read_back(DATABASES).await;
-        });
-    }
+    [3, 4].into_iter().for_each(stay_out_and_return);
+}
+
+/// See journal/bugs/unwell_again_and_again.md.
+#[test]
+#[should_panic(expected = "it took its databases back at once")]
+fn a_node_that_keeps_falling_ill_stays_out_of_a_fleet_of_two_as_well() {
+    stay_out_and_return(2);
+}
+
+fn stay_out_and_return(nodes: usize) {
+    play(nodes, sleepy(), async |stage| {
+        relapse(&stage, 4).await;
+        assert!(write_for(&stage, seconds(12)).await < seconds(2));
+        assert!(!stage.node(SICK).unwrap().is_ready(), "it took its databases back at once");
+        assert!(stage.sim.eventually(seconds(20), || stage.has_settled()).await);
+        stage.read_back(DATABASES).await;
+    });
+}
+
+/// See journal/bugs/unwell_again_and_again.md.
+#[test]
+#[should_panic(expected = "it stays out with no fault")]
+fn a_node_that_kept_falling_ill_returns_soon_once_its_fault_has_ended() {
+    play(3, sleepy(), async |stage| {
+        relapse(&stage, 5).await;
+        let is_back = stage.sim.eventually(seconds(20), || stage.has_settled()).await;
+        assert!(is_back, "it stays out with no fault");
+    });
 }
 
 #[test]

@@ -12,7 +12,7 @@ use roost_node::{Account, Caller, Config, Failure, Inspector, Node, Retention};
 use roost_protocol::archiving::ArchiveLimits;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
-use roost_sim::world::{BucketFault, Machine, Requests};
+use roost_sim::world::{BucketFault, Climate, Machine, Requests};
 use rusqlite::{Connection, MAIN_DB};
 
 use crate::damage::{REMOVE, expect_damage, replace_the_node};
@@ -723,5 +723,35 @@ fn exports_that_follow_each_other_do_not_keep_the_history() {
             stage.sim.sleep(seconds(20)).await;
         }
         assert_eq!(stage.version_at(deleted).await, Err(Failure::HISTORY_EXPIRED.into()));
+    });
+}
+
+/// The simulator cannot see memory that is not charged, so the time on a narrow link shows how much is read.
+/// See journal/bugs/past_state_outgrows_node.md.
+#[test]
+#[should_panic(expected = "it read more than it has memory for")]
+fn a_small_node_reads_no_more_of_a_large_run_than_an_earlier_state_needs() {
+    play_seeds(1, 1, keeping(DAY_S), async |stage| {
+        // One checkpoint waits, so the next saves all the other commits as one run.
+        let no_layers =
+            stage.bucket.inject(None, BucketFault::Hang(Requests::Under(layout::LAYERS)));
+        let mut txids = Vec::new();
+        for version in 0..24 {
+            txids.push(stage.write_version(version, 3_000_000).await);
+        }
+        drop(no_layers);
+        stage.until_asleep(0).await;
+        stage.drain(Machine(0)).await;
+        stage.crash(Machine(0));
+        let small = Config { memory_bytes: 128 << 20, cache_bytes: 8 << 20, ..keeping(DAY_S) };
+        stage.start_with(Machine(1), small);
+        stage.until(|| stage.has_settled()).await;
+        let link_bytes_per_s = 4e6;
+        stage.bucket.set_climate(Climate { link_bytes_per_s, ..Climate::steady(ROUND_TRIP) });
+        let (version, took) = stage.timed(stage.version_at(txids[8])).await;
+        assert_eq!(version, Ok(8));
+        let room = stage.node(Machine(1)).unwrap().memory().capacity_bytes() as f64;
+        let time_allowed = Duration::from_secs_f64(room / link_bytes_per_s) + ROUND_TRIP * 10;
+        assert!(took < time_allowed, "it read more than it has memory for, in {took:?}");
     });
 }

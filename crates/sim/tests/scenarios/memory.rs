@@ -267,6 +267,31 @@ fn commits_that_are_too_large_for_a_successor_or_a_sweep_are_replayed_in_slices(
     }
 }
 
+/// Each slice takes several round trips. See journal/bugs/replay_exceeds_small_node.md.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_successor_replays_such_commits_in_time_on_a_bucket_of_half_a_second() {
+    play_seeds(1, 1, config(), async |stage| {
+        let _no_layers =
+            stage.bucket.inject(Some(NODE), BucketFault::Hang(Requests::Under(layout::LAYERS)));
+        let insert = "INSERT INTO t VALUES (randomblob(3000000))";
+        for _ in 0..10 {
+            stage.request(NODE, begin("t", 0, &[CREATE, insert])).await.unwrap();
+        }
+        stage.crash(NODE);
+        stage.start_with(SMALLER, cramped());
+        stage.until(|| stage.node(SMALLER).is_some_and(|node| node.is_ready())).await;
+        stage.bucket.set_climate(Climate::steady(ROUND_TRIP * 5));
+        let write = || stage.request(SMALLER, begin("t", 0, &["INSERT INTO t VALUES (1)"]));
+        let written = async {
+            while write().await.is_err() {
+                stage.sim.sleep(ROUND_TRIP).await;
+            }
+        };
+        assert!(stage.sim.within(seconds(20), written).await.is_some(), "too late for P5");
+    });
+}
+
 #[test]
 fn a_wake_that_finds_no_room_waits_for_it() {
     play_seeds(1, 1, cramped(), async |stage| {
