@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 350 bugs here, 251 are fixed, 67 fixed in part and 32 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 357 bugs here, 257 are fixed, 67 fixed in part and 33 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
 
@@ -326,7 +326,7 @@ These are the bugs:
 | [breakpoint_answer_used_twice](bugs/breakpoint_answer_used_twice.md) | wrong answer | an independent tester | during it | fixed |
 | [command_applies_twice_after_keys_lost](bugs/command_applies_twice_after_keys_lost.md) | wrong answer | an independent tester | during it | fixed |
 | [cut_off_sealer_keeps_node_out](bugs/cut_off_sealer_keeps_node_out.md) | hang (P5) | an independent tester | during it | fixed |
-| [dead_sealer_replaced_late](bugs/dead_sealer_replaced_late.md) | hang (P5) | an independent tester | during it | open |
+| [dead_sealer_replaced_late](bugs/dead_sealer_replaced_late.md) | hang (P5) | an independent tester | during it | fixed |
 | [deleted_fork_keeps_loan](bugs/deleted_fork_keeps_loan.md) | leak (D37, D114) | the check of history, whose last wait was sometimes many minutes | during it | fixed in part |
 | [drill_command_refused](bugs/drill_command_refused.md) | documentation | an independent tester | during it | fixed |
 | [dry_run_skips_deferred_key](bugs/dry_run_skips_deferred_key.md) | misleading report | an independent tester of the fixes to jobs, before they were released | during it | fixed |
@@ -342,7 +342,7 @@ These are the bugs:
 | [job_commit_skips_deferred_key](bugs/job_commit_skips_deferred_key.md) | wrong answer | an independent tester | during it | fixed |
 | [job_in_deploy_lifts_restrict](bugs/job_in_deploy_lifts_restrict.md) | lost data | an independent tester | during it | fixed |
 | [job_rebuild_before_index_refused](bugs/job_rebuild_before_index_refused.md) | needless refusal | an independent tester of the fixes to jobs, before they were released | during it | fixed |
-| [job_rebuild_leaves_orphans](bugs/job_rebuild_leaves_orphans.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed in part |
+| [job_rebuild_leaves_orphans](bugs/job_rebuild_leaves_orphans.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed |
 | [job_refuses_deferred_rekey](bugs/job_refuses_deferred_rekey.md) | needless refusal | an independent tester of the fixes to jobs, before they were released | during it | fixed |
 | [js_aborted_subgraph_refuses_next_turn](bugs/js_aborted_subgraph_refuses_next_turn.md) | broken promise | independent testers | during it | fixed |
 | [js_breakpoint_update_erased](bugs/js_breakpoint_update_erased.md) | lost data | an independent tester | during it | fixed |
@@ -370,3 +370,10 @@ These are the bugs:
 | [subgraph_stores_whole_list](bugs/subgraph_stores_whole_list.md) | cost | an independent tester | during it | open |
 | [unsaved_subgraph_takes_later_yes](bugs/unsaved_subgraph_takes_later_yes.md) | wrong answer | independent testers | during it | fixed |
 | [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
+| [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md) | hang (P5) | an independent tester | during it | open |
+| [dump_shifts_rtree](bugs/dump_shifts_rtree.md) | wrong answer | an independent tester | during it | fixed in part |
+| [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md) | wrong answer | an independent tester | during it | fixed |
+| [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md) | broken promise (P5) | an independent tester | during it | fixed |
+| [swallowed_reply_hangs_command](bugs/swallowed_reply_hangs_command.md) | hang | an independent tester, by reading | during it | fixed |
+| [table_shadows_builtin](bugs/table_shadows_builtin.md) | wrong answer | an independent tester, as a needless refusal | during it | fixed |
+| [upgrade_breaks_regexp_index](bugs/upgrade_breaks_regexp_index.md) | wrong answer | an independent tester | during it | open |

@@ -22,12 +22,13 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost (fixed in part) |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) (fixed in part) |
 | [crowd_refuses_commit](crowd_refuses_commit.md) | hang | Writes that wait for a transaction leave no memory for its COMMIT (fixed in part) |
+| [cut_off_node_locks_out_fleet](cut_off_node_locks_out_fleet.md) | hang (P5) | A node that is cut off takes the fleet while the others are down, and keeps them out |
 | [damage_hides_earlier_states](damage_hides_earlier_states.md) | broken promise | While the latest state was damaged, nodes gave no earlier one (fixed for an export and a fork; open for a restore and for the history's extent) (fixed in part) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) (fixed in part) |
-| [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | hang (P5) | If the survivor of a split vanishes on a slow bucket, the sealed node serves after 21 to 23 s |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) (fixed in part) |
 | [deleted_fork_keeps_loan](deleted_fork_keeps_loan.md) | leak (D37, D114) | A deleted database's layers stayed for a whole retention after its last fork had gone (fixed in part) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) (fixed in part) |
+| [dump_shifts_rtree](dump_shifts_rtree.md) | wrong answer | An imported dump renumbered the rows behind an R-tree (fixed in part) |
 | [dump_shifts_unchecked_search](dump_shifts_unchecked_search.md) | wrong answer | An imported dump searched the wrong rows (fixed where the dump shows the link) (fixed in part) |
 | [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view (fixed, but for some search tables that have no content) (fixed in part) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) (fixed in part) |
@@ -47,7 +48,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) (fixed in part) |
 | [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
 | [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made (fixed in part) |
-| [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans (fixed in part) |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) (fixed in part) |
 | [killed_backup_loses_rotation](killed_backup_loses_rotation.md) | lost data | A killed backup lacked contents that had moved between two names in use (fixed in part) |
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
@@ -127,6 +127,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (fixed for `doctor`; a node still starts on such a store) (fixed in part) |
 | [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
 | [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end (fixed in part) |
+| [upgrade_breaks_regexp_index](upgrade_breaks_regexp_index.md) | wrong answer | An index on REGEXP from `f8073616` disagrees with its rows |
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) (fixed in part) |
@@ -214,6 +215,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [damaged_not_confirmed](damaged_not_confirmed.md) | broken promise, lost data | On a terminal, `import` and `delete` refused a damaged database, and with `--json` asked nothing |
 | [data_version_misses_import](data_version_misses_import.md) | wrong answer | Data_version stayed the same across an import that changed every row |
 | [dead_heralds_delay_news](dead_heralds_delay_news.md) | a slow failover | Four dead heralds in a row held news up for two seconds |
+| [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | hang (P5) | If the survivor of a split vanishes on a slow bucket, the sealed node serves after 21 to 23 s |
 | [deep_where_overflows](deep_where_overflows.md) | security, crash | A read-only token overflowed a fiber's stack |
 | [deferral_outlives_transaction](deferral_outlives_transaction.md) | wrong answer | Foreign keys stayed deferred after a lost transaction |
 | [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
@@ -324,10 +326,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [job_lifts_restrict](job_lifts_restrict.md) | lost data | A job replaced a parent that `ON DELETE RESTRICT` protects |
 | [job_marks_for_temp_table](job_marks_for_temp_table.md) | wrong answer | A report with a TEMP view printed rows only once |
 | [job_rebuild_before_index_refused](job_rebuild_before_index_refused.md) | needless refusal | A job refused a rebuild whose unique index came after the rename |
+| [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans |
 | [job_recreates_or_skips](job_recreates_or_skips.md) | wrong answer | A job brought a deleted database back |
 | [job_refuses_deferred_rekey](job_refuses_deferred_rekey.md) | needless refusal | A job refused a rebuild whose children were mended later |
 | [job_refuses_drizzle_migration](job_refuses_drizzle_migration.md) | wrong error, lost data | A job refused a migration that rebuilds two tables (fixed, before any release had it) |
 | [job_refuses_prisma_backfill](job_refuses_prisma_backfill.md) | a needless refusal | A job refused a rebuild that copies rows with no parent yet |
+| [job_rename_hides_orphans](job_rename_hides_orphans.md) | wrong answer | A job that rebuilt a parent and then renamed it committed orphans |
 | [job_vacuum_revives_deleted](job_vacuum_revives_deleted.md) | wrong answer | A `VACUUM` of many databases brought a deleted one back |
 | [joined_retry_hangs](joined_retry_hangs.md) | hang | A repeat that waited for its first copy got 504 in place of a refusal |
 | [joiner_misses_edit](joiner_misses_edit.md) | security | A node that was starting during a revocation admitted the token for 5 s |
@@ -484,6 +488,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [restore_forgets_off](restore_forgets_off.md) | lost data | A restore or an import forgot an unused `OFF` |
 | [restore_in_run_cuts_delta](restore_in_run_cuts_delta.md) | lost data | A restore took a run's write, and the run succeeded |
 | [restore_never_fits](restore_never_fits.md) | broken promise (D113) | A small node answers 429 for ever to a restore of a database that it wrote |
+| [restore_undoes_key_tables](restore_undoes_key_tables.md) | broken promise (P5) | After a restore or an import, a smaller successor took no write for minutes |
 | [restored_epoch_starts_again](restored_epoch_starts_again.md) | wrong answer | In a restored fleet, a newer database's `roost_epoch()` began again at 1 |
 | [restored_quota_counts_ghosts](restored_quota_counts_ghosts.md) | broken promise | A restored tenant was refused for databases that it did not have |
 | [resumed_job_keeps_flags](resumed_job_keeps_flags.md) | wrong answer | The run after a resumed job was skipped, and exited 0 |
@@ -582,7 +587,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [summary_of_a_response](summary_of_a_response.md) | lost data | `run_compaction` erased a turn that the summarised response had not seen |
 | [summary_of_a_stale_read](summary_of_a_stale_read.md) | lost data | `run_compaction` erased turns that were added before the reads that the session checked |
 | [summary_of_an_earlier_response](summary_of_an_earlier_response.md) | lost data | `run_compaction` from a response erased what its own worker had added since |
+| [swallowed_reply_hangs_command](swallowed_reply_hangs_command.md) | hang | `roost import` and `roost export` waited for ever behind a proxy |
 | [sweep_outgrows_node](sweep_outgrows_node.md) | other | The sweep read dead logs side by side, and was charged for almost none of it |
+| [table_shadows_builtin](table_shadows_builtin.md) | wrong answer | Roost's own queries read a user's table in place of a pragma |
 | [task_outlives_compaction](task_outlives_compaction.md) | lost data | A task that began during a compaction had all its later additions thrown away |
 | [temp_lost_silently](temp_lost_silently.md) | lost data | A stream lost its TEMP tables untold, and its DELETE emptied a permanent one |
 | [temp_outlives_its_loss](temp_outlives_its_loss.md) | lost data | A DELETE that was meant for a lost TEMP table emptied the permanent one, in two more ways |
