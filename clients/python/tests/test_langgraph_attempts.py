@@ -263,6 +263,30 @@ async def test_a_run_waits_for_its_saves_however_often_it_is_cancelled(
     await turns(saver).ainvoke({"log": ["two"]}, thread(name))
 
 
+async def test_a_subgraph_saves_nothing_after_its_cancelled_run_has_ended(
+    client: roost.Client, name: str
+) -> None:
+    saver, returned = RoostSaver(client), list[Any]()
+    has_begun, is_over, has_ended = (threading.Event() for _ in range(3))
+
+    def plan(_: Any) -> None:
+        has_begun.set()
+        is_over.wait(60)
+
+    def node(state: Any) -> None:
+        try:
+            returned.append(chain(plan).compile().invoke(state))
+        finally:
+            has_ended.set()
+
+    await cancel(of(node, saver), name, has_begun)
+    database = client.database(saver.database_name(name))
+    txid = database.execute("SELECT 1").txid
+    is_over.set()
+    assert await asyncio.to_thread(has_ended.wait, 60)
+    assert (database.execute("SELECT 1").txid, returned) == (txid, [])
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/tool_starts_after_cancel.md")
 async def test_work_that_a_cancelled_node_detached_starts_no_tool(
     client: roost.Client, name: str

@@ -8,7 +8,7 @@ import pytest
 from conversation import thread
 from disturbed import Death
 from graphs import Logged, Turns
-from langchain_core.messages import HumanMessage
+from langchain_core.messages import HumanMessage, RemoveMessage
 from langgraph._internal._constants import NULL_TASK_ID
 from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph, add_messages
@@ -289,3 +289,121 @@ def test_a_subgraph_that_remembers_is_answered_inside_one_that_is_never_saved(
     graph = chain(lambda state: middle.invoke(state)).compile(RoostSaver(client))
     graph.invoke({"log": []}, thread(name))
     assert "yes" in graph.invoke(Command(resume="yes"), thread(name))["log"]
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke"])
+async def test_a_command_by_id_counts_once_though_its_node_has_ended(
+    client: roost.Client, name: str, call: str
+) -> None:
+    graph = chain(*[lambda _: interrupt("more?") and None] * 3).compile(RoostSaver(client))
+    await run(graph, call, {"log": []}, config := thread(name))
+    first = graph.get_state(config).interrupts[0].id
+    for item in (1, 1, None, 1, 2, 2):
+        command: Any = Command(resume={first: "yes"}, update={"log": [item]})
+        await run(graph, call, command if item else Command(resume="yes"), config)
+    assert graph.get_state(config).values == {"log": [1, 2]}
+
+
+def test_a_late_copy_sets_no_value_back(client: roost.Client, name: str) -> None:
+    shop = Shop(RoostSaver(client), name, asks=3)
+    shop.send(first := {shop.state().interrupts[0].id: "yes"}, amount=70)
+    shop.send("yes", amount=5)
+    shop.send(first, amount=70)
+    assert shop.state().values["amount"] == 5
+
+
+def test_equal_sets_in_another_order_are_a_repeat(client: roost.Client, name: str) -> None:
+    shop = Shop(RoostSaver(client), name, outages=1)
+    # These two share a slot, so they keep their order. That of strings differs between processes.
+    for members in ([0, 8], [8, 0]):
+        shop.send("yes", log=[{"ids": frozenset([frozenset(members)])}])
+    assert len(shop.state().values["log"]) == 1
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke"])
+@pytest.mark.parametrize("asker", ["the node", "a task", "a subgraph"])
+@pytest.mark.parametrize("has_refused", [False, True])
+async def test_an_edited_subgraph_takes_no_answer_to_a_later_question(
+    client: roost.Client, name: str, call: str, asker: str, has_refused: bool
+) -> None:
+    config, approved = thread(name), list[str]()
+
+    def ask(question: str) -> None:
+        approved.extend([question] * (interrupt(question) == "yes"))
+
+    def close(state: Any) -> None:
+        if asker == "a subgraph":
+            chain(lambda _: ask("delete?")).compile().invoke(state)
+        else:
+            task(ask)("delete?").result() if asker == "a task" else ask("delete?")
+        ask("receipt?")
+
+    inner = chain(lambda _: None, close).compile()
+    builder = StateGraph(Turns).add_node("sub", inner).add_edge(START, "sub")
+    graph: Any = builder.compile(RoostSaver(client))
+    await run(graph, call, {"log": []}, config)
+    if has_refused:
+        await run(graph, call, Command(resume="no"), config)
+    for _ in range(2):
+        paused = graph.get_state(config, subgraphs=True).tasks[0].state
+        graph.update_state(paused.config, {"log": ["a note"]}, next(iter(inner.builder.nodes)))
+    await run(graph, call, Command(resume="yes"), config)
+    is_asked_again = has_refused or asker == "a subgraph"
+    assert approved == ([] if is_asked_again else ["delete?"])
+    assert graph.get_state(config).interrupts[0].value == ("receipt?" if approved else "delete?")
+
+
+@pytest.mark.parametrize("kind", ["a removal", "an edit"])
+def test_a_command_for_another_message_is_no_repeat(
+    client: roost.Client, name: str, kind: str
+) -> None:
+    class Chat(Order):
+        messages: Annotated[list[Any], add_messages]
+
+    shop = Shop(RoostSaver(client), name, Chat, outages=9)
+    shop.graph.invoke({"messages": (first := [HumanMessage(it) for it in "ab"])}, shop.config)
+    shop.send("yes", messages=(later := [HumanMessage("c"), HumanMessage("d")]))
+    for it in (str(it.id) for it in [*first, *later] for _ in range(2)):
+        change = RemoveMessage(it) if kind == "a removal" else HumanMessage("x", id=it)
+        shop.send("yes", messages=[change], log=[1])
+    values = shop.state().values
+    assert [it.content for it in values["messages"]] == ["x"] * 4 * (kind == "an edit")
+    assert values["log"] == [1] * 4
+
+
+@pytest.mark.parametrize("schema", [Order, DeltaOrder])
+def test_additions_after_an_overwrite_count(client: roost.Client, name: str, schema: Any) -> None:
+    shop = Shop(RoostSaver(client), name, schema, asks=3, outages=1)
+    for log in (Overwrite([0]), [1], [2]):
+        shop.send("yes", log=log)
+    assert shop.state().values["log"] == [0, 1, 2]
+    shop.send("yes", log=[2])
+    assert (shop.state().values["log"], shop.state().tasks) == ([0, 1, 2], ())
+
+
+@pytest.mark.parametrize("asker", ["a node", "a task", "a subgraph"])
+@pytest.mark.parametrize("is_by_id", [False, True])
+@pytest.mark.parametrize("dies", [False, True])
+def test_another_answer_after_an_error_counts(
+    client: roost.Client, name: str, asker: str, is_by_id: bool, dies: bool
+) -> None:
+    saver, config, heard, txids = RoostSaver(client), thread(name), list[Any](), list[Any]()
+    database = client.database(saver.database_name(name))
+
+    def pay(_: Any) -> None:
+        heard.append([interrupt("payee?"), interrupt("pay?")])
+        txids.append(database.execute("SELECT 1").txid)
+        if len(heard) == 1:
+            raise ConnectionError
+
+    nodes = {"a task": lambda it: task(pay)(it).result(), "a subgraph": chain(pay).compile().invoke}
+    graph = chain(lambda state: nodes.get(asker, pay)(state)).compile(saver)
+    graph.invoke({"log": []}, config)
+    for answer in ("ann", "yes", "no"):
+        shown = graph.get_state(config).interrupts[0].id
+        with contextlib.suppress(ConnectionError):
+            graph.invoke(Command(resume={shown: answer} if is_by_id else answer), config)
+    if dies:
+        database.restore(txids[1])
+        graph.invoke(None, config)
+    assert heard == [["ann", "yes"], *[["ann", "no"]] * (1 + dies)]

@@ -1,7 +1,7 @@
 // Several `Command`s to one step.
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { HumanMessage } from "@langchain/core/messages";
+import { HumanMessage, RemoveMessage } from "@langchain/core/messages";
 import {
   Annotation,
   Command,
@@ -16,7 +16,7 @@ import {
 import { expect, test, vi } from "vitest";
 import { NULL_TASK_ID, RESUME } from "../src/langgraph/private-types.js";
 import { Death, Disturbed } from "./disturbed.js";
-import { asker, newThread, State } from "./graphs.js";
+import { asker, newThread, planner, State } from "./graphs.js";
 import { Delta } from "./shapes.js";
 import { checkpointer, client, dyingAtAWriteTo } from "./shared-saver.js";
 
@@ -344,4 +344,171 @@ test("an edited subgraph takes no answer to its neighbour's question", async () 
   );
   await graph.invoke(new Command({ resume: "yes" }), thread);
   expect(pay).not.toHaveBeenCalled();
+});
+
+test("commands to a finished thread all count", async () => {
+  const [graph, thread] = [planner().compile({ checkpointer }), newThread()];
+  await graph.invoke({}, thread);
+  for (const it of "aab") {
+    await graph.invoke(new Command({ resume: it, update: { log: [it] } }), thread);
+  }
+  expect((await graph.getState(thread)).values.log).toEqual(["planned", "acted", ..."aab"]);
+});
+
+test("a command by id counts once, though its node has ended", async () => {
+  const ask = () => interrupt("more?") && {};
+  const graph = new StateGraph(Annotation.Root({ ...State.spec, ...MessagesAnnotation.spec }))
+    .addSequence({ a: ask, b: ask, c: ask })
+    .addEdge(START, "a")
+    .compile({ checkpointer });
+  const [thread, messages] = [newThread(), [new HumanMessage("Hi.")]];
+  await graph.invoke({}, thread);
+  const resume = { [String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id)]: "yes" };
+  for (const it of ["1", "1", "", "1", "2", "2"]) {
+    const given = it ? { resume, update: { log: [it], messages } } : { resume: "yes" };
+    await graph.invoke(new Command(given as object), thread);
+  }
+  expect((await graph.getState(thread)).values.log).toEqual(["1", "2"]);
+});
+
+test("a late copy sets no value back", async () => {
+  const graph = new StateGraph(Annotation.Root({ amount: Annotation<number> }))
+    .addNode("pay", () => interrupt(1) && interrupt(2) && interrupt(3) && {})
+    .addEdge(START, "pay")
+    .compile({ checkpointer });
+  const thread = newThread();
+  await graph.invoke({ amount: 9000 }, thread);
+  const first = { [String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id)]: "yes" };
+  for (const amount of [70, 5, 70]) {
+    const resume = amount === 70 ? first : "yes";
+    await graph.invoke(new Command({ resume, update: { amount } }), thread);
+  }
+  expect((await graph.getState(thread)).values).toEqual({ amount: 5 });
+});
+
+test.for(
+  ["the node", "a task", "a subgraph"].flatMap(
+    (it) =>
+      [
+        [it, false],
+        [it, true],
+      ] as const,
+  ),
+)(
+  "an edited subgraph takes no answer to a later question: %s asks; refused: %s",
+  async ([kind, hasRefused]) => {
+    const [approved, thread] = [[] as string[], newThread()];
+    const ask = (question: string) => {
+      if (interrupt(question) === "yes") approved.push(question);
+      return {};
+    };
+    const after = (node: () => object) =>
+      new StateGraph(State)
+        .addSequence({ load: () => ({}), node })
+        .addEdge(START, "load")
+        .compile();
+    const inner = after(async () => {
+      if (kind === "a subgraph") await after(() => ask("delete?")).invoke({});
+      else await (kind === "a task" ? task("ask", ask) : ask)("delete?");
+      return ask("receipt?");
+    });
+    const builder = new StateGraph(State).addNode("sub", inner).addEdge(START, "sub");
+    const graph = builder.compile({ checkpointer });
+    await graph.invoke({}, thread);
+    if (hasRefused) await graph.invoke(new Command({ resume: "no" }), thread);
+    for (const note of ["one", "two"]) {
+      const { tasks } = await graph.getState(thread, { subgraphs: true });
+      await graph.updateState(Object(tasks[0]?.state).config, { log: [note] }, "load");
+    }
+    await graph.invoke(new Command({ resume: "yes" }), thread);
+    const isAskedAgain = hasRefused || kind === "a subgraph";
+    expect(approved).toEqual(isAskedAgain ? [] : ["delete?"]);
+    const shown = (await graph.getState(thread)).tasks[0]?.interrupts;
+    expect([...new Set(shown?.map((it) => it.value))]).toEqual([
+      isAskedAgain ? "delete?" : "receipt?",
+    ]);
+  },
+);
+
+test("a late answer's update does not replace that of the one which counted", async () => {
+  const graph = new StateGraph(State)
+    .addNode("review", () => ({ log: [interrupt("approve?"), interrupt("more?")] }))
+    .addEdge(START, "review")
+    .compile({ checkpointer });
+  const thread = newThread();
+  await graph.invoke({}, thread);
+  const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+  for (const who of ["ann", "bob", "bob", "ann"]) {
+    const update = { log: [`${who}'s note`] };
+    await graph.invoke(new Command({ resume: { [id]: who }, update }), thread);
+  }
+  const { log } = await graph.invoke(new Command({ resume: "no" }), thread);
+  expect(log).toEqual(["ann's note", "bob's note", "ann", "no"]);
+});
+
+test.for(Object.entries({ State, Delta }))(
+  "additions after an overwrite count: %s",
+  async ([, state]) => {
+    const pay = vi.fn(async () => ({})).mockRejectedValueOnce(new Error("bank is down"));
+    const graph = new StateGraph(state)
+      .addNode("pay", () => interrupt(1) && interrupt(2) && interrupt(3) && pay())
+      .addEdge(START, "pay")
+      .compile({ checkpointer });
+    const [thread, expected] = [newThread(), { log: ["0", "1", "2"] }];
+    const send = (log: unknown) =>
+      graph.invoke(new Command({ resume: "yes", update: { log } }) as never, thread);
+    await graph.invoke({ log: ["old"] }, thread);
+    for (const log of [new Overwrite(["0"]), ["1"]]) await send(log);
+    await expect(send(["2"])).rejects.toThrow("bank is down");
+    expect((await graph.getState(thread)).values).toEqual(expected);
+    expect(await send(["2"])).toEqual(expected);
+    expect((await graph.getState(thread)).values).toEqual(expected);
+  },
+);
+
+test.for(
+  ["a node", "a task", "a subgraph"].flatMap((kind) =>
+    ["plainly", "by id"].flatMap((how) => [false, true].map((dies) => [kind, how, dies] as const)),
+  ),
+)("another answer after an error counts: %s, %s; dies: %s", async ([kind, how, dies]) => {
+  const [heard, thread] = [[] as string[], newThread()];
+  const pay = async () => {
+    if (heard.push(`${interrupt("payee?")} ${interrupt("pay?")}`) === 1) throw new Error("down");
+    return {};
+  };
+  const only = (node: () => Promise<object>) =>
+    new StateGraph(State).addNode("pay", node).addEdge(START, "pay");
+  const inSubgraph = () => only(pay).compile().invoke({});
+  const builder = only(
+    { "a task": async () => task("pay", pay)(), "a subgraph": inSubgraph }[kind] ?? pay,
+  );
+  const graph = builder.compile({ checkpointer });
+  const dying = builder.compile({ checkpointer: dyingWhen(() => dies && heard.length === 2) });
+  await graph.invoke({}, thread);
+  for (const answer of ["ann", "yes", "no"]) {
+    const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+    const resume = how === "by id" ? { [id]: answer } : answer;
+    await dying.invoke(new Command({ resume }), thread).catch(() => {});
+  }
+  await graph.invoke(null, thread);
+  expect(heard).toEqual(["ann yes", "ann no", ...(dies ? ["ann no"] : [])]);
+});
+
+test("a command for another message is no repeat", async () => {
+  const model = ({ messages }: { messages: unknown[] }) =>
+    messages.length > 1 ? Promise.reject(new Error("too long")) : {};
+  const graph = new StateGraph(MessagesAnnotation)
+    .addNode("model", model)
+    .addEdge(START, "model")
+    .compile({ checkpointer });
+  const [thread, messages] = [
+    newThread(),
+    [..."abc"].map((id) => new HumanMessage({ id, content: id })),
+  ];
+  await expect(graph.invoke({ messages }, thread)).rejects.toThrow("too long");
+  for (const id of "ab") {
+    const update = { messages: [new RemoveMessage({ id })] };
+    await graph.invoke(new Command({ update }), thread).catch(() => {});
+  }
+  expect((await graph.getState(thread)).values.messages).toMatchObject([{ id: "c" }]);
 });

@@ -275,3 +275,64 @@ test.for([1, 2])(
     expect(paid).toEqual(["9000", "5"]);
   },
 );
+
+function withDefault<T>(make: () => T, act: (value: T) => unknown = () => {}) {
+  const value = Annotation<T>({ reducer: (_, next) => next, default: make });
+  const use = (state: { value: T }) => {
+    act(state.value);
+    return {};
+  };
+  return new StateGraph(Annotation.Root({ ...State.spec, value }))
+    .addSequence({ reserve: use, charge: (state) => interrupt("charge?") && use(state as never) })
+    .addEdge(START, "reserve")
+    .compile({ checkpointer });
+}
+
+test("a default is saved before a node acts on it, and only once", async () => {
+  const [used, thread] = [[] as string[], newThread()];
+  const graph = withDefault(() => randomBytes(5000).toString("hex"), used.push.bind(used));
+  await graph.invoke(input, thread);
+  await graph.invoke(new Command({ resume: "yes" }), thread);
+  const database = client.database(await checkpointer.databaseName(thread.configurable.thread_id));
+  const { rows } = await database.execute("SELECT count(*) FROM pieces WHERE channel = 'value'");
+  await graph.updateState(thread, { log: ["a note"] });
+  const { value } = (await graph.getState(thread)).values;
+  expect([used, rows]).toEqual([[value, value], [[1]]]);
+});
+
+test.for([Infinity, 0n, new URL("http://localhost")])(
+  "a default that the serializer would change is made anew: %s",
+  async (value) => {
+    const [graph, thread] = [withDefault(() => value), newThread()];
+    await graph.invoke(input, thread);
+    expect((await graph.getState(thread)).values.value).toBe(value);
+  },
+);
+
+// See journal/bugs/js_default_is_never_saved.md.
+test.fails("such a default is the same at the next read", async () => {
+  let calls = 0;
+  const [graph, thread] = [withDefault(() => new Date(calls++)), newThread()];
+  const { value } = await graph.invoke(input, thread);
+  expect((await graph.getState(thread)).values.value).toEqual(value);
+});
+
+test("replies in another order do not swap the results of parallel subgraphs", async () => {
+  let calls = 0;
+  class Uneven extends RoostSaver {
+    override async databaseName(id: string) {
+      await sleep([50, 0, 25, 0, 0][calls++ % 5]);
+      return super.databaseName(id);
+    }
+  }
+  const mark = of(({ log }) => ({ log: [`${log}!`] })).compile();
+  const twice = async (it: string) => (await mark.invoke(await mark.invoke({ log: [it] }))).log;
+  const graph = of(async (state) => {
+    const log = (await Promise.all(state.log.map(twice))).flat();
+    return interrupt(log) && { log };
+  }).compile({ checkpointer: new Uneven(client) });
+  const [thread, log] = [newThread(), [..."abcdef"]];
+  await graph.invoke({ log }, thread);
+  const resumed = await graph.invoke(new Command({ resume: "yes" }), thread);
+  expect(resumed.log).toEqual(log.map((it) => `${it}!!`));
+});

@@ -13,17 +13,20 @@
  * new.
  */
 
-import { isCommand, isGraphInterrupt } from "@langchain/langgraph";
+import { isCommand, isGraphInterrupt, Overwrite } from "@langchain/langgraph";
 import type { PendingWrite } from "@langchain/langgraph-checkpoint";
 import { randomId } from "../names.js";
 import type { Save } from "./answers.js";
 import { copyOf } from "./copies.js";
 import { type Loop, NULL_TASK_ID, RESUME } from "./private-types.js";
 import { namedIds } from "./questions.js";
+import { markOf } from "./repeats.js";
 import type { Caller } from "./runs.js";
 
 // A write to this precedes each update, and names its questions. LangGraph ignores unknown channels.
 const SENT_TO = "__roost_sent_to__";
+// For `withSums`: the channel of an update that is kept aside, and what their sum was sent to.
+const [SUMMED, SUM] = ["__roost_summed__", "sum"];
 const ADDING_CHANNELS = ["BinaryOperatorAggregate", "DeltaChannel", "Topic"];
 // The id of the write that has a random name for the latest such stop.
 const LATEST_STOP = "latest-stop";
@@ -36,18 +39,29 @@ interface Update {
 }
 
 /** Call it before the loop takes its input. */
-export function keepUpdates(loop: Loop, graph: Caller): void {
+export async function keepUpdates(loop: Loop, graph: Caller): Promise<void> {
   // The updates at an earlier checkpoint belong to another branch.
   if (!loop._hasPersistedParent || loop.addressedCheckpointSuperseded) return;
   const shown = shownIds(loop);
   const stop = loop.checkpointPendingWrites.find(([key]) => key === LATEST_STOP)?.[2] ?? "";
-  const sentTo = namedIds(loop)?.sort().join() ?? (shown && !stop ? shown : `${shown}@${stop}`);
+  const [named, mark] = [namedIds(loop)?.sort(), markOf(loop)];
+  const isPast = named?.every((id) => !loop._pendingInterruptIds().has(id));
+  // An update to questions that are past replaces none, since a node may have acted on that.
+  const [questions, since] = [named?.join() ?? shown, isPast ? randomId() : stop];
+  const sentTo = questions && !since ? questions : `${questions}@${since}`;
+  const firstCopy = storedUpdates(loop).find(({ write }) => write[0] === mark);
+  const isLate = firstCopy
+    ? firstCopy.sentTo !== sentTo
+    : isPast && mark && (await graph.wasWrittenEarlier?.(mark));
   const put = loop.putWrites.bind(loop);
   graph.sendsAllUpdatesAt = loop.checkpoint.id;
-  loop.putWrites = (taskId, writes, isCached) => {
+  loop.putWrites = (taskId, given, isCached) => {
     if (taskId !== NULL_TASK_ID || loop.checkpoint.id !== graph.sendsAllUpdatesAt) {
-      return put(taskId, writes, isCached);
+      return put(taskId, given, isCached);
     }
+    const writes = isLate ? given.filter(([it]) => it === RESUME) : [...given];
+    if (writes.length === 0) return;
+    if (mark && !isLate) writes.push([mark, true]);
     const stored = storedUpdates(loop);
     const isKept = (old: Update): boolean =>
       !writes.some((it) => it[0] === old.write[0] && (old.sentTo === sentTo || !addsUp(loop, it)));
@@ -56,7 +70,10 @@ export function keepUpdates(loop: Loop, graph: Caller): void {
     const later = first < 0 ? [] : stored.splice(first);
     const added = writes.filter(([it]) => it !== RESUME).map((write) => ({ write, sentTo }));
     const updates = [...stored.filter(isKept), ...added, ...later.filter(isKept)];
-    const marked = updates.flatMap((it): PendingWrite[] => [[SENT_TO, it.sentTo], it.write]);
+    const marked = withSums(loop, updates).flatMap((it): PendingWrite[] => [
+      [SENT_TO, it.sentTo],
+      it.write,
+    ]);
     put(taskId, [...writes.filter(([it]) => it === RESUME), ...marked]);
   };
 }
@@ -116,7 +133,8 @@ export function noteStops(loop: Loop, save: Save): void {
   const [shown, finish] = [shownIds(loop), loop.finishAndHandleError.bind(loop)];
   loop.finishAndHandleError = (error) => {
     const isNeeded = storedUpdates(loop).length > 0 && shownIds(loop) === shown;
-    if (isGraphInterrupt(error) && isNeeded) save(LATEST_STOP, [[RESUME, randomId()]]);
+    const hasStopped = error === undefined || isGraphInterrupt(error);
+    if (hasStopped && isNeeded) save(LATEST_STOP, [[RESUME, randomId()]]);
     return finish(error);
   };
 }
@@ -131,12 +149,39 @@ function storedUpdates(loop: Loop): Update[] {
   for (const [taskId, channel, value] of loop.checkpointPendingWrites) {
     if (taskId !== NULL_TASK_ID || channel === RESUME) continue;
     if (channel === SENT_TO) sentTo = value;
-    else updates.push({ write: [channel, value], sentTo });
+    else if (channel === SUMMED) updates.push({ write: value as PendingWrite, sentTo });
+    else if (sentTo !== SUM) updates.push({ write: [channel, value], sentTo });
   }
   return updates;
 }
 
+/**
+ * A channel ignores what follows an `Overwrite` in one step, so it is given their sum. The updates
+ * themselves are then kept aside, since a repeat may yet replace one.
+ */
+function withSums(loop: Loop, updates: Update[]): Update[] {
+  const sums = new Map<string, Update>();
+  for (const {
+    write: [name, value],
+    sentTo,
+  } of updates) {
+    if (!isOverwrite(value)) continue;
+    const terms = updates.filter(({ write }) => write[0] === name);
+    if (terms.every((it) => it.sentTo === sentTo)) continue;
+    const channel = loop.channels[name]?.fromCheckpoint();
+    for (const { write } of terms) channel?.update([copyOf(write[1])]);
+    sums.set(name, { write: [name, new Overwrite(channel?.get())], sentTo: SUM });
+  }
+  const aside = (it: Update): Update => ({ ...it, write: [SUMMED, it.write] });
+  return [...updates.map((it) => (sums.has(it.write[0]) ? aside(it) : it)), ...sums.values()];
+}
+
+function isOverwrite(value: unknown): boolean {
+  return OVERWRITE in Object(value) || Object(value).type === OVERWRITE;
+}
+
 function addsUp(loop: Loop, [channel, value]: PendingWrite): boolean {
-  const isOverwrite = OVERWRITE in Object(value) || Object(value).type === OVERWRITE;
-  return !isOverwrite && ADDING_CHANNELS.includes(loop.channels[channel]?.lc_graph_name ?? "");
+  return (
+    !isOverwrite(value) && ADDING_CHANNELS.includes(loop.channels[channel]?.lc_graph_name ?? "")
+  );
 }

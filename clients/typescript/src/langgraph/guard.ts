@@ -101,16 +101,13 @@ class Guard {
 
   async beforeInput(graph: Caller): Promise<void> {
     const save = this.#saveWrites.bind(this);
-    const resuming = resumeOnlyThisCall(this.#loop, graph.savedFor).catch((error: unknown) => {
-      this.#run.failure ??= { error };
-    });
-    await (this.#calledBy?.untimed(resuming) ?? resuming);
+    await this.#reading(resumeOnlyThisCall(this.#loop, graph.savedFor));
     saveUpdatesOnceTaken(this.#loop, graph, () => {
       this.#updatesSaved = this.#settled;
     });
-    keepUpdates(this.#loop, graph);
+    await this.#reading(keepUpdates(this.#loop, graph));
     noteStops(this.#loop, save);
-    Questions.bind(this.#loop, save);
+    await this.#reading(Questions.bind(this.#loop, save));
     const takeInput = this.#loop._first.bind(this.#loop);
     this.#loop._first = (keys) => {
       // Otherwise its input would be saved, perhaps after its run and in the way of the next.
@@ -130,6 +127,14 @@ class Guard {
 
   async untilSettled(): Promise<void> {
     await this.#settled;
+  }
+
+  /** For a read before the input, which fails the run as the graph's first one would. */
+  #reading(read: Promise<void>): Promise<void> {
+    const ended = read.catch((error: unknown) => {
+      this.#run.failure ??= { error };
+    });
+    return this.#calledBy?.untimed(ended) ?? ended;
   }
 
   #watchSaves(): void {
@@ -216,6 +221,7 @@ class Guard {
     this.#answers ??= this.#loadAnswers();
     const [answers, { proc }, timed] = [this.#answers, task, takeOverTimeout(task)];
     Questions.withholdStrayAnswers(task);
+    Questions.replaceFailedAnswer(this.#loop, task, this.#saveWrites.bind(this));
     answers.before(task);
     const invoke = (input: unknown, config: RunnableConfig): Promise<unknown> => {
       const signals = this.#loop.config.configurable?.__pregel_abort_signals;

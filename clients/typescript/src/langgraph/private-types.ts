@@ -28,6 +28,14 @@ export interface Proc {
   first?: Proc;
 }
 
+interface Channel {
+  lc_graph_name: string;
+  /** Gives an empty one of the same kind. */
+  fromCheckpoint(): Channel;
+  update(values: unknown[]): unknown;
+  get(): unknown;
+}
+
 /** One call of a graph or a subgraph, after its read. */
 export interface Loop {
   input: unknown;
@@ -40,8 +48,9 @@ export interface Loop {
   checkpoint: { id: string };
   checkpointMetadata: CheckpointMetadata;
   checkpointConfig: RunnableConfig;
+  prevCheckpointConfig: RunnableConfig | undefined;
   checkpointPendingWrites: CheckpointPendingWrite[];
-  channels: Record<string, { lc_graph_name: string }>;
+  channels: Record<string, Channel>;
   deltaChannels: Record<string, unknown>;
   tasks: Record<string, Task>;
   stream: { modes: Set<string>; push(chunk: unknown): void };
@@ -77,6 +86,7 @@ export const LOOP_FIELDS: readonly (keyof Loop)[] = [
   "durability",
   "finishAndHandleError",
   "isNested",
+  "prevCheckpointConfig",
   "putWrites",
   "stream",
   "tasks",

@@ -8,22 +8,24 @@
  * answer, so it is asked.
  *
  * An answer to a thread that shows no question, as at a breakpoint, goes to the next one. So does
- * one to a subgraph that was edited or replayed, whose questions have new ids. Such an answer is
- * open until a question takes it. That is saved before anything else, so no later run can get past
- * that question and still find the answer open.
+ * one to a subgraph that was replayed, whose questions have new ids. For an edited one see
+ * `edits.ts`. Such an answer is open until a question takes it. That is saved before anything else,
+ * so no later run can get past that question and still find the answer open.
  */
 
 import { isDeepStrictEqual } from "node:util";
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
 import { interrupt, isCommand, isGraphInterrupt } from "@langchain/langgraph";
-import { INTERRUPT } from "@langchain/langgraph-checkpoint";
+import { ERROR, INTERRUPT } from "@langchain/langgraph-checkpoint";
 import type { Save } from "./answers.js";
+import { type BeforeEdit, beforeEdit } from "./edits.js";
 import { type Loop, NULL_TASK_ID, RESUME, type Task } from "./private-types.js";
 import { wasEdited } from "./resuming.js";
 
 // In a config: the run's `Questions`.
 const QUESTIONS = Symbol("roost.questions");
 // In a config: whether the next question of its graph may take the plain answer, whatever its id.
+// In an edited subgraph it is a `BeforeEdit`, which decides.
 const OPEN = Symbol("roost.open");
 // In a config: the answered question is that of another task than the one which it comes from.
 const BYSTANDER = Symbol("roost.bystander");
@@ -39,6 +41,7 @@ export class Questions {
   readonly #answered: Set<string>;
   /** Whether this run has brought the answer. */
   readonly #isNew: boolean;
+  readonly #given: unknown;
   readonly #store: (() => Promise<void>) | undefined;
   #isTaken = false;
   /** The graph that has been given a new answer, until that is saved. */
@@ -47,12 +50,12 @@ export class Questions {
   #binding: Promise<void> | undefined;
 
   /** Call it before the loop takes its input. */
-  static bind(loop: Loop, save: Save): void {
+  static async bind(loop: Loop, save: Save): Promise<void> {
     const configurable = Object(loop.config.configurable);
     const inherited: Questions | undefined = configurable[QUESTIONS];
     if (!loop.isNested || answerOf(loop) != null)
       configurable[QUESTIONS] = new Questions(loop, save);
-    else if (inherited && asksUnderNewIds(loop)) inherited.#openTo(loop);
+    else if (inherited && asksUnderNewIds(loop)) await inherited.#openTo(loop);
   }
 
   static withholdStrayAnswers(task: Task): void {
@@ -61,8 +64,33 @@ export class Questions {
     if (questions) questions.#withholdFrom(task);
   }
 
+  /**
+   * A task that fails keeps its last answer, yet the thread shows that question again. So another
+   * answer to it takes the place of the first. Call it once stray answers are withheld.
+   */
+  static replaceFailedAnswer(loop: Loop, { id, writes, config }: Task, save: Save): void {
+    const configurable = Object(config.configurable);
+    const answers: unknown[] = configurable.__pregel_scratchpad.resume;
+    if (answers.length === 0 || writes.length > 0) return;
+    if (!loop.checkpointPendingWrites.some((it) => it[0] === id && it[1] === ERROR)) return;
+    const asked = questionId(configurable.checkpoint_ns, answers.length - 1);
+    if (!askedBy(loop, id).includes(asked)) return;
+    const byId = configurable.__pregel_resume_map ?? {};
+    const plain: Questions | undefined = configurable[QUESTIONS];
+    const given = asked in byId ? byId[asked] : plain ? plain.#newAnswerTo(asked) : undefined;
+    if (given === undefined || isDeepStrictEqual(given, answers.at(-1))) return;
+    answers.pop();
+    save(id, [[RESUME, [...answers]]]);
+    if (asked in byId) answers.push(given);
+  }
+
+  #newAnswerTo(id: string): unknown {
+    return this.#isNew && !this.#isTaken && this.#answered.has(id) ? this.#given : undefined;
+  }
+
   private constructor(loop: Loop, save: Save) {
     const [given, shown] = [answerOf(loop), loop._pendingInterruptIds()];
+    this.#given = given;
     this.#isNew = given != null && !isById(given);
     const kept = this.#isNew ? undefined : loadPlainAnswer(loop);
     const [ids, answer] = kept ?? [this.#isNew ? [...shown] : [], given];
@@ -103,11 +131,13 @@ export class Questions {
     for (const { config } of others) Object(config.configurable)[BYSTANDER] = true;
   }
 
-  #openTo(loop: Loop): void {
+  async #openTo(loop: Loop): Promise<void> {
     if (Object(loop.config.configurable)[BYSTANDER]) return;
     if (this.#isTaken || !(this.#isNew || this.#answered.has(NEXT))) return;
-    Object(loop.config.configurable)[OPEN] = true;
-    if (loop.checkpointer) this.#bindTo(NEXT);
+    const configurable = Object(loop.config.configurable);
+    const needsSearch = loop.checkpointMetadata.source === "update" && configurable[OPEN] !== true;
+    configurable[OPEN] = needsSearch ? await beforeEdit(loop, this.#answered) : true;
+    if (loop.checkpointer && !this.#isTaken) this.#bindTo(NEXT);
   }
 
   #bindTo(id: string): void {
@@ -144,8 +174,10 @@ export class Questions {
     const get = (): unknown => {
       // Otherwise a subgraph is reading it, to pass it on to tasks of its own.
       const isAsking = scratchpad.interruptCounter >= answers.length;
-      const isOpen = Object(configurable)[OPEN] && !this.#isTaken;
-      const isStray = isAsking && !isOpen && !this.#answered.has(questionId(ns, answers.length));
+      const isAnswered = (it: string) => this.#answered.has(questionId(it, answers.length));
+      const open: boolean | BeforeEdit = Object(configurable)[OPEN];
+      const isOpen = () => (typeof open === "function" ? open(ns).some(isAnswered) : open);
+      const isStray = isAsking && !(!this.#isTaken && isOpen()) && !isAnswered(ns);
       return isStray ? undefined : nullResume;
     };
     Object.defineProperty(scratchpad, "nullResume", { get });

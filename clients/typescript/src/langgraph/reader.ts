@@ -14,7 +14,8 @@ import type { Client } from "../client.js";
 import type { Database } from "../database.js";
 import { Conflict } from "../errors.js";
 import type { Tip } from "./pieces.js";
-import type { Query } from "./requests.js";
+import { NULL_TASK_ID } from "./private-types.js";
+import { type Query, readRows } from "./requests.js";
 import type { Caller } from "./runs.js";
 import { keyOf, Snapshot, type Stored } from "./snapshot.js";
 import * as sql from "./sql.js";
@@ -64,7 +65,7 @@ export class Reader {
     const earlier = caller.hasBegun ? [] : [...caller.run.saves].filter(([, it]) => it === ns);
     await Promise.all(earlier.map(([save]) => save));
     const { known } = writer;
-    let snapshot = await this.#read(choose({ ns, id }, 1));
+    let snapshot = await caller.run.inTurn(this.#read(choose({ ns, id }, 1)));
     writer.noteRead(snapshot.stamp, known);
     if (ns && !id && config.configurable?.__pregel_resuming)
       snapshot = await this.#beforeOrphans(snapshot, config);
@@ -73,7 +74,10 @@ export class Reader {
       // It would start from nothing, and hide the thread behind a branch.
       throw new Conflict(sql.THREAD_CHANGED, `the thread has no checkpoint ${id}`);
     }
-    if (!caller.hasBegun) caller.savedFor = stored?.caller ?? null;
+    if (!caller.hasBegun) {
+      caller.savedFor = stored?.caller ?? null;
+      caller.wasWrittenEarlier = this.#searchBefore(ns, stored?.parent ?? null);
+    }
     if (!caller.latest.has(place)) caller.latest.set(place, stored?.latest ?? null);
     return (
       stored && this.tuple(snapshot, stored, caller.kind === "graph" ? writer.tips : undefined)
@@ -99,6 +103,13 @@ export class Reader {
       snapshot = await this.#read(choose({ ns: stored.ns, id: stored.parent }, 1));
     }
     return snapshot;
+  }
+
+  #searchBefore(ns: string, parent: string | null): Caller["wasWrittenEarlier"] {
+    return async (channel) => {
+      const query: Query = [sql.EARLIER_WRITE, [ns, parent, NULL_TASK_ID, channel]];
+      return (await readRows(await this.database(), [query])).flat().length > 0;
+    };
   }
 
   /** Reads all the ancestors in one request, and so at one moment. */

@@ -30,6 +30,7 @@ export class Run {
   /** The saves under way, each with its namespace. None of these promises rejects. */
   readonly saves = new Map<Promise<void>, string>();
   readonly #writers = new Map<object, Map<string, Writer>>();
+  #lastCall: Promise<void> | undefined;
 
   constructor(threadId = "") {
     this.threadId = threadId;
@@ -51,6 +52,19 @@ export class Run {
       this.failure ??= { error };
       throw this.failure.error;
     }
+  }
+
+  /**
+   * Makes the run's calls of the saver return in the order in which they began.
+   *
+   * LangGraph names a node's tasks and subgraphs by the order of their calls. If replies could
+   * overtake each other, so could the code that awaits them. A resumed run would then make its
+   * calls in another order, and each would get the answer or the result of another.
+   */
+  inTurn<T>(call: Promise<T>): Promise<T> {
+    const ended = Promise.allSettled([this.#lastCall, call]).then(() => {});
+    this.#lastCall = ended;
+    return ended.then(() => call);
   }
 
   async untilSaved(): Promise<void> {
@@ -87,6 +101,8 @@ export class Caller {
   sendsAllUpdatesAt: string | undefined;
   /** For a graph that is given a `Command`: resolves to whether its channels have accepted that. */
   isInputTaken: Promise<boolean> | undefined;
+  /** Whether a `Command` has written to a channel at an ancestor of the checkpoint that it read. */
+  wasWrittenEarlier: ((channel: string) => Promise<boolean>) | undefined;
   deltaChannels: readonly string[] = [];
   /** The latest checkpoint that it has read or saved, by thread and namespace. */
   readonly latest = new Map<string, string | null>();

@@ -147,7 +147,8 @@ function reading<T>(place: Place, config: RunnableConfig, read: Work<T>): Promis
 
 function saving<T>(place: Place, config: RunnableConfig, save: Work<T>): Promise<T> {
   const caller = callerOf(config);
-  return caller.run.failingWith(() => save(new Thread(place, threadOf(config), caller)));
+  const { run } = caller;
+  return run.inTurn(run.failingWith(() => save(new Thread(place, threadOf(config), caller))));
 }
 
 function threadOf(config: RunnableConfig): string {

@@ -38,6 +38,9 @@ export interface Stored {
   body: Typed;
 }
 
+/** In a checkpoint's body: the versions under which its channels' defaults are stored. */
+export const DEFAULTS = "roost_defaults";
+
 export function keyOf(...parts: string[]): string {
   return JSON.stringify(parts);
 }
@@ -98,8 +101,10 @@ export class Snapshot {
 
   /** @param tips Is told the bytes of each value, by namespace and channel. */
   async checkpoint({ ns, body }: Stored, tips?: Map<string, Tip>): Promise<Checkpoint> {
-    const checkpoint: Checkpoint = await this.#serde.loadsTyped(...body);
-    for (const [channel, version] of Object.entries(checkpoint.channel_versions)) {
+    const { [DEFAULTS]: defaults, ...checkpoint }: Checkpoint & { [DEFAULTS]?: object } =
+      await this.#serde.loadsTyped(...body);
+    const versions = { ...defaults, ...checkpoint.channel_versions };
+    for (const [channel, version] of Object.entries(versions)) {
       const key = keyOf(ns, channel);
       // An empty channel has a version and no value.
       if (!this.#pieces.has(key + version)) continue;

@@ -98,6 +98,12 @@ export const LINEAGE = `line(channel, id) AS (
     ON p.ns = ?1 AND p.channel = j.key AND p.version = j.value WHERE j.key = line.channel)),
   chosen AS (SELECT DISTINCT ?1 AS ns, id FROM line)`;
 
+/** Finds a write of a task (?3) to a channel (?4), at a checkpoint (?2) of ?1 or before it. */
+export const EARLIER_WRITE = `WITH RECURSIVE line(id) AS (
+  SELECT ?2 UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id)
+  SELECT 1 FROM line CROSS JOIN writes
+  ON ns = ?1 AND checkpoint = id AND task = ?3 AND channel = ?4 LIMIT 1`;
+
 /** The queries for the chosen checkpoints, their values' pieces, and their writes. */
 export function contentsOf(choice: string): string[] {
   const checkpoints = "chosen CROSS JOIN checkpoints c USING (ns, id)";

@@ -1,5 +1,6 @@
 /** The saves to one thread. */
 
+import { isDeepStrictEqual } from "node:util";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import {
   type ChannelVersions,
@@ -12,16 +13,18 @@ import {
 import { Rejected, SqlError } from "../errors.js";
 import type { Statement } from "../hrana.js";
 import { randomId } from "../names.js";
+import { copyOf } from "./copies.js";
 import { cut, type Piece, split, type Tip } from "./pieces.js";
 import { NULL_TASK_ID } from "./private-types.js";
 import { namespaceOf, Reader } from "./reader.js";
 import { lacksTable, write } from "./requests.js";
-import { keyOf } from "./snapshot.js";
+import { DEFAULTS, keyOf } from "./snapshot.js";
 import * as sql from "./sql.js";
 import { conflict } from "./writer.js";
 
 // A row may have 16 MiB.
 const LARGEST_WRITE_BYTES = 15 << 20;
+const DEFAULT_VERSION_CHARS = 12;
 
 const REFUSALS = {
   [sql.CLOCK_BEHIND]:
@@ -44,25 +47,45 @@ export class Thread extends Reader {
   ): Promise<RunnableConfig> {
     const [ns, parent, { caller }] = [namespaceOf(config), getCheckpointId(config), this];
     const { id, channel_values: values, channel_versions: versions } = checkpoint;
+    // LangGraph goes on changing the checkpoint's versions while this awaits.
+    const copy = copyOf({ ...checkpoint, channel_values: {} });
+    const defaults: Record<string, string> = {};
     const tips = new Map<string, Tip>();
-    const putValue = async ([channel, version]: [string, unknown]): Promise<Statement[]> => {
+    const putValue = async (channel: string, version?: string): Promise<Statement[]> => {
       const [type, bytes] = await this.#dump(values[channel]);
       // Only a run's versions are sure to be new, and so to be stored with these very bytes.
       const previous =
         caller.kind === "graph" ? this.writer.tips.get(keyOf(ns, channel)) : undefined;
-      const [piece, tip] = cut(String(version), bytes, previous);
+      if (version === undefined) {
+        if (previous && Buffer.compare(previous.bytes, bytes) === 0) {
+          defaults[channel] = previous.version;
+          return [];
+        }
+        // `Infinity` would come back as null, and an instance of a class as a plain object.
+        const loaded: unknown = await this.serde.loadsTyped(type, bytes.slice());
+        if (!isDeepStrictEqual(loaded, values[channel])) return [];
+        defaults[channel] = randomId().slice(0, DEFAULT_VERSION_CHARS);
+      }
+      const [piece, tip] = cut(String(version ?? defaults[channel]), bytes, previous);
       tips.set(keyOf(ns, channel), tip);
       return putPieces([ns, channel, tip.version, type], piece);
     };
     const changed = Object.entries(newVersions).filter(([name]) => Object.hasOwn(values, name));
-    const asText = Object.entries(versions).map(([name, version]) => [name, String(version)]);
+    // A channel that has never been written has no version, though its default may be random.
+    const unwritten = Object.keys(values).filter(
+      (name) => !(name in versions || name in newVersions),
+    );
+    const [about, ...pieces] = await Promise.all([
+      this.#dump(metadata),
+      ...changed.map(([name, version]) => putValue(name, String(version))),
+      ...unwritten.map((name) => putValue(name).catch(() => [])),
+    ]);
+    const body = await this.#dump({ ...copy, [DEFAULTS]: defaults });
+    const asText = Object.entries({ ...defaults, ...copy.channel_versions }).map(
+      ([name, version]) => [name, String(version)],
+    );
     const task: string | undefined = config.configurable?.__pregel_task_id;
     if (ns && task && caller.kind === "graph") asText.push([sql.CALLER, task]);
-    const [about, body, ...pieces] = await Promise.all([
-      this.#dump(metadata),
-      this.#dump({ ...checkpoint, channel_values: {} }),
-      ...changed.map(putValue),
-    ]);
     const row = [ns, id, parent || null, JSON.stringify(Object.fromEntries(asText))];
     await this.#save([
       ...this.#expectToHideNothing(ns, id, parent),

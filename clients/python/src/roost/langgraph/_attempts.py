@@ -80,8 +80,12 @@ def untimed(attempt: Attempt | None) -> contextlib.ExitStack:
     return stops
 
 
+def is_given_up(attempt: Attempt | None) -> bool:
+    return attempt is not None and any(it.is_cancelled() for it in attempt.and_outer())
+
+
 def stop_if_given_up(attempt: Attempt | None) -> None:
-    if attempt and any(it.is_cancelled() for it in attempt.and_outer()):
+    if is_given_up(attempt):
         raise GivenUp("the attempt that called this has timed out or was cancelled")
 
 

@@ -46,23 +46,35 @@ from ._attempts import (
     ToolGate,
     attempt_of,
     current_attempt,
+    is_given_up,
     latest_attempt,
     stop_if_given_up,
     untimed,
 )
 from ._chunks import HeldChunks
-from ._commands import LATEST_STOP, Write, as_given, merged, note_of_stop
+from ._commands import (
+    ANSWERED_IDS_KEY,
+    LATEST_STOP,
+    Write,
+    answered_ids,
+    as_given,
+    is_late_copy,
+    merged,
+    note_of_stop,
+)
 from ._questions import (
     PLAIN_ANSWER,
     QUESTIONS_KEY,
     Questions,
     bind_questions,
+    edit_of,
     mark_bystanders,
     note_questions,
+    replace_failed_answer,
     withhold_stray_answers,
 )
 from ._resuming import alast_step_before_edits, last_step_before_edits, resume_only_this_call
-from ._run import RUN_KEY, Run, run_of
+from ._run import RUN_KEY, Run, RunEnded, in_run, run_of
 
 FAILURE_NOTE = "The LangGraph run has stopped, because its checkpointer failed."
 
@@ -90,6 +102,7 @@ class _Loop(PregelLoop):
         self._is_root = self._run is not inherited
         for config in (self.config, self.checkpoint_config):
             config["configurable"][RUN_KEY] = self._run
+        self.checkpoint_config["configurable"][ANSWERED_IDS_KEY] = answered_ids(self.input)
         # The attempt that has called this subgraph, which may be another thread's.
         self._caller = attempt_of(self.config)
         # A graph with a wholly new config outlives the attempt, which may yet be waiting for it.
@@ -180,11 +193,14 @@ class _Loop(PregelLoop):
         questions: Questions | None = self.config["configurable"].get(QUESTIONS_KEY)
         if questions and questions.unsaved_ids():
             work, args = self._after_binding, (questions, work, *args)
-        with untimed(self._waiter) as stops:
+        with self._run.closing, untimed(self._waiter) as stops:
+            if self._run.is_closed and is_given_up(self._caller):
+                # It would come between the next turn's read and its first save.
+                self._run.failure = self._run.failure or RunEnded("the run has ended")
             save = self._start_save(work, *args)
             stopped_clocks = stops.pop_all()
+            self._run.saves[settled] = self.checkpoint_ns
         self._has_saved = True
-        self._run.saves[settled] = self.checkpoint_ns
         self._saves[settled] = waiter
         save.add_done_callback(settle)
         return save
@@ -205,6 +221,7 @@ class _Loop(PregelLoop):
                 if not task.writes and task.id not in self._prepared:
                     self._prepared.add(task.id)
                     withhold_stray_answers(task, self._holds_plain_answer)
+                    replace_failed_answer(self, task, self._save_writes)
                     self._answers.before(task)
                     self._guard(task)
             if is_first_step:
@@ -272,6 +289,8 @@ class _Loop(PregelLoop):
             stored = self.checkpoint_pending_writes
             earlier = [it[1:] for it in stored if it[0] == NULL_TASK_ID and it[1] != RESUME]
             updates = [*earlier, *writes]
+        elif is_late_copy(self, answer, writes):
+            return
         else:
             updates = merged(self, answer, writes)
         durability, self.durability = self.durability, "exit"
@@ -335,8 +354,10 @@ class _Loop(PregelLoop):
         if not self._is_root:
             if is_quiet or isinstance(error, Exception):
                 self._run.stop_if_failed()
-        elif failure is not None and (
-            is_quiet or isinstance(error, Exception | asyncio.CancelledError)
+        elif (
+            failure is not None
+            and not isinstance(failure, RunEnded)
+            and (is_quiet or isinstance(error, Exception | asyncio.CancelledError))
         ):
             failure.add_note(FAILURE_NOTE)
             raise failure
@@ -388,6 +409,9 @@ class _SyncLoop(_Loop, SyncPregelLoop):
     def match_cached_writes(self) -> Any:
         """LangGraph calls this just before it starts a step, a `@task` or an error handler."""
         self._wait_for_commits()
+        while self.checkpointer and (edit := edit_of(self)) and edit.unread:
+            with untimed(self._waiter), in_run(self.config):
+                edit.learn([*self.checkpointer.list(edit.unread, limit=1)])
         self._wait_for(self._saves_before_a_node())
         return super().match_cached_writes()
 
@@ -465,6 +489,9 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
         finally:
             # A node may have abandoned a subgraph's stream, with saves under way.
             await _settled(self._run.saves.copy() if self._is_root else self._saves)
+            if self._is_root:
+                # A synchronous node goes on in its thread, and its subgraph may have begun more.
+                await _settled(self._run.close())
 
     def _start_save(self, save: Any, *args: Any) -> Any:
         return asyncio.ensure_future(save(*args))
@@ -477,6 +504,9 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
         return shielded
 
     async def amatch_cached_writes(self) -> Any:
+        while self.checkpointer and (edit := edit_of(self)) and edit.unread:
+            with untimed(self._waiter), in_run(self.config):
+                edit.learn([it async for it in self.checkpointer.alist(edit.unread, limit=1)])
         await self._wait_for(self._saves_before_a_node())
         return await super().amatch_cached_writes()
 

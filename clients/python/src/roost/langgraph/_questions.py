@@ -7,9 +7,9 @@ and the first `interrupt` to come is one that nobody has seen. Here that one get
 is asked.
 
 An answer to a thread that shows no question, as at a breakpoint, goes to the next one. So does
-one to a subgraph that was edited or replayed, whose questions have new ids. Such an answer is open
-until a question takes it. That is saved before anything else, so no later run can get past that
-question and still find the answer open.
+one to a subgraph that was replayed, whose questions have new ids. For edits see `_edits.py`.
+Such an answer is open until a question takes it. That is saved before anything else, so no later
+run can get past that question and still find the answer open.
 """
 
 import contextlib
@@ -26,13 +26,15 @@ from langgraph._internal._constants import (
     NULL_TASK_ID,
 )
 from langgraph.checkpoint.base import PendingWrite
-from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
+from langgraph.checkpoint.serde.types import ERROR, RESUME
 from langgraph.config import get_config
 from langgraph.pregel._loop import PregelLoop
 from langgraph.pregel._utils import is_xxh3_128_hexdigest
-from langgraph.types import Command, Interrupt, PregelExecutableTask, _interrupt_id
+from langgraph.types import Command, PregelExecutableTask, _interrupt_id
 
-from ._commands import fingerprint, is_by_id
+from ._commands import is_by_id
+from ._edits import Edit, question_ids
+from ._fingerprints import fingerprint
 from ._resuming import was_edited
 
 # In a config: the run's `Questions`.
@@ -45,6 +47,7 @@ _ASKED_AT = "asked-at:"
 # In a config: the namespace of the outermost graph that is never saved, or found its thread empty.
 _AFRESH_KEY = "__pregel_roost_afresh"
 # In a config: whether the next question of its graph may take the plain answer, whatever its id.
+# In an edited subgraph it is the `Edit` that decides.
 _OPEN_KEY = "__pregel_roost_open"
 # In a config: the answered question is that of another task than the one which it comes from.
 _BYSTANDER_KEY = "__pregel_roost_bystander"
@@ -116,7 +119,7 @@ def bind_questions(loop: PregelLoop, has_own_thread: bool, save: Save) -> bool:
 def note_questions(loop: PregelLoop, writes: Sequence[tuple[str, Any]], save: Save) -> None:
     """Saves the place of each question in `writes` that will come again under another id."""
     questions: Questions = loop.config["configurable"][QUESTIONS_KEY]
-    for question in _ids_in(writes):
+    for question in question_ids(writes):
         if place := questions.asked_at.pop(question, None):
             save(_ASKED_AT + question, [(RESUME, place)])
 
@@ -125,15 +128,15 @@ def mark_bystanders(loop: PregelLoop) -> None:
     """An edited subgraph must not take the answer to a question that its neighbour has asked."""
     questions: Questions | None = loop.config["configurable"].get(QUESTIONS_KEY)
     answered = questions.answered if questions else set()
-    askers = {it[0] for it in loop.checkpoint_pending_writes if _ids_in([it[1:]]) & answered}
+    askers = {it[0] for it in loop.checkpoint_pending_writes if question_ids([it[1:]]) & answered}
     if askers & loop.tasks.keys():
         for bystander in loop.tasks.keys() - askers:
             loop.tasks[bystander].config["configurable"][_BYSTANDER_KEY] = True
 
 
-def _ids_in(writes: Sequence[tuple[str, Any]]) -> set[str]:
-    raised = [it for channel, it in writes if channel == INTERRUPT and isinstance(it, Sequence)]
-    return {it.id for some in raised for it in some if isinstance(it, Interrupt)}
+def edit_of(loop: PregelLoop) -> Edit | None:
+    edit = loop.config["configurable"].get(_OPEN_KEY)
+    return edit if isinstance(edit, Edit) and edit.loop is loop else None
 
 
 def _place_of(asker: RunnableConfig, asked: str, questions: Questions) -> str | None:
@@ -162,7 +165,9 @@ def _bind_subgraph(loop: PregelLoop, has_own_thread: bool) -> None:
         return
     is_changed = not loop._loaded_latest or (was_edited(loop) and not loop._pending_interrupts())
     if is_changed and (questions.is_new or _NEXT in questions.answered):
-        configurable[_OPEN_KEY] = True
+        is_edited = loop.checkpoint_metadata.get("source") == "update"
+        if configurable.get(_OPEN_KEY) is not True:
+            configurable[_OPEN_KEY] = Edit(loop, questions.answered) if is_edited else True
         questions.answered = questions.answered | {_NEXT}
 
 
@@ -189,6 +194,28 @@ def _is_same(one: Any, other: Any) -> bool:
     return fingerprint(one) == fingerprint(other)
 
 
+def replace_failed_answer(loop: PregelLoop, task: PregelExecutableTask, save: Save) -> None:
+    """A task that fails keeps its last answer, yet the thread shows that question again.
+
+    So another answer to it takes the place of the first. Call it once stray answers are withheld.
+    """
+    configurable = task.config["configurable"]
+    if not (answers := configurable[CONFIG_KEY_SCRATCHPAD].resume):
+        return
+    writes = [it[1:] for it in loop.checkpoint_pending_writes if it[0] == task.id]
+    asked = _interrupt_id(configurable["checkpoint_ns"], len(answers) - 1)
+    if ERROR not in dict(writes) or asked not in question_ids(writes):
+        return
+    by_id, plain = configurable.get(CONFIG_KEY_RESUME_MAP) or {}, configurable.get(QUESTIONS_KEY)
+    is_plain = plain and plain.is_new and not plain.is_taken and asked in plain.answered
+    if asked in by_id and not _is_same(answers[-1], by_id[asked]):
+        save(task.id, [(RESUME, answers[:-1])])
+        answers[-1] = by_id[asked]
+    elif plain and is_plain and not _is_same(answers[-1], plain.answer):
+        save(task.id, [(RESUME, answers[:-1])])
+        answers.pop()
+
+
 def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool) -> None:
     configurable = task.config["configurable"]
     scratchpad, ns = configurable[CONFIG_KEY_SCRATCHPAD], configurable["checkpoint_ns"]
@@ -202,11 +229,15 @@ def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool)
 
     def get_if_answered(consume: bool = False) -> Any:
         questions, asker = configurable[QUESTIONS_KEY], get_config()["configurable"]
-        asked = _interrupt_id(asker["checkpoint_ns"], len(asker[CONFIG_KEY_SCRATCHPAD].resume))
+        number = len(asker[CONFIG_KEY_SCRATCHPAD].resume)
+        asked = _interrupt_id(asker["checkpoint_ns"], number)
         if place := _place_of(get_config(), asked, questions):
             questions.asked_at[asked] = place
         is_answered = asked in questions.answered or place in questions.places
-        if not is_answered and not asker.get(_OPEN_KEY, True):
+        is_open = asker.get(_OPEN_KEY, True)
+        if isinstance(is_open, Edit):
+            is_open = is_open.is_shown(asker["checkpoint_ns"], number)
+        if not is_answered and not is_open:
             return None
         if (answer := get_plain_answer(consume)) is not None:
             questions.is_taken = True

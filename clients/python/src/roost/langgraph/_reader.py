@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
-from langgraph._internal._constants import CONFIG_KEY_RESUMING
+from langgraph._internal._constants import CONFIG_KEY_RESUMING, NULL_TASK_ID
 from langgraph.checkpoint.base import CheckpointTuple, DeltaChannelHistory, get_checkpoint_id
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
@@ -14,7 +14,9 @@ from .._errors import Conflict, Error, SqlError
 from .._hrana import Row, Statement, Value
 from .._plan import Plan
 from . import _sql as sql
+from ._commands import ANSWERED_IDS_KEY, MARK
 from ._delta import gather
+from ._edits import question_ids
 from ._pieces import Hints
 from ._run import run_of
 from ._stored import Checkpoints, ReadId, Stored, unpack
@@ -65,7 +67,17 @@ class Reader:
                 stored = yield from self._before_orphans(stored)
         read_id = stored.read_id()
         read_id.latest = first_read.setdefault(place, stored.latest)
-        return self.decode(stored, read_id)
+        decoded = self.decode(stored, read_id)
+        if answered := config["configurable"].get(ANSWERED_IDS_KEY):
+            asked = question_ids([it[1:] for it in decoded.pending_writes or ()])
+            if asked.isdisjoint(answered):
+                args: list[Value] = [ns, stored.parent, NULL_TASK_ID, MARK]
+                results = yield from or_empty(
+                    read(self._database, [(sql.EARLIER_WRITES, args)]), []
+                )
+                marks = (self._unpack(*it) for rows in results for it in rows)
+                read_id.earlier_marks = [it for it in marks if isinstance(it, str)]
+        return decoded
 
     def _before_orphans(self, latest: Stored) -> Plan[Stored]:
         """Passes over what a subgraph saved for a root checkpoint that was itself never saved.

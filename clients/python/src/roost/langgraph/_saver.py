@@ -23,7 +23,7 @@ from .._sync import Client
 from ._chunks import watch_messages
 from ._loop import install_loops
 from ._pieces import Hints
-from ._run import in_run
+from ._run import in_run, in_turn
 from ._runner import install_runner
 from ._streams import watch_aborts, watch_logs
 from ._thread import Thread
@@ -71,7 +71,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
             return self._databases.run(self._thread_of(config).get(config))
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        with in_run(config):
+        async with in_turn(config):
             return await self._databases.arun(self._thread_of(config).get(config))
 
     def get_delta_channel_history(
@@ -84,7 +84,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
     async def aget_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
     ) -> Mapping[str, DeltaChannelHistory]:
-        with in_run(config):
+        async with in_turn(config):
             plan = self._thread_of(config).delta_histories(config, channels)
             return await self._databases.arun(plan)
 
@@ -135,7 +135,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        with in_run(config):
+        async with in_turn(config):
             plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
             return await self._databases.arun(plan)
 
@@ -157,7 +157,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        with in_run(config):
+        async with in_turn(config):
             plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
             await self._databases.arun(plan)
 

@@ -191,3 +191,9 @@ SWEEP = [
   UNION SELECT base FROM needed JOIN pieces USING (digest))
   DELETE FROM pieces WHERE digest NOT IN (SELECT digest FROM needed WHERE digest IS NOT NULL)""",
 ]
+
+# What a task (?3) wrote to a channel (?4) at a checkpoint (?2) of a namespace (?1), or before it.
+EARLIER_WRITES = """WITH RECURSIVE line(id) AS (
+  SELECT ?2 UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id)
+  SELECT type, data FROM line CROSS JOIN writes
+  ON ns = ?1 AND checkpoint = id AND task = ?3 AND channel = ?4"""

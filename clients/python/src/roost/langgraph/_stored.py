@@ -1,7 +1,7 @@
 """Checkpoints as they are stored: reads the rows of any number at once, and decodes each later."""
 
 import zlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -25,6 +25,8 @@ class ReadId(str):
     """The checkpoint that had ended its graph's last step, as a prune noted it."""
     caller: str | None = None
     """The task that called its subgraph. Earlier releases did not store it."""
+    earlier_marks: Sequence[str] = ()
+    """Those of the `Command`s to its ancestors, if the reader's may be a late copy."""
     listed_with: "Checkpoints | None" = None
     """What its listing has read, from which a `DeltaChannel` can be rebuilt with no request."""
 
