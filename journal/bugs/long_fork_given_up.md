@@ -17,6 +17,7 @@
 The copies are given up after 30 and 170 s, because each shares the node's link with a first that is really at work. So they add at most about 100 s to a long copy.
 Three tests in the cli's `client.rs` cover this, from `a_spare_copy_stands_in_for_a_long_request_that_a_proxy_swallowed` on.
 The hour is left only if the proxy swallows the spares too, or if the copy needs over 170 s. Nothing in the interface tells that from a node that is at work.
+`a_spare_copy_stands_in_for_one_that_needs_three_minutes` shows that, and is expected to fail. It is beside the other three, since the simulator runs no command.
 
 **What failed.** At first it waited for as long as any node lived, and so for ever if a proxy had lost the reply. The attack on the fix found that.
 

@@ -568,6 +568,14 @@ mod tests {
         assert!(matches!(send_with_spares((3600, false), (100, true)).await, (Ok(()), 400)));
     }
 
+    /// See journal/bugs/long_fork_given_up.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it waited out the swallowed request")]
+    async fn a_spare_copy_stands_in_for_one_that_needs_three_minutes() {
+        let (ended, seconds) = send_with_spares((3600, false), (180, true)).await;
+        assert!(ended.is_ok(), "it waited out the swallowed request, for {seconds} s");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn spare_copies_do_not_end_a_request_that_is_at_work() {
         for spare in [(1, false), (900, true)] {
