@@ -124,7 +124,7 @@ fn unquoted(word: &str) -> &str {
     word.trim_matches(['"', '\'', '`', '[', ']'])
 }
 
-fn drops_table(sql: &str) -> bool {
+pub fn drops_table(sql: &str) -> bool {
     split::words(sql).take(2).map(str::to_ascii_lowercase).eq(["drop", "table"])
 }
 

@@ -22,6 +22,17 @@ pub fn owner_knows_pragmas() -> [String; 5] {
     ]
 }
 
+/// It fails on an owner whose `DROP TABLE` fires the actions of foreign keys unasked. The release that
+/// ended that also brought vectors, so their function tells.
+pub fn owner_spares_children() -> String {
+    let message = "the owner of this database runs an earlier release, whose DROP TABLE could delete \
+        child rows; run the job again once every node is upgraded";
+    fail_if(
+        "NOT EXISTS (SELECT 1 FROM builtin.pragma_function_list WHERE name = 'vector32')",
+        message,
+    )
+}
+
 /// The statements to run before a table is rebuilt, and those that fail afterwards if it has more orphans.
 /// `names` are all that it has from then on. Each rebuild in a script needs its own `id`.
 ///

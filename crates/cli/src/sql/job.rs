@@ -90,6 +90,8 @@ impl<'a> Job<'a> {
             prelude.insert(0, foreign_keys::SELF_CONTAINED.into());
             if steps.iter().any(|step| !step.is_in_script || foreign_keys::is_pragma(&step.sql)) {
                 prelude.splice(..0, guards::owner_knows_pragmas());
+            } else if statements.iter().any(|sql| foreign_keys::drops_table(sql)) {
+                prelude.insert(0, guards::owner_spares_children());
             }
         }
         let problem = match &statements[..] {
