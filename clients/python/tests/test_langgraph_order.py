@@ -39,3 +39,32 @@ async def test_replies_in_another_order_do_not_swap_the_results_of_parallel_call
 
     await flow.ainvoke([1, 2, 3, 4, 5, 6], thread(name))
     assert await flow.ainvoke(Command(resume="yes"), thread(name)) == [*range(100, 700, 100)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/saves_reorder_parallel_calls.md"
+)
+async def test_nor_do_branches_that_reach_their_calls_in_another_order(
+    async_client: roost.AsyncClient, name: str
+) -> None:
+    quickest = iter([2, 1])
+
+    @task
+    async def times_ten(item: int) -> int:
+        return item * 10
+
+    @entrypoint(RoostSaver(async_client))
+    async def flow(items: list[int]) -> Any:
+        first, has_called = next(quickest), asyncio.Event()
+
+        async def branch(item: int) -> int:
+            if item != first:
+                await has_called.wait()
+            has_called.set()
+            return await times_ten(item)
+
+        results = await asyncio.gather(*map(branch, items))
+        return interrupt(results) and results
+
+    await flow.ainvoke([1, 2], thread(name))
+    assert await flow.ainvoke(Command(resume="yes"), thread(name)) == [10, 20]
