@@ -48,6 +48,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) (fixed in part) |
 | [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
 | [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made (fixed in part) |
+| [js_default_is_never_saved](js_default_is_never_saved.md) | lost data | A node acted on a field's default, which was never stored (fixed in part) |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) (fixed in part) |
 | [killed_backup_loses_rotation](killed_backup_loses_rotation.md) | lost data | A killed backup lacked contents that had moved between two names in use (fixed in part) |
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
@@ -89,6 +90,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s) |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) (fixed in part) |
 | [revocation_takes_7_s](revocation_takes_7_s.md) | security (D77) | A node that missed the announcement honours a revoked token |
+| [saves_reorder_parallel_calls](saves_reorder_parallel_calls.md) | wrong answer | After a resume, parallel calls got each other's answers and results (fixed in part) |
 | [sealed_in_a_whole_bucket_fault](sealed_in_a_whole_bucket_fault.md) | needless failover | A node was sealed while the whole bucket was at fault (open, and not reproduced) |
 | [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 (fixed in part) |
 | [second_restore_revives_revoked](second_restore_revives_revoked.md) | security | A second restore revived tokens that the first had cut off (fixed in part) |
@@ -172,6 +174,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [breakpoint_answer_used_twice](breakpoint_answer_used_twice.md) | wrong answer | One answer at a breakpoint approved two questions |
 | [bucket_listing_never_ends](bucket_listing_never_ends.md) | hang | `roost list --bucket` asked for the same objects for ever |
 | [bytearray_fails_run](bytearray_fails_run.md) | broken promise (D92) | A `bytearray` in the state failed every run |
+| [cancelled_subgraph_refuses_next_turn](cancelled_subgraph_refuses_next_turn.md) | needless refusal | A subgraph saved after its cancelled run, and the next turn got `Conflict` |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
 | [check_all_spreads_damage](check_all_spreads_damage.md) | lost data | `backup --check-all` destroyed the only sound copy of a part |
 | [check_holds_too_much](check_holds_too_much.md) | wrong answer | An import held at once what SQL had needed only one at a time, and ran out of memory |
@@ -183,6 +186,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [closed_events_drop_saves](closed_events_drop_saves.md) | lost data | Closing a stream of LangGraph events neither waited for its last saves nor raised their failure |
 | [cold_start_violations_unread](cold_start_violations_unread.md) | a possible loss, of which none was found | Two runs had violations that nobody read (fixed, as far as it can be: those two runs' records were not kept) |
 | [command_applies_twice_after_keys_lost](command_applies_twice_after_keys_lost.md) | wrong answer | A command's write applied twice when its key was lost between a proxy's copies |
+| [command_for_another_message_passes_for_a_repeat](command_for_another_message_passes_for_a_repeat.md) | lost data | A second `RemoveMessage` undid the first |
 | [command_forgets_doubt](command_forgets_doubt.md) | wrong answer | A command said that it was refused, though its first copy had applied |
 | [commit_repeated_late](commit_repeated_late.md) | wrong answer | A COMMIT that was repeated after ten minutes was told that it had not committed |
 | [commit_starves](commit_starves.md) | hang | A commit of just under 256 KB never entered a busy log |
@@ -232,6 +236,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [dump_shifts_search_rows](dump_shifts_search_rows.md) | wrong answer | After a dump and an import, a search found rows that did not match |
 | [edit_revives_unsaved_question](edit_revives_unsaved_question.md) | wrong answer | After an edit or a prune, an answer went to a dead run's question |
 | [edit_skips_remembering_subgraph](edit_skips_remembering_subgraph.md) | wrong answer | After an edit, a subgraph that remembers gave its previous result |
+| [edited_subgraph_gives_yes_to_refused_question](edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | After an edit, an answer went to a question that had been refused |
 | [edited_subgraph_steals_answer](edited_subgraph_steals_answer.md) | wrong answer | An edited subgraph took the answer to its neighbour's question |
 | [edited_subgraph_takes_old_yes](edited_subgraph_takes_old_yes.md) | wrong answer | After an edit, a subgraph gave an earlier answer to its next question |
 | [empty_commit_txid_newer_than_rows](empty_commit_txid_newer_than_rows.md) | wrong answer | A write that changed nothing named a later state than its rows |
@@ -345,8 +350,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_command_rewrites_past](js_command_rewrites_past.md) | wrong answer | A `Command` to an earlier checkpoint changed a finished run's state |
 | [js_commonjs_has_no_gate](js_commonjs_has_no_gate.md) | wrong answer | In CommonJS, no run waited for its saves |
 | [js_failure_spreads_to_threads](js_failure_spreads_to_threads.md) | wrong answer | One run's `Conflict` failed every later run of the process |
+| [js_finished_thread_update_erased](js_finished_thread_update_erased.md) | lost data | A second `Command` to a finished thread erased the first one's update |
 | [js_given_up_attempt_goes_on](js_given_up_attempt_goes_on.md) | wrong answer | An attempt that had timed out went on to pay |
 | [js_import_cut_while_moving](js_import_cut_while_moving.md) | broken promise | A slow import was cut off while it made progress |
+| [js_late_answer_erases_first_update](js_late_answer_erases_first_update.md) | lost data | A late answer's update replaced that of the answer which counted |
 | [js_late_turn_joins_its_run](js_late_turn_joins_its_run.md) | broken promise | A turn that a node's promise began after its run joined that run |
 | [js_latest_command_loses](js_latest_command_loses.md) | wrong answer | A repeated `Command` lost to the one before it |
 | [js_minifier_renames_errors](js_minifier_renames_errors.md) | broken promise | In a minified bundle, an error's `name` was wrong |
@@ -366,6 +373,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_task_error_replaced](js_task_error_replaced.md) | wrong answer | A task's error reached its caller as an abort |
 | [js_task_takes_answer_for_unshown_question](js_task_takes_answer_for_unshown_question.md) | wrong answer | A task's question, which nobody had seen, took a plain answer |
 | [js_transaction_outlives_rollback](js_transaction_outlives_rollback.md) | wrong answer | Half of an `@libsql/client` transaction committed after a trigger had rolled it back |
+| [js_update_after_overwrite_is_dropped](js_update_after_overwrite_is_dropped.md) | lost data | After one `Command`'s `Overwrite`, later additions were dropped |
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
 | [keyed_write_dropped_unclosed](keyed_write_dropped_unclosed.md) | other broken promise | A keyed write that left its stream open was dropped when its client hung up |
 | [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
@@ -410,6 +418,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [neighbours_refused](neighbours_refused.md) | broken promise (P6) | Beside greedy tenants, a calm tenant's small commits got 429 |
 | [new_secret_hides_databases](new_secret_hides_databases.md) | wrong answer | Replacing an upgraded fleet's secret made every database look empty |
 | [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
+| [no_after_an_error_is_taken_for_yes](no_after_an_error_is_taken_for_yes.md) | wrong answer | After a node's error, another answer to its question was dropped |
 | [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
 | [older_answer_replaces_newer](older_answer_replaces_newer.md) | wrong answer | `invoke(None)` replaced an earlier saver's newer answer with an older one |
 | [older_build_overwrites](older_build_overwrites.md) | lost data | A node of an older build misread newer records, and wrote over them |
@@ -483,6 +492,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md) | lost data | An owner acknowledged a write to a database that had been deleted |
 | [replay_outgrows_node](replay_outgrows_node.md) | other | A successor held seven times the commits that it replayed (fixed, but see replay_exceeds_small_node) |
 | [request_heads](request_heads.md) | security, crash | The headers of requests that waited were charged to nobody |
+| [resent_command_counts_at_next_step](resent_command_counts_at_next_step.md) | wrong answer | A `Command` by id counted again once its node had ended |
 | [restart_ends_upgrade_guard](restart_ends_upgrade_guard.md) | loss (history) | A restart ended the first upgraded node's wait for its peers |
 | [restarted_peer_confirms_nothing](restarted_peer_confirms_nothing.md) | wrong answer | A restarted peer's refusal was taken for silence |
 | [restore_forgets_off](restore_forgets_off.md) | lost data | A restore or an import forgot an unused `OFF` |
