@@ -20,9 +20,15 @@ It now refuses both, unless it has `--store-is-configured` or `ROOST_STORE_IS_CO
 The test is `a_node_starts_on_a_store_that_loses_data_by_default_only_if_it_is_said_to_be_configured`. On a real SeaweedFS 4.48 a node exits with code 1, and serves with the variable.
 The cost is an upgrade step for fleets that followed the manual. Earlier releases ignore the variable, so it can be set first.
 
-**What is left.** The operator's word is not checked, and `roost backup` does not ask for it of its target.
+**Backups.** `roost backup` asked nothing of its target. It reads back what it writes, but SeaweedFS answers that from memory, so a power cut after an exit of 0 can take the run's writes.
+A run also deletes the layers that the new records no longer name, so the earlier copy may go too. This is by reading: no power was cut.
+The command now reads one key of the target first, and stops with exit code 8 if the reply shows such a store, unless it has the same flag or variable as a node. A "no such key" may not show the store, as on the test bucket, so the replies are judged again at the end: a first run may write, but does not exit 0.
+It asks nothing of the original, which it only reads, so a fleet can still be copied out of one.
+The test is `no_backup_is_written_to_such_a_store_unless_it_is_said_to_be_configured`. The cost is one read for each run, and an upgrade step for jobs that back up to either store.
+
+**What is left.** The operator's word is not checked. One variable speaks for every store, so one that is set for the nodes also lets a backup from their environment through.
 Nor does a node hold large races, since a fleet that restarts waits for its probe. An unknown store that does not sync passes `doctor`, with `durability` as `unknown`.
 
 Older pages of Tigris's manual offer a header, `X-Tigris-Consistent`, that sends a request to the leader. The present ones make consistency depend on the bucket's kind alone, and the header cannot be tested from one region, so nothing rests on it.
 
-**The test of what is left.** `no_backup_is_written_to_such_a_store_unless_it_is_said_to_be_configured` and `no_node_serves_on_a_store_whose_large_conditional_writes_are_not_atomic` are expected to fail. No test can show a false word of the operator's, since no request tells it from a true one, nor what needs a real cloud.
+**The test of what is left.** `no_node_serves_on_a_store_whose_large_conditional_writes_are_not_atomic` is expected to fail. No test can show a false word of the operator's, since no request tells it from a true one, nor what needs a real cloud.

@@ -8,7 +8,7 @@ use roost_node::backup::{Address, Backup, Event, Stopped, Totals};
 use roost_node::{Damaged, Inspector};
 use serde_json::json;
 
-use crate::bucket::{Pace, Place, endpoint};
+use crate::bucket::{Pace, Place, Watched, endpoint};
 use crate::error::{Error, Exit, Result};
 use crate::output::{Output, count};
 
@@ -34,6 +34,12 @@ pub struct Args {
     /// Also read back what earlier runs wrote, and copy again whatever is damaged
     #[arg(long)]
     check_all: bool,
+    // Gains a backup to such a store once it is set up safely; there is no figure to measure. Off because
+    // no request shows that it is. Turn it on after following docs/bucket.md. See
+    // journal/bugs/unsafe_store_passes_doctor.md.
+    /// Write to SeaweedFS or Tigris, which lose data with their defaults. Give it once you have changed those
+    #[arg(long, env = "ROOST_STORE_IS_CONFIGURED", value_parser = clap::builder::BoolishValueParser::new())]
+    store_is_configured: bool,
     #[command(flatten)]
     pace: Pace,
 }
@@ -42,7 +48,11 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let from = &args.original;
     let to = Place { bucket: args.to, endpoint: args.to_endpoint.or(from.endpoint.clone()) };
     from.require_apart_from(&to)?;
-    let (original, target) = (from.open(false)?, to.open(true)?);
+    let (original, store) = (from.open(false)?, to.connect()?);
+    let target = Watched::new(store.clone(), to.bucket.clone(), true);
+    if !args.store_is_configured {
+        to.require_safe_defaults(&store).await?;
+    }
     let inspector = |bucket| {
         Inspector::new(Arc::new(Handles::shared()), bucket, args.pace.requests_per_s.into())
     };
@@ -78,6 +88,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         }
         message => Error { message, ..error },
     })?;
+    // A prefix that was empty may have shown its store only since it has had objects.
+    if !args.store_is_configured {
+        to.refuse_unsafe_default(&store)?;
+    }
     let result = json!({"to": to.bucket.to_string(), "totals": totals});
     output.show(&result, || summary(totals, &to.bucket))?;
     match totals.unreadable {

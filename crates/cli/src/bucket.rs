@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_format::Damage;
+use roost_format::{Damage, keys};
+use roost_host::probe::{ProbeError, persist};
 use roost_host::{CloudBucket, Handles, Location};
 use roost_node::Inspector;
 use roost_node::world::{
@@ -70,10 +71,31 @@ impl Direct {
 
 impl Place {
     pub(crate) fn open(&self, may_write: bool) -> Result<Arc<Watched>> {
-        let inner =
-            CloudBucket::new(self.bucket.clone(), self.endpoint.as_deref(), Handles::shared());
-        let inner = inner.map_err(|error| unusable(&self.bucket, &error.to_string()))?;
-        Ok(Watched::new(inner, self.bucket.clone(), may_write))
+        Ok(Watched::new(self.connect()?, self.bucket.clone(), may_write))
+    }
+
+    pub(crate) fn connect(&self) -> Result<CloudBucket> {
+        CloudBucket::new(self.bucket.clone(), self.endpoint.as_deref(), Handles::shared())
+            .map_err(|error| unusable(&self.bucket, &error.to_string()))
+    }
+
+    /// Reads this prefix's `fleet`, and fails if any reply from `store` so far shows that it loses data with its
+    /// defaults. A reply that says "no such key" may not show it.
+    pub(crate) async fn require_safe_defaults(&self, store: &CloudBucket) -> Result<()> {
+        let bucket = Watched::new(store.clone(), self.bucket.clone(), false);
+        let read = async {
+            let answer = persist(|| bucket.get(Runtime::Requests, keys::FLEET, None)).await;
+            answer.map_err(|error| unusable(&self.bucket, &error.to_string()))
+        };
+        bucket.unless_failing(read).await?;
+        self.refuse_unsafe_default(store)
+    }
+
+    /// The same, with no read.
+    pub(crate) fn refuse_unsafe_default(&self, store: &CloudBucket) -> Result<()> {
+        store.unsafe_default().map(ProbeError::UnsafeByDefault).map_or(Ok(()), |why| {
+            Err(Error::new(Exit::UnfitBucket, format!("cannot use {}: {why}", self.bucket)))
+        })
     }
 
     pub(crate) async fn inspect<T>(

@@ -40,6 +40,7 @@ use self::vetting::{failure, verdict};
 use crate::Handles;
 
 /// The real [`Bucket`]. Each runtime has a client, and so connections, of its own.
+#[derive(Clone)]
 pub struct CloudBucket {
     location: Location,
     handles: Handles,

@@ -126,16 +126,23 @@ async fn a_node_starts_on_a_store_that_loses_data_by_default_only_if_it_is_said_
     }
 }
 
-/// See journal/bugs/unsafe_store_passes_doctor.md.
 #[tokio::test]
-#[should_panic(expected = "the backup trusts a store that loses data")]
 async fn no_backup_is_written_to_such_a_store_unless_it_is_said_to_be_configured() {
     let (live, vault) = (Fleet::start(1).await, Fleet::start(0).await);
     live.db(0, "notes").create_notes().await;
-    let server_name = "SeaweedFS 30GB 4.48".parse().ok();
-    vault.bucket.set_settings(Settings { server_name, ..Settings::default() });
-    let ran = live.back_up_into(&vault).await;
-    assert_ne!(ran.exit, 0, "the backup trusts a store that loses data");
+    for name in ["SeaweedFS 30GB 4.48", "Tigris OS"] {
+        let server_name = name.parse().ok();
+        vault.bucket.set_settings(Settings { server_name, ..Settings::default() });
+        live.back_up_into(&vault).await.fails(8, "--store-is-configured");
+    }
+    let before = vault.objects().keys("").await;
+    live.db(0, "later").create_notes().await;
+    live.back_up_into(&vault).await.fails(8, "--store-is-configured");
+    assert_eq!(vault.objects().keys("").await, before);
+
+    let [to, endpoint] = ["ROOST_BUCKET", "ROOST_ENDPOINT"].map(|it| vault.setting(it).unwrap());
+    let args = ["backup", "--to", &to, "--to-endpoint", &endpoint, "--store-is-configured"];
+    assert_eq!(live.roost(&args).await.exit, 0);
 }
 
 /// See journal/bugs/unsafe_store_passes_doctor.md.
