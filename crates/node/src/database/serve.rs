@@ -117,7 +117,9 @@ pub(super) async fn run(
                     if runs_on { Either::Left(pending()) } else { Either::Right(&mut hang_up) };
                 let (executed, had) = unless(stop, work).await.ok_or_else(hung_up)?;
                 // A new transaction whose baton nobody gets would hold the writer's turn until it expired.
+                // But rolling it back ends its stream, and a repeat could not make earlier TEMP objects again.
                 if runs_on
+                    && !request.holds_a_connection()
                     && request.may_open_transaction()
                     && executed.as_ref().is_ok_and(|it| !it.committed)
                     && hang_up.now_or_never().is_some()
