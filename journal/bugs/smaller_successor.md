@@ -16,5 +16,5 @@ The test is `a_smaller_successor_takes_writes_beside_such_replies_under_a_quota_
 
 **Cost.** After a change of owner, the inherited replies are outside the tenant's memory for the rest of their ten minutes. A database gets no more tables once it has 256 MiB behind them, which bounds that. No test reaches this limit.
 
-**What is left.** Under a quota, a database whose own replies fill its share of memory, or 256 MiB, still takes no write until some expire. An import is refused beside 256 MiB of replies.
+**What is left.** Under a quota, a database whose own replies fill its share of memory, or 256 MiB, still takes no write until some expire. A restore or an import is refused beside 256 MiB of replies, or [fewer on a small node](replies_refuse_restore.md).
 `a_database_under_a_quota_takes_writes_though_its_replies_outgrow_its_share_of_memory`, in `key_tables.rs`, shows the first, and is expected to fail.

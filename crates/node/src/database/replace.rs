@@ -41,12 +41,13 @@ fn memory_to_carry_replies(
     database: &OpenDatabase,
     replacement: &Replacement,
 ) -> Result<Option<Charge>, Failure> {
-    match database.timeline.footprint().stored_reply_bytes {
+    let held = database.timeline.footprint();
+    match held.stored_reply_bytes {
         bytes if bytes == 0 || replacement.kind.is_deletion() && database.exists() => Ok(None),
         bytes if bytes > MAX_RECOVERY_BYTES as u64 => {
             Err(Failure::overloaded("This database has too many recent commits to be replaced"))
         }
-        bytes => Ok(Some(database.charges().to_merge(bytes)?)),
+        _ => Ok(Some(database.charges().to_carry_replies(held)?)),
     }
 }
 

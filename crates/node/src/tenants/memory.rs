@@ -7,7 +7,7 @@ use roost_protocol::idempotency::BLOCK_BYTES;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{
     DATABASE_BYTES, KEY_BYTES, MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES,
-    MAX_STORED_REPLY_BYTES,
+    MAX_STORED_REPLY_BYTES, most_of_a_database_bytes,
 };
 
 use super::split_charge::SplitCharge;
@@ -128,6 +128,16 @@ impl Charges {
     /// The same for what it takes from older layers.
     pub fn to_merge(&self, bytes: u64) -> Result<Charge, OverShare> {
         self.holder().try_charge(Use::Checkpoints, 2 * bytes as usize)
+    }
+
+    /// The same for a replacement, which cannot take less as a merge can. It may use the process's margin, as a
+    /// checkpoint does, but only if the database could have held all of its replies in memory.
+    pub fn to_carry_replies(&self, held: Footprint) -> Result<Charge, OverShare> {
+        let (holder, bytes) = (self.holder(), held.stored_reply_bytes);
+        if held.reply_bytes + bytes as usize > most_of_a_database_bytes(holder.ledger_bytes()) {
+            return self.to_merge(bytes);
+        }
+        holder.try_charge_oversized(Use::Checkpoints, 2 * bytes as usize)
     }
 }
 

@@ -70,6 +70,11 @@ pub fn largest_bytes(purpose: Use, ledger_bytes: usize) -> usize {
     ledger_bytes / 16 * if purpose == Use::Requests { 7 } else { 3 }
 }
 
+/// The most that the threshold lets one database hold, on a node that has nothing else.
+pub fn most_of_a_database_bytes(ledger_bytes: usize) -> usize {
+    ledger_bytes / (DATABASE_WEIGHT + THRESHOLD_OF_FREE) * THRESHOLD_OF_FREE
+}
+
 /// What maintenance lets databases and writes hold. It is some seconds of commits short of where a lone
 /// tenant has memory taken back, since from there on all that only saves time is given up.
 pub fn planned_bytes(ledger_bytes: usize) -> usize {
