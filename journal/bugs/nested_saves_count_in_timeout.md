@@ -1,6 +1,6 @@
 # nested_saves_count_in_timeout: a stall timed out the node that called a task or a subgraph
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** a tester of the savers' fixes.
+**Status:** fixed. **Kind:** wrong answer. **Found by** a tester of the savers' fixes.
 
 **How it showed.** A node with a `timeout` and a retry policy called two tasks. The first one's save stalled, the node timed out, and its retry ran that task again.
 
@@ -13,9 +13,15 @@ A clock for the whole run would have been simpler, but a busy neighbour's saves 
 
 **Test.** `test_a_stalled_save_does_not_time_out_the_node_that_waits_for_it`, and its twin in `attempts.test.ts`.
 
-**Cost.** A node can outlast its timeout by the time of those saves, each of which has the client's deadline. Python wraps three more of LangGraph's private functions. A graph's step timeout, which retries nothing, still counts them.
+**Cost.** A node can outlast its timeout by the time of those saves, each of which has the client's deadline. Python wraps three more of LangGraph's private functions.
 
 **Second fix.** A Python graph that a node calls with a wholly new config now stops that node's clock too, which it finds by its context. `test_nor_do_the_saves_of_a_graph_with_a_new_config_time_a_node_out` failed before.
 A queue that a node began has that context as well, so its saves can lengthen that node's timeout.
 
-**What is left.** The step timeout is a deadline inside LangGraph's runner, and no fix has been tried. `test_a_stalled_save_does_not_count_in_a_steps_timeout` is expected to fail.
+**Third fix.** A step has a clock too, which stands still while any of its tasks or subgraphs waits for the saver, and a graph's step timeout goes by that.
+Python's runner gets a deadline that reads this clock, and its two waits begin again if the clock has stood still. LangGraph.js's runner gets a signal of ours in place of its timer. So in both, LangGraph's own code still ends the step.
+`test_a_stalled_save_does_not_count_in_a_steps_timeout` failed before in all eight forms, sync and async, as did its twin in `attempts.test.ts`.
+
+A clock for each task of the step was ruled out by reading: a task that had queued behind a stalled one would have counted that stall.
+
+**Its cost.** A step timeout is no longer a limit by the wall clock, and a busy neighbour's saves delay it for a hung node. Python replaces two names in the module of LangGraph's runner, and JavaScript wraps one more private method.

@@ -14,3 +14,5 @@ In Python the digest also sorts the members of sets, whose order differs between
 **Test.** `test_a_command_by_id_counts_once_though_its_node_has_ended`, `test_a_late_copy_sets_no_value_back`, their twins in `commands.test.ts`, and `test_equal_sets_in_another_order_are_a_repeat`.
 
 **Cost.** One small row for each such `Command`, and one read along the thread's history for one whose questions are past. A copy counts again if a prune has taken the first one's checkpoint, or if an earlier release saved that with no mark.
+
+**A lead that nobody followed.** The tester also saw a plain `Command` count twice when its worker had died between the update's save and the answer's, and a run with no input had then asked again. That run notes a stop, after which an equal `Command` is new.

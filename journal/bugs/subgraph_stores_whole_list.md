@@ -5,8 +5,8 @@
 **How it showed.** After 100 turns through a subgraph, a JavaScript thread with a list of 400 KB held 78 MB.
 
 **Cause.** Each call of a subgraph has a new namespace, and a piece can build only on one of its own namespace and channel. The subgraph's input is a channel of its own, and writes are stored whole.
-By reading, Python shares the list itself with the root, but also stores that input and those writes whole, compressed.
+In Python, a turn through a subgraph added 200 KB to a thread whose list had 100 KB that does not compress.
 
 **Why it is open.** Earlier releases look for a piece's base only in its own namespace and channel. A piece that built on its parent's would be unreadable to them, so the fix needs a new version of the layout, which workers switch to after an upgrade. None has been built.
 
-**Test.** "a subgraph stores only what it adds to its parent's list", in `attempts.test.ts`, is expected to fail.
+**Test.** "a subgraph stores only what it adds to its parent's list", in `attempts.test.ts`, is expected to fail, as is its twin in `test_langgraph_attempts.py`.

@@ -12,4 +12,9 @@
 
 **Cost.** A queue's job that passes no config is refused if it cannot be told from that code. In Python that is a tool which runs in a thread, for a queue that the cancelled attempt began. It gets `GivenUp`; passing its own node's config mends that. Work that a node detached on the event loop can still start a tool once the node and its run have ended.
 
-**What is left.** Such work and a shared queue are both a task that the cancelled node began, and that calls a tool with no config. `test_work_that_a_cancelled_node_detached_starts_no_tool` is expected to fail.
+**What is left.** Such work and a shared queue are both a task that the cancelled node began, and that calls a tool with no config. `test_work_that_a_cancelled_node_detached_starts_no_tool` is expected to fail, as is its twin in `attempts.test.ts`.
+
+**An attempt at the rest.** In Python, the gate was made to refuse every tool in a cancelled attempt's context. The expected failure then passed, and `test_a_queue_that_a_cancelled_node_began_serves_other_runs` failed: one cancellation broke the queue for every later run.
+
+**Why no gate can do both.** In one history the task wakes and pays for the cancelled node. In the other it wakes and pays for a job that a live run has put in a queue. The task, its context and its call are the same, and only the program's own data says whose work it is.
+A job that passes its node's config is told apart.

@@ -21,3 +21,10 @@ To read the newest item through the wrapper first would need no putting back. Bu
 
 **Its cost.** One more of the SDK's methods is wrapped, and a store of the application's own class gets the same check. Where an item is put back it counts as new, and a death between the two calls loses that one item.
 A process that has not imported `roost.agents` sends plain pops, which a session must obey.
+
+**An attempt at the rest.** The read before the pop was then built. No item had to be put back, so a death lost none. But a pop with the right key, through a wrapper, removed a turn that another worker had just added, where it now raises `Conflict`.
+That loses data in plain use, so it was not kept. It also did nothing for the other process.
+
+**Why that one has no fix.** A process with the wrong key sends the same pops as one with the right key whose items have all expired, or whose user removes them one by one. The session has no key, and must obey the latter two.
+
+`test_nor_from_a_process_that_has_not_imported_the_session` and `test_nor_if_its_worker_dies_before_it_has_put_an_item_back` are expected to fail.

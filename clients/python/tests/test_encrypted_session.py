@@ -11,6 +11,7 @@ from agents.extensions.memory.encrypt_session import EncryptedSession
 from agents.testing import ModelStep, ScriptedModel, assistant_message
 from compactions import compacting, encrypted
 from cryptography.fernet import InvalidToken
+from disturbed import Death
 from test_refills import InAnotherLoop, InTasks
 from test_session import OFFLINE, said
 
@@ -89,3 +90,31 @@ async def test_nor_does_it_through_a_wrapper_or_a_subclass(
     assert is_put_back or database.execute("SELECT 1").txid == txid
     assert len(await session.underlying_session.get_items()) == 2
     assert [await session.pop_item() for _ in range(3)] == [*said("b", "a"), None]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/wrong_key_pops_all.md")
+async def test_nor_from_a_process_that_has_not_imported_the_session(
+    client: roost.Client, name: str
+) -> None:
+    await encrypted(RoostSession(name, client)).add_items(said("a", "b"))
+    # Such a process has the SDK's own method, and reaches the session through a service.
+    stock_pop = cast(Any, EncryptedSession.pop_item).__wrapped__
+    service = cast(Any, InAnotherLoop(RoostSession(name, client)))
+    with contextlib.suppress(InvalidToken):
+        await stock_pop(EncryptedSession(name, service, "another key"))
+    assert len(await RoostSession(name, client).get_items()) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/wrong_key_pops_all.md")
+async def test_nor_if_its_worker_dies_before_it_has_put_an_item_back(
+    client: roost.Client, name: str
+) -> None:
+    async def die(_: object) -> None:
+        raise Death
+
+    await encrypted(RoostSession(name, client)).add_items(said("a", "b"))
+    service = cast(Any, InAnotherLoop(RoostSession(name, client)))
+    service.add_items = die
+    with contextlib.suppress(Death, InvalidToken):
+        await EncryptedSession(f"outer-{name}", service, "another key").pop_item()
+    assert len(await RoostSession(name, client).get_items()) == 2

@@ -1,6 +1,7 @@
 """Timeouts, retries and queues. `attempts.test.ts` tries the same in TypeScript."""
 
 import asyncio
+import random
 import threading
 import time
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from langgraph.graph import START, StateGraph
 from langgraph.pregel import _retry
 from langgraph.types import RetryPolicy, TimeoutPolicy
 from test_langgraph_durability import chain
+from test_langgraph_durability import run as run_by
 
 import roost
 from roost.langgraph import RoostSaver, _timeouts
@@ -308,14 +310,58 @@ async def test_work_that_a_cancelled_node_detached_starts_no_tool(
     assert acts == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="journal/bugs/nested_saves_count_in_timeout.md"
-)
+@pytest.mark.filterwarnings("ignore:.*step_timeout")
+@pytest.mark.parametrize("call", ["invoke", "ainvoke", "stream", "astream"])
+@pytest.mark.parametrize("work", [in_tasks, in_a_subgraph])
 async def test_a_stalled_save_does_not_count_in_a_steps_timeout(
+    client: roost.Client, name: str, held: HeldTime, call: str, work: Any
+) -> None:
+    acts, stalls = list[str](), [1]
+
+    def stall(_: int) -> None:
+        if acts and stalls:
+            held.now += stalls[0]
+            time.sleep(stalls.pop())
+
+    saver = Disturbed(client, stall)
+    graph = of(lambda _: work(lambda: acts.append("plan"), lambda: acts.append("pay")), saver)
+    graph.step_timeout = 0.5
+    await run_by(graph, call, {"log": []}, thread(name))
+    assert acts == ["plan", "pay"]
+
+
+@pytest.mark.filterwarnings("ignore:.*step_timeout")
+@pytest.mark.parametrize("call", ["invoke", "ainvoke", "stream", "astream"])
+async def test_a_step_that_is_slow_itself_still_meets_its_timeout(
+    client: roost.Client, name: str, held: HeldTime, call: str
+) -> None:
+    def node(_: Any) -> None:
+        in_tasks(lambda: None, lambda: None)
+        held.now += 1
+        time.sleep(1.5)
+
+    graph = of(node, RoostSaver(client))
+    graph.step_timeout = 0.1
+    with pytest.raises(TimeoutError):
+        await run_by(graph, call, {"log": []}, thread(name))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/subgraph_stores_whole_list.md"
+)
+def test_a_subgraph_stores_only_what_it_adds_to_its_parents_list(
     client: roost.Client, name: str
 ) -> None:
-    stalls = list[float]()
-    saver = Disturbed(client, lambda _: time.sleep(stalls.pop() if stalls else 0))
-    graph = of(lambda _: in_tasks(lambda: stalls.append(1), lambda: None), saver)
-    graph.step_timeout = 0.5
-    await graph.ainvoke({"log": []}, thread(name))
+    def node(state: Any) -> None:
+        turns(None).invoke(state)
+
+    def size() -> Any:
+        stored = "SELECT data FROM pieces UNION ALL SELECT data FROM writes"
+        query = f"SELECT total(length(data)) FROM ({stored})"
+        return client.database(saver.database_name(name)).execute(query).rows[0][0]
+
+    graph = of(node, saver := RoostSaver(client))
+    graph.invoke({"log": [random.Random(0).randbytes(100_000)]}, thread(name))
+    before = size()
+    graph.invoke({"log": ["more"]}, thread(name))
+    assert size() - before < 50_000

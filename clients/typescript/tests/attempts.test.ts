@@ -283,3 +283,37 @@ test.for(["is never saved", "has its own thread"])(
     expect(pay).not.toHaveBeenCalled();
   },
 );
+
+function withStepTimeout(node: Step, checkpointer: RoostSaver) {
+  const builder = new StateGraph(State).addNode("node", node).addEdge(START, "node");
+  return Object.assign(builder.compile({ checkpointer }), { stepTimeout: TIMEOUT_MS });
+}
+
+test.for(["tasks", "a subgraph"] as const)(
+  "a stalled save in %s does not count in a step's timeout",
+  async (kind) => {
+    const [saver, plan, pay, stalls] = [new Disturbed(client), step(), step(), [1.5 * TIMEOUT_MS]];
+    const pass = holdTime();
+    saver.before = () => pass((plan.mock.calls.length && stalls.pop()) ?? 0);
+    await withStepTimeout(() => WORK[kind](plan, pay), saver).invoke({}, newThread());
+    expect(pay).toHaveBeenCalledOnce();
+  },
+);
+
+test("a step that hangs still meets its timeout", async () => {
+  const node = () => task("plan", step())().then(() => new Promise<object>(() => {}));
+  const running = withStepTimeout(node, new RoostSaver(client)).invoke({}, newThread());
+  // LangGraph throws the signal's reason, or an error that it has caused.
+  expect(await running.catch((error) => (error.cause ?? error).name)).toBe("TimeoutError");
+});
+
+// See journal/bugs/tool_starts_after_cancel.md.
+test.fails("work that an aborted node detached starts no tool", async () => {
+  const [pay, detached] = [step(), [] as Promise<object>[]];
+  await abortIn(async (plan) => {
+    detached.push(WORK["a tool that ignores signals"](plan, pay));
+    return {};
+  });
+  await Promise.allSettled(detached);
+  expect(pay).not.toHaveBeenCalled();
+});

@@ -120,7 +120,9 @@ export interface Runner {
   /** The errors of tasks that do not fail the step. */
   handledExceptions: WeakSet<object>;
   /** Runs one step's tasks. Their timeouts begin here. */
-  tick(options: unknown): Promise<void>;
+  tick(options: { timeout?: number }): Promise<void>;
+  /** Each `tick` calls it first. */
+  _initializeAbortSignals(signals: { stepTimeoutSignal: AbortSignal | undefined }): unknown;
 }
 
 export interface Graph {

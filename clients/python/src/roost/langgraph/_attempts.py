@@ -44,7 +44,8 @@ def _watch_cancellation() -> Callable[[], bool]:
 @dataclass
 class Attempt:
     task_ns: str
-    clock: Clock
+    clocks: tuple[Clock, Clock]
+    """Those of its task and of its step."""
     outer: "Attempt | None"
     run: Run
     has_ended: bool = False
@@ -76,7 +77,8 @@ def untimed(attempt: Attempt | None) -> contextlib.ExitStack:
     """Stops the clocks of an attempt and of those around it, until the result is closed."""
     stops = contextlib.ExitStack()
     for each in attempt.and_outer() if attempt else ():
-        stops.enter_context(each.clock.stopped())
+        for clock in each.clocks:
+            stops.enter_context(clock.stopped())
     return stops
 
 
@@ -92,12 +94,15 @@ def stop_if_given_up(attempt: Attempt | None) -> None:
 class GuardedProc:
     """Stands in for a task's runnable. Each call of it is one attempt."""
 
-    def __init__(self, task: PregelExecutableTask, run: Run, outer: Attempt | None) -> None:
+    def __init__(
+        self, task: PregelExecutableTask, run: Run, outer: Attempt | None, step_clock: Clock
+    ) -> None:
         self._proc, self._run = task.proc, run
         self._task_ns = task.config["configurable"]["checkpoint_ns"]
         self.outer = outer
         self.latest: Attempt | None = None
         self.roost_clock = Clock()
+        self._clocks = self.roost_clock, step_clock
 
     def invoke(self, given: Any, config: RunnableConfig) -> Any:
         with self._attempt(config) as config:
@@ -116,7 +121,7 @@ class GuardedProc:
     def _attempt(self, config: RunnableConfig) -> Iterator[RunnableConfig]:
         self._run.stop_if_failed()
         stop_if_given_up(self.outer)
-        self.latest = attempt = Attempt(self._task_ns, self.roost_clock, self.outer, self._run)
+        self.latest = attempt = Attempt(self._task_ns, self._clocks, self.outer, self._run)
         token, was_cancelled = current_attempt.set(attempt), False
         try:
             yield patch_configurable(config, {_ATTEMPT_KEY: attempt})
