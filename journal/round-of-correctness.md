@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 367 bugs here, 265 are fixed, 69 fixed in part and 33 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 370 bugs here, 268 are fixed, 69 fixed in part and 33 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
 
@@ -299,7 +299,7 @@ These are the bugs:
 | [js_refused_update_applies](bugs/js_refused_update_applies.md) | wrong answer | an independent tester | during it | fixed |
 | [js_second_update_wedges_thread](bugs/js_second_update_wedges_thread.md) | broken promise | a developer, trying the fix of js_second_update_not_saved | during it | fixed |
 | [large_writes_hang_on_a_slow_bucket](bugs/large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | a review of the tests | during it | open |
-| [nested_saves_count_in_timeout](bugs/nested_saves_count_in_timeout.md) | wrong answer | a tester of the savers' fixes | during it | fixed in part |
+| [nested_saves_count_in_timeout](bugs/nested_saves_count_in_timeout.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
 | [new_commits_wait_behind_retries](bugs/new_commits_wait_behind_retries.md) | broken promise (D70) | a review of the tests | during it | open |
 | [orphan_subgraph_takes_approval](bugs/orphan_subgraph_takes_approval.md) | wrong answer | the developer of the stamp, by asking what it leaves | during it | fixed |
 | [owner_asked_in_a_handover](bugs/owner_asked_in_a_handover.md) | weak test | a developer | during it | fixed |
@@ -375,12 +375,15 @@ These are the bugs:
 | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md) | hang (P5) | an independent tester | during it | open |
 | [dump_shifts_rtree](bugs/dump_shifts_rtree.md) | wrong answer | an independent tester | during it | fixed in part |
 | [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | an independent tester | during it | fixed |
+| [job_in_deploy_drops_children](bugs/job_in_deploy_drops_children.md) | lost data | an independent tester | during it | fixed |
 | [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md) | wrong answer | an independent tester | during it | fixed |
 | [js_default_is_never_saved](bugs/js_default_is_never_saved.md) | lost data | an independent tester | during it | fixed in part |
 | [js_finished_thread_update_erased](bugs/js_finished_thread_update_erased.md) | lost data | an independent tester | during it | fixed |
 | [js_late_answer_erases_first_update](bugs/js_late_answer_erases_first_update.md) | lost data | an independent tester | during it | fixed |
 | [js_update_after_overwrite_is_dropped](bugs/js_update_after_overwrite_is_dropped.md) | lost data | an independent tester | during it | fixed |
 | [no_after_an_error_is_taken_for_yes](bugs/no_after_an_error_is_taken_for_yes.md) | wrong answer | an independent tester | during it | fixed |
+| [repeated_begin_loses_temp](bugs/repeated_begin_loses_temp.md) | broken promise (D9, D22) | an independent tester | during it | fixed |
+| [replies_refuse_restore](bugs/replies_refuse_restore.md) | broken promise (D113, N51) | an independent tester | during it | fixed in part |
 | [resent_command_counts_at_next_step](bugs/resent_command_counts_at_next_step.md) | wrong answer | an independent tester | during it | fixed |
 | [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md) | broken promise (P5) | an independent tester | during it | fixed |
 | [saves_reorder_parallel_calls](bugs/saves_reorder_parallel_calls.md) | wrong answer | an independent tester | during it | fixed in part |

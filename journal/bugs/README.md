@@ -64,7 +64,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [mildly_sick_node_stays](mildly_sick_node_stays.md) | broken promise (D48) | A node with a slow route keeps its databases |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) (fixed in part) |
-| [nested_saves_count_in_timeout](nested_saves_count_in_timeout.md) | wrong answer | A stall timed out the node that called a task or a subgraph (fixed in part) |
 | [new_commits_wait_behind_retries](new_commits_wait_behind_retries.md) | broken promise (D70) | While a fleet works off a backlog, a new commit can wait for seconds (made rarer, and open) |
 | [older_owner_trusts_its_lease](older_owner_trusts_its_lease.md) | wrong answer (D10) | An earlier release's owner describes a database on the word of its clock |
 | [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens (fixed in part) |
@@ -84,6 +83,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [repair_destroys_sound_fork](repair_destroys_sound_fork.md) | lost data | Repairing a fork's source deleted the layers that the fork shared (fixed in part) |
 | [replay_exceeds_small_node](replay_exceeds_small_node.md) | other | A replay needs three times its size, whatever the node has (fixed for memory; such a successor can still be late) (fixed in part) |
 | [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed in part) |
+| [replies_refuse_restore](replies_refuse_restore.md) | broken promise (D113, N51) | An idle node refused to restore a tiny database that had some MB of kept replies (fixed in part) |
 | [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s (made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin) |
 | [restored_epoch_is_lower](restored_epoch_is_lower.md) | wrong answer | A restored fleet's epoch could be below the original's (fixed in part) |
 | [resumed_job_flags_the_middle](resumed_job_flags_the_middle.md) | wrong answer | After several resumptions, a rerun of a job was skipped and exited 0 (fixed in part) |
@@ -327,6 +327,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [job_failed_but_applied](job_failed_but_applied.md) | wrong answer | A job printed FAILED for a database that it had changed |
 | [job_heeds_ignored_on](job_heeds_ignored_on.md) | lost data | A job let an `ON` inside the script's transaction end its `OFF` |
 | [job_ignores_foreign_keys_off](job_ignores_foreign_keys_off.md) | wrong answer | A job ignored its script's `PRAGMA foreign_keys` |
+| [job_in_deploy_drops_children](job_in_deploy_drops_children.md) | lost data | Amid a rolling upgrade, a job's rebuild deleted child rows |
 | [job_in_deploy_lifts_restrict](job_in_deploy_lifts_restrict.md) | lost data | Amid a rolling upgrade, a job deleted rows that `RESTRICT` protects |
 | [job_lifts_restrict](job_lifts_restrict.md) | lost data | A job replaced a parent that `ON DELETE RESTRICT` protects |
 | [job_marks_for_temp_table](job_marks_for_temp_table.md) | wrong answer | A report with a TEMP view printed rows only once |
@@ -416,6 +417,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
 | [negative_limit_hides_session](negative_limit_hides_session.md) | lost data | A limit of -1 hid the whole session |
 | [neighbours_refused](neighbours_refused.md) | broken promise (P6) | Beside greedy tenants, a calm tenant's small commits got 429 |
+| [nested_saves_count_in_timeout](nested_saves_count_in_timeout.md) | wrong answer | A stall timed out the node that called a task or a subgraph |
 | [new_secret_hides_databases](new_secret_hides_databases.md) | wrong answer | Replacing an upgraded fleet's secret made every database look empty |
 | [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
 | [no_after_an_error_is_taken_for_yes](no_after_an_error_is_taken_for_yes.md) | wrong answer | After a node's error, another answer to its question was dropped |
@@ -485,6 +487,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [repaired_state_has_no_time](repaired_state_has_no_time.md) | wrong answer | No time named the state that an import over damage left |
 | [repeat_loses_its_place](repeat_loses_its_place.md) | broken promise | A writer that timed out went to the back of the queue each time that it was sent again |
 | [repeat_told_not_executed](repeat_told_not_executed.md) | wrong answer | A repeat of a committed write was told that the request was not executed |
+| [repeated_begin_loses_temp](repeated_begin_loses_temp.md) | broken promise (D9, D22) | A BEGIN that was broken off and sent again cost its stream its TEMP tables |
 | [repeated_begin_waits_behind_writers](repeated_begin_waits_behind_writers.md) | broken promise | A repeated BEGIN waited behind the writers that waited for it, and its transaction was lost |
 | [repeated_id_answers_next_question](repeated_id_answers_next_question.md) | wrong answer | A "yes" that was sent twice by id approved the next question too |
 | [repeated_on_applies](repeated_on_applies.md) | lost data | A repeat of a keyed `ON` ended a later `OFF` |

@@ -1,0 +1,56 @@
+# Testers after `0629eded`
+
+Models tested code that they had not written: three on `0629eded`, and others on the fixes after it. [The round's table](round-of-correctness.md) has the state of each find.
+The machine was busy, so times are rough.
+
+## On `0629eded`
+
+| tester of | runs | what held |
+|---|---|---|
+| recorded histories | Three runs of 11 to 12 minutes on five nodes, with every kind of request, full disks and quotas, two of them mixed with `f8073616`. Two of 13 minutes with keyed writes under a quota, on unequal or mixed nodes. Random splits, kills and freezes of two to seven nodes. Nodes of 256 MiB with commits of up to 16 MB, streams with TEMP tables among broken links, and bursts of 900 to 1,500 clients | No write was lost and no answer was wrong. 37,883 operations were linearized, `verify` passed, and a doctored read was caught. All 13,238 answered repeats got their first reply. In the splits some node always served within 20 s, but in five a majority stayed out |
+| an operator's work | 14 runs of a model of 32 databases, through earlier releases, kills, upgrades and going back, killed and overlapping backups, drills, and generations of restored fleets. 73 odd schemas from each of four releases, 3,000 names from formats 1 and 4, nine kinds of token, backups of a hot database among faults, denials of each kind of object, and about 14,000 random jobs against SQLite 3.40 | No run of the model had a violation. `backup` and `upgrade --to` never exited 0 past a denial. Of the jobs' differences, those that were looked at came from the job's one transaction, or are a later SQLite's too |
+| the clients | 110 s of both savers and sessions, with lost replies, a kill and four pauses. 258 histories of the Agents SDK's `Runner`, 3,348 of `@libsql/client` and 2,191 of Python's `libsql`, each against a local store. 500 of edits and time travel in LangGraph.js, 467 parallel Python graphs, and the TypeScript tutorial | All 6,609 states that nodes or callers saw were prefixes of the final ones. 4,609 session calls matched a model. The histories had no silent difference but documented ones, and no graph hung |
+
+| tester of | finds |
+|---|---|
+| recorded histories | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md), [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md), `many_threads_outgrow_node`, [replies_refuse_restore](bugs/replies_refuse_restore.md), `full_disk_refuses_restore`, [repeated_begin_loses_temp](bugs/repeated_begin_loses_temp.md) |
+| an operator's work | [job_in_deploy_drops_children](bugs/job_in_deploy_drops_children.md), `backup_drops_unreadable_rename`, `import_skips_unreadable_wal`, [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md), [upgrade_breaks_regexp_index](bugs/upgrade_breaks_regexp_index.md), [dump_shifts_rtree](bugs/dump_shifts_rtree.md) |
+| the clients | [js_default_is_never_saved](bugs/js_default_is_never_saved.md), [command_for_another_message_passes_for_a_repeat](bugs/command_for_another_message_passes_for_a_repeat.md), [js_late_answer_erases_first_update](bugs/js_late_answer_erases_first_update.md), [js_finished_thread_update_erased](bugs/js_finished_thread_update_erased.md), [js_update_after_overwrite_is_dropped](bugs/js_update_after_overwrite_is_dropped.md), [saves_reorder_parallel_calls](bugs/saves_reorder_parallel_calls.md), [no_after_an_error_is_taken_for_yes](bugs/no_after_an_error_is_taken_for_yes.md), [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md), [resent_command_counts_at_next_step](bugs/resent_command_counts_at_next_step.md), [cancelled_subgraph_refuses_next_turn](bugs/cancelled_subgraph_refuses_next_turn.md) |
+
+## Leads that nobody followed
+
+"Read" marks one that was only seen in the code. What is in [the known issues](../docs/known-issues.md) is not repeated.
+
+### Nodes
+
+- Once, under a quota, the third owner of 200 replies of 1 MB passed the 256 MiB behind key tables, and wrote layers with none. A successor of 512 MiB then refused all writes for the 42 s that were tried.
+- In a mixed fleet with no quota, writes got 429 for up to 136 s beside 25 MB of replies. That is [smaller_successor](bugs/smaller_successor.md) or [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md).
+- In a fleet that its load had overloaded, requests with attempts of 3 s waited 20 to 38 s after a kill or a stall, and calm clients at most 7 s. [recovery_needs_cpu](bugs/recovery_needs_cpu.md) is presumed.
+- Through a node that was cut off from the bucket, one attempt at a restore or an export by `txid` took 21 to 27 s.
+
+### Imports, backups and jobs
+
+- An import drops a user's own table that is named `libsql_vector_meta_shadow`.
+- Two dumps that are joined import with exit code 0, though the first ends in `ROLLBACK; -- due to errors`.
+- A job whose script ends in an unclosed comment fails with "a transaction was left open".
+- A backup under load once counted 33 databases among 32 names.
+- A backup that is killed across `roost upgrade` restores as format 3, with records of format 4. It served rightly, but no older node was tried on it.
+- Read: two fleets that are restored from two backups of one original get the same epochs and txids.
+
+### Savers
+
+These are of Python, and have no scripts. Injected failures of saves stood in for deaths.
+
+- After a death between the save of a task's question and that of its node's, `get_state` shows one question, and a plain answer raises "multiple pending interrupts".
+- After a death between the save of an update and that of its plain answer, and then `invoke(None)`, the same `Command` counts twice. This was seen three times.
+- With no fault, a subgraph that asks in a retried attempt drops the plain answer and asks again. LangGraph's own saver takes it.
+- A plain answer to an edited subgraph that stops at a breakpoint went to a later question, which had not been shown.
+- After a replay at the head, `invoke` left out a finished neighbour's write that `get_state` had. It was not compared with LangGraph's own saver.
+
+[The earlier leads](testers-after-76f49bab.md#leads-that-nobody-followed) stand too, but for those that now have a row in the round's table.
+
+### What no tester ran
+
+- **Nodes:** a limit on memory that the kernel enforces, since the machine's control groups were not the tester's to change. Floods over HTTP/2, shedding, and fleets of over seven nodes.
+- **Clients:** parallel tools that each interrupt, compaction, cuts of the network, Rust's and npm's `libsql`, Drizzle, SQLAlchemy, and saves of over 16 MiB.
+- **Operations:** `npx roost` and a release's folder, a killed conversion in `roost dev`, `--to-endpoint`, `sqlite-vec` tables, Azure and Google.
