@@ -60,6 +60,8 @@ impl Server {
             let joiner = match reason {
                 Some(Reason::Isolated) => Joiner::WasCutOff,
                 Some(Reason::Unwell) => Joiner::GaveUp,
+                // The record may have been read before the peer that was asked to seal it began.
+                None if self.failover.health.gave_up() == Some(id) => Joiner::GaveUp,
                 _ => Joiner::LostItsTerm,
             };
             let was_out_of_reach = matches!(reason, Some(Reason::Isolated | Reason::Refusing));
