@@ -112,6 +112,12 @@ impl StoreClock {
         self.until(|| self.checks.lock().done_until >= Some(asked)).await;
     }
 
+    /// Whether a reading has begun since `time`, and any doubts that it raised are published.
+    pub fn was_read_after(&self, time: Timestamp) -> bool {
+        let began = self.checks.lock().done_until;
+        began.is_some_and(|began| time <= self.now() - (self.tasks.now() - began))
+    }
+
     async fn until(&self, is_done: impl Fn() -> bool) {
         loop {
             let changed = self.changed.notified();

@@ -79,8 +79,8 @@ impl Frontend {
         point: Option<Point>,
     ) -> Result<Export, Failure> {
         let arrived = self.tasks.now();
-        if point.is_some() {
-            self.check_has_history(account).await?;
+        if let Some(point) = point {
+            self.prepare_for(account, point).await?;
         }
         let turn = self.transfers.take(&self.tasks, account).await?;
         let holder = self.service.memory.holder(account);

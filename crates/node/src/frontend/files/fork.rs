@@ -46,7 +46,7 @@ impl Frontend {
         let arrived = self.tasks.now();
         let mut source = from.database.to_string();
         if let Some(point) = point {
-            self.check_has_history(from).await?;
+            self.prepare_for(from, point).await?;
             source = format!("{source} at {point}");
         }
         let (frontend, from, target, to) = (self.clone(), from.clone(), to, to.clone());

@@ -40,8 +40,25 @@ impl Frontend {
         narrowed.ok_or_else(|| Failure::retry("The history could not be read in time"))?
     }
 
+    /// Must come before the state at `point` is read, and before the request takes its turn, so that
+    /// all the requests that arrive together share one reading of the clock.
+    pub(super) async fn prepare_for(&self, account: &Account, point: Point) -> Result<(), Failure> {
+        self.check_has_history(account).await?;
+        match point {
+            Point::At(_) => self.read_clock().await,
+            Point::TxId(_) => Ok(()),
+        }
+    }
+
+    /// A clock may have jumped or stood still since the last reading, and only the next one shows that.
+    async fn read_clock(&self) -> Result<(), Failure> {
+        let read = self.tasks.within(self.config.patience, self.service.backend.clock.read_again());
+        let late = || Failure::retry("The bucket's clock could not be read in time");
+        Box::pin(read).await.ok_or_else(late)
+    }
+
     /// Another node may have noticed an upgrade sooner, and applied a copy of this very request.
-    pub(super) async fn check_has_history(&self, account: &Account) -> Result<(), Failure> {
+    async fn check_has_history(&self, account: &Account) -> Result<(), Failure> {
         let look = Box::pin(has_reached(&self.cluster, Purpose::Client(account), Format::V4));
         match self.tasks.within(self.config.patience, look).await {
             Some(true) => Ok(()),
@@ -91,11 +108,9 @@ pub(super) async fn state_at(
     let why = Purpose::Background(account);
     let reader = HistoryReader { store: &frontend.store, why, name: &account.database };
     let clock = &frontend.service.backend.clock;
-    // A clock may have jumped or stood still since the last reading, and only the next one shows that.
-    if matches!(point, Point::At(_)) {
-        let set = frontend.tasks.within(frontend.config.patience, clock.read_again());
-        let late = || Failure::retry("The bucket's clock could not be read in time");
-        Box::pin(set).await.ok_or_else(late)?;
+    // The reading that `prepare_for` waited for says nothing of a time that was still to come.
+    if matches!(point, Point::At(at) if !clock.was_read_after(at)) {
+        frontend.read_clock().await?;
     }
     let now = clock.now();
     let read = |latest: DatabaseRecord, shelf: Option<Shelf>| async move {

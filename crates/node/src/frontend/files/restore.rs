@@ -31,7 +31,7 @@ impl Frontend {
         key: Option<&str>,
     ) -> Result<TxId, Failure> {
         let arrived = self.tasks.now();
-        self.check_has_history(account).await?;
+        self.prepare_for(account, point).await?;
         let turn = self.transfers.take(&self.tasks, account).await?;
         let (keys, source) = (self.request_keys(key), point.to_string());
         let replacement =
