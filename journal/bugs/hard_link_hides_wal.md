@@ -7,9 +7,12 @@
 **Cause.** Both look for the log beside the name that they are given, and SQLite keeps it beside the name that it opened.
 
 **Fix.** Both refuse a file in WAL mode that has several links, since nothing leads from one link to the others.
+Both also refuse a file in WAL mode that another process has locked, unless a `-wal` is beside it. That finds a file in use that alone is mounted elsewhere. Python does so only on Linux.
 
-**Test.** `test_a_file_with_a_log_beside_it_is_neither_sent_nor_replaced`.
+**Test.** `test_a_file_with_a_log_beside_it_is_neither_sent_nor_replaced`, `test_a_file_that_is_open_under_another_name_is_not_sent`, and the script of this name.
 
 **Cost.** Such a file is refused even if it is closed. A copy of it is taken.
 
-**Limits.** A log is not found either if the file alone is mounted or copied elsewhere, nor is a rollback journal beside another link.
+**What is left.** A log is not found if the file alone was copied, or is mounted after its program has crashed. Nor is a rollback journal beside another link.
+SQLite writes nothing into a database to say that it has a log, and a copy or a crash leaves no lock. So in the first two cases the file has just the bytes that it would have if those commits had never been made, and the program had closed it.
+In the third only the count of links shows, which a sound file from a package manager's cache has too. No check can refuse these and take their sound twins. The script's `copied` case is expected to fail.

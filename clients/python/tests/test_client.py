@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import multiprocessing
 import sqlite3
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -152,6 +154,24 @@ def test_a_file_with_a_log_beside_it_is_neither_sent_nor_replaced(
         link.unlink()
     db.import_file(file)
     assert db.execute("SELECT n FROM t").rows == [(1,)]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only there are locks looked for")
+def test_a_file_that_is_open_under_another_name_is_not_sent(
+    db: roost.Database, tmp_path: Path
+) -> None:
+    program = (
+        "import sqlite3; db = sqlite3.connect('a');"
+        "db.executescript('PRAGMA journal_mode=wal; CREATE TABLE t (n)');"
+        "print(flush=True); input()"
+    )
+    command, pipe = [sys.executable, "-c", program], subprocess.PIPE
+    with subprocess.Popen(command, cwd=tmp_path, stdin=pipe, stdout=pipe) as running:
+        assert running.stdout
+        assert running.stdout.readline()
+        with pytest.raises(roost.Rejected, match="name of it"):
+            db.import_file((tmp_path / "a").rename(tmp_path / "b"))
+        running.communicate(b"\n")
 
 
 async def test_the_async_client_does_all_the_same(

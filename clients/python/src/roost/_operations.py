@@ -4,6 +4,8 @@ import contextlib
 import json
 import math
 import os
+import struct
+import sys
 import uuid
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -18,6 +20,9 @@ from ._history import History, Point, fields
 from ._hrana import Json, Result, Statement
 from ._names import checked
 from ._plan import FilePath, Plan, Reply, Sleep
+
+if sys.platform == "linux":
+    import fcntl
 
 # A node holds a request for 20 s across a failover, so one that is silent for longer is stuck.
 HOLD_PATIENCE_S = 25.0
@@ -175,7 +180,7 @@ class Operations:
             advice = "make a whole copy with VACUUM INTO, and import that"
             raise Rejected("BAD_FILE", f"part of the database is in {log}; {advice}")
         if _may_have_a_log_elsewhere(Path(path)):
-            why = "it is in WAL mode, and its log may be beside another hard link to it"
+            why = "it is in WAL mode, and its log may be beside another hard link or name of it"
             advice = "make a whole copy with VACUUM INTO, under the name that its program uses"
             raise Rejected("BAD_FILE", f"{why}; {advice}")
         with Path(path).open("rb") as file:
@@ -222,5 +227,19 @@ def _log_beside(file: Path) -> Path | None:
 def _may_have_a_log_elsewhere(file: Path) -> bool:
     with file.open("rb") as opened:
         header = opened.read(20)
+        is_in_use = _is_locked(opened)
     is_in_wal_mode = header.startswith(b"SQLite format 3\0") and header[19:] == b"\2"
-    return is_in_wal_mode and file.stat().st_nlink > 1
+    # A connection in WAL mode keeps a lock on the file, and a log beside the name that it opened.
+    has_another_name = is_in_use and not Path(f"{file.resolve()}-wal").exists()
+    return is_in_wal_mode and (has_another_name or file.stat().st_nlink > 1)
+
+
+def _is_locked(file: BinaryIO) -> bool:
+    """Whether another process has a lock on `file`. False where that cannot be asked."""
+    if sys.platform != "linux":
+        return False
+    flock = struct.Struct("hhqqi4x")
+    with contextlib.suppress(OSError):
+        found = fcntl.fcntl(file, fcntl.F_GETLK, flock.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+        return bool(flock.unpack(found)[0] != fcntl.F_UNLCK)
+    return False

@@ -12,6 +12,7 @@ use indicatif::{HumanBytes, ProgressBar};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder};
 use roost_format::DatabaseName;
+use rustix::process::{FlockType, fcntl_getlk};
 use serde::de::IgnoredAny;
 use serde_json::json;
 use tempfile::TempDir;
@@ -70,6 +71,13 @@ pub async fn run(Args { db, file, yes, connection }: Args, output: Output) -> Re
             file.display()
         )));
     }
+    if is_in_wal_mode(&file) && is_open_under_another_name(&file) {
+        return Err(Error::failed(format!(
+            "{} is in WAL mode and a program has it open under another name, so part of it may be in a log \
+             beside that; make a whole copy with `VACUUM INTO`, under the name that its program uses",
+            file.display()
+        )));
+    }
     let client = connection.open()?;
     if !yes {
         confirm_loss(&client, &db, "Replace", output).await?;
@@ -84,6 +92,15 @@ fn is_in_wal_mode(file: &Path) -> bool {
     File::open(file).and_then(|it| it.read_exact_at(&mut header, 0)).is_ok()
         && header.starts_with(b"SQLite format 3\0")
         && header[19] == 2
+}
+
+/// As when the file alone is mounted in a container. A connection in WAL mode keeps a lock on the file, which
+/// any name shows, and a log beside the name that it opened.
+fn is_open_under_another_name(file: &Path) -> bool {
+    let Ok(mut log) = file.canonicalize().map(PathBuf::into_os_string) else { return false };
+    log.push("-wal");
+    let lock = |file| fcntl_getlk(file, &FlockType::WriteLock.into()).ok().flatten();
+    !Path::new(&log).exists() && File::open(file).ok().and_then(lock).is_some()
 }
 
 /// Returns the size of the SQLite file that the node has accepted.

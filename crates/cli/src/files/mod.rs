@@ -108,7 +108,8 @@ fn log_beside(file: &Path) -> Option<PathBuf> {
             let mut first = [0];
             std::io::Read::read_exact(&mut log, &mut first).map(|()| first)
         });
-        first.is_ok_and(|first| first != [0])
+        // One that this user may not read counts too.
+        path.metadata().is_ok_and(|it| it.len() > 0) && !matches!(first, Ok([0]))
     };
     ["-wal", "-journal"].map(beside).into_iter().find(is_in_use)
 }
