@@ -41,6 +41,7 @@ When you add a file, add its line here.
 - [timeline](timeline.md): One type owns a database's storage, and knows nothing of tenants or requests.
 - [format-4](format-4.md): The design of format 4, and making it the default: history, shared forks, a key for each life of a database, and keys that begin with a hash.
 - [forks](forks.md): A fork in four round trips at any size.
+- [lenders-marker](lenders-marker.md): How a name remembers that forks share its layers, and why a creation does not list them.
 - [proving-an-index-clean](proving-an-index-clean.md): A fork shares a search index from which nothing was deleted.
 - [archives](archives.md): Sleepers' history shares objects that expire whole, so that they need no visit.
 - [history](history.md): Keeping every commit for a day: where the code left the design, and what it costs.

@@ -16,5 +16,6 @@ A database that has been replaced since the last run is read twice. A run that f
 
 **What is left.** Contents that move ahead of all four passes are missed until the next run. So are those that move onto a name in use during the third, if their old name is filled again.
 No bound can be exact. A deleted name's record does not say where its contents went, so to a reader a chain of renames looks just like unrelated databases that are made and deleted, which some fleets do all the time. It must either end in both cases or in neither.
+`contents_that_are_renamed_ahead_of_every_pass_are_in_the_backup` is expected to fail.
 
 **Rejected.** Repeating the whole pass would copy every active database again. Keeping each deleted database for one more run would keep a stale copy, and nothing in a first run.

@@ -1,11 +1,16 @@
 # expired_source_destroys_fork: a name that was used again after its record was lost took its fork's layers
 
-**Status:** open. **Kind:** lost data. **Found by** a developer, following a tester's lead.
+**Status:** fixed for forks that this release makes. **Kind:** lost data. **Found by** a developer, following a tester's lead.
 
 **How it showed.** A fork's source lost its record and its creation marker, as in [expired_database](expired_database.md). Its name was used again and then deleted. The search for orphans deleted the layers that the sound fork shared, in three runs of three.
 
 **Cause.** The new record has no pins, and does not know that an earlier one was lost.
 
-**A fix to try.** A creation could list the name's layers, and if there are any, begin past their epochs and keep them. That is a listing for each creation. None has been tried.
+**Fix.** Before a database first lends a layer it gets a [lender's marker](../lenders-marker.md), which is read beside the creation marker. A name that has one is never unused. It answers `DAMAGED`, and its deletion or import keeps the layers, as after any loss of a record.
 
-**Test.** `tests/repro/expired_source_destroys_fork.py`.
+**Test.** `a_lender_that_loses_its_record_and_marker_keeps_its_forks_layers_and_deletes_later_ones`, and the script of this name.
+
+**Cost.** One more read for each creation and each fork, beside those that they made already, and one write for each database that is ever forked. The layers that such a name had [stay for good](deleted_data_lingers.md). Those that it writes later go as usual.
+
+**Limits.** A source whose forks an earlier release made gets its marker when it next wakes, or when the scrubber reaches it. Until then it is as before, and `an_earlier_releases_lender_that_loses_its_record_and_marker_keeps_its_forks_layers` is expected to fail.
+The attempt that would have covered it, a listing at each creation, [failed](../lenders-marker.md). A node of an earlier release does not read the marker, and removing that too brings the bug back.

@@ -47,6 +47,7 @@ pub struct DatabaseRecord {
     #[serde(deserialize_with = "crate::page::page_count")]
     pub page_count: u32,
     /// Numbers the records that `owner` has written, of all its databases. See [`Superseded`](crate::Superseded).
+    /// A backup's record has no owner, and [names its fleet](Self::is_made_for) here.
     pub serial: u64,
     /// How many claims have given it an owner. See [`TermRecord::wakes`](crate::TermRecord::wakes).
     #[serde(deserialize_with = "crate::ids::count")]

@@ -165,6 +165,12 @@ pub fn jump(name: &DatabaseName, epoch: Epoch) -> String {
     format!("{}{epoch}", jumps(name))
 }
 
+/// An empty marker, which says that forks may share the database's layers. It is spelt as a jump to the
+/// first epoch, which every release passes over.
+pub fn lender_marker(name: &DatabaseName) -> String {
+    jump(name, Epoch(0))
+}
+
 /// An empty marker, which says that a name with no record may have had any epoch up to this one, in
 /// the fleet of which this is a backup.
 pub fn fleet_jump(epoch: Epoch) -> String {

@@ -4,7 +4,7 @@
 //! first claim in the restored fleet skips some. The backup's own `txid` still names that state, and those that
 //! were skipped name none.
 
-use crate::{DatabaseRecord, Moment, Point, TxId};
+use crate::{DatabaseRecord, Epoch, Moment, Point, TxId};
 
 /// A backup's epochs are this far ahead of the original's. So `roost_epoch()` still fences after a
 /// restore, whatever the original went on to do, and no node in the target takes a key of the original's.
@@ -19,6 +19,12 @@ impl DatabaseRecord {
     /// Whether a backup or a conversion wrote it, and no node has claimed it. A repair's counts no claim either.
     pub fn is_untouched_copy(&self) -> bool {
         self.wakes == 0 && (self.replaced < self.txid || self.txid < REPAIRED_FROM)
+    }
+
+    /// Whether a backup wrote this [untouched copy](Self::is_untouched_copy) for the fleet whose names begin
+    /// after the `first` epoch. Earlier releases' backups do not say, and have zero there.
+    pub fn is_made_for(&self, first: Epoch) -> bool {
+        self.serial > 0 && self.serial == first.0
     }
 
     /// For a claim. It changes only a backup's [untouched copy](Self::is_untouched_copy).

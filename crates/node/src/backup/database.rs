@@ -27,7 +27,7 @@ use super::sameness::{have_clashing_layers, is_same_object, is_same_state};
 use super::{Backup, Stopped, WHY};
 use crate::inspector::StoredState;
 use crate::request::Damaged;
-use crate::storage::record::{Creation, is_marked, read_creation, read_record};
+use crate::storage::record::{Creation, has_marker, read_creation, read_record};
 use crate::storage::store::Written;
 use crate::world::Condition;
 
@@ -55,6 +55,8 @@ pub(super) struct Outcome {
     pub is_held_back: bool,
     /// The databases whose layers it has on loan in the original.
     pub lenders: Vec<DatabaseName>,
+    /// See [`replaced_by`].
+    pub replaced_by: Timestamp,
     /// Whether the name stands for a database in the target, and whether it did before.
     pub exists: bool,
     pub existed: bool,
@@ -104,7 +106,7 @@ impl<'a> Copier<'a> {
         replacements: Replacements,
     ) -> Result<Outcome, Stopped> {
         let store = &self.backup.target.store;
-        let has_marker = is_marked(store, WHY, name).await;
+        let has_marker = has_marker(store, WHY, name).await;
         let outcome = self.insist(name, replacements, has_marker).await;
         if !has_marker && matches!(outcome, Ok(_) | Err(Stopped::Unreadable(_))) {
             store.write(WHY, &keys::creation_marker(name), Bytes::new(), Condition::Absent).await;
@@ -137,6 +139,7 @@ impl<'a> Copier<'a> {
         let state = self.state_after(name, held.record.as_ref()).await?;
         let is_asleep = state.record.owner.is_none() && !state.record.rests_on_marker();
         let fingerprint = |copy: &_| is_asleep.then(|| Fingerprint::of(name, &state.version, copy));
+        let replaced_by = replaced_by(&state.record);
         let mut record = self.released(state.record).await;
         record.has_marker = progress.has_marker;
         let exists = |it: &DatabaseRecord| it.exists_with(it.page_count);
@@ -145,6 +148,7 @@ impl<'a> Copier<'a> {
             is_held_back: progress.replacements == Replacements::HoldBack
                 && held.record.as_ref().is_some_and(is_destroyed),
             lenders: record.loans().map(|fork| fork.parent).collect(),
+            replaced_by,
             exists: exists(&record),
             existed: held.record.as_ref().is_some_and(exists),
             rests_on_marker: record.rests_on_marker(),
@@ -229,7 +233,9 @@ impl<'a> Copier<'a> {
         ownership::begin_epoch(&mut record);
         record.epoch = Epoch(record.epoch.0 + EPOCH_LEAD);
         // These are held against terms' records, and the target has none.
-        (record.owner, record.serial, record.wakes) = (None, 0, 0);
+        (record.owner, record.wakes) = (None, 0);
+        // See `DatabaseRecord::is_made_for`.
+        record.serial = self.backup.first_epoch().await.0;
         // Only the present is copied, and the target has no note that would bring a visitor.
         let History { written_at, quiet_until, .. } = *record.history();
         // An owner's log may have ended the quiet, with a stamp that does not show it.
@@ -277,4 +283,11 @@ impl<'a> Copier<'a> {
         }
         Ok(record.layers.iter().all(|layer| progress.sound.contains(layer)))
     }
+}
+
+/// The time of a database's last replacement, or a later one. A fork begins a new history, so for a fork it is
+/// exact unless that has been written since, and its first state has expired.
+fn replaced_by(record: &DatabaseRecord) -> Timestamp {
+    let first = record.history().oldest().filter(|first| first.txid >= record.replaced);
+    first.map_or(record.history().written_at, |first| first.at)
 }

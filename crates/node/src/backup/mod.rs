@@ -6,7 +6,7 @@
 //! - **The original is only read.**
 //! - **Each database in the target is whole, and as it was at one transaction.** Its record is swapped
 //!   only after all that it names has been written and read back, and never for an earlier state.
-//! - **A database that is renamed during a run stays in the target**, under one name or both. See [`passes`].
+//! - **A database that is renamed during a run stays in the target**, under one name or both. See [`passes`] and [`spared`].
 //! - **An object in the target is replaced only if it fails a check that the original passes.**
 //! - **No node starts there until a first run has finished.** From then on one can start at any time,
 //!   since the original may be lost in the middle of a later run.
@@ -18,6 +18,7 @@ mod layers;
 mod passes;
 mod sameness;
 mod source;
+mod spared;
 mod target;
 
 use std::pin::pin;
@@ -100,8 +101,13 @@ impl Backup {
 
     /// The original may go on to create names that the target lacks, and their epochs must not come again.
     async fn lead_unused_names(&self) {
-        let key = keys::fleet_jump(Epoch(self.original.store.unused_epoch().await.0 + EPOCH_LEAD));
+        let key = keys::fleet_jump(self.first_epoch().await);
         self.target.store.write(WHY, &key, Bytes::new(), Condition::Absent).await;
+    }
+
+    /// The epoch after which the target's new names begin.
+    async fn first_epoch(&self) -> Epoch {
+        Epoch(self.original.store.unused_epoch().await.0 + EPOCH_LEAD)
     }
 }
 

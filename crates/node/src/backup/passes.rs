@@ -14,14 +14,16 @@
 use futures::future::join;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, stream};
-use roost_format::{Damage, DatabaseName, keys};
+use roost_format::{Damage, DatabaseName, Timestamp, keys};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::copied::{Copied, Fingerprint, NextCopied};
 use super::database::{Copier, Outcome, Replacements};
+use super::spared::Spared;
 use super::{Backup, Event, Stopped, Totals, WHY};
 use crate::inspector::{Inspector, ListingQuery, Names};
+use crate::request::Damaged;
 use crate::storage::store::PAGE_KEYS;
 use crate::world::Version;
 
@@ -29,6 +31,8 @@ const DATABASES_AT_ONCE: usize = 256;
 /// A busy log's packs last only seconds, so a read must not wait longer than this for the command's own rate limit.
 const QUEUED_FOR_S: f64 = 0.25;
 const LATER_PASSES: usize = 3;
+/// Replacements are applied in their order, but many of them in only so many steps, or a run would take hours.
+const ORDERED_STEPS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pass {
@@ -50,6 +54,7 @@ struct Entry {
 struct Refilled {
     name: DatabaseName,
     lenders: Vec<DatabaseName>,
+    replaced_by: Timestamp,
 }
 
 struct Passes<'a, T> {
@@ -61,11 +66,12 @@ struct Passes<'a, T> {
     totals: Totals,
     /// Each [`Entry::listed`] so far.
     listed: Vec<u64>,
-    /// What the first pass held back, and is still neither applied nor counted.
-    owed: FxHashSet<DatabaseName>,
+    /// What the first pass held back, and is still neither applied nor counted, and whether it would then exist.
+    owed: FxHashMap<DatabaseName, bool>,
     /// What the latest pass held back, apart from deletions.
     refilled: Vec<Refilled>,
     unreadable: FxHashSet<DatabaseName>,
+    spared: Spared,
     needs_another: bool,
 }
 
@@ -81,9 +87,10 @@ pub(super) async fn copy_all(backup: &Backup, tell: impl FnMut(Event)) -> Result
         tell,
         totals: Totals::default(),
         listed: Vec::new(),
-        owed: FxHashSet::default(),
+        owed: FxHashMap::default(),
         refilled: Vec::new(),
         unreadable: FxHashSet::default(),
+        spared: Spared::default(),
         needs_another: false,
     };
     passes.visit(Pass::First, on_both_sides(backup).boxed()).await?;
@@ -95,7 +102,7 @@ pub(super) async fn copy_all(backup: &Backup, tell: impl FnMut(Event)) -> Result
         passes.visit_changed().await?;
         passes.apply(refilled).await?;
     }
-    passes.visit(Pass::Applying, entries(Vec::from_iter(passes.owed.clone()))).await?;
+    passes.destroy_copies(Vec::from_iter(passes.owed.clone())).await?;
 
     let Passes { totals, mut next, .. } = passes;
     if totals.unreadable == 0 {
@@ -118,16 +125,44 @@ impl<T: FnMut(Event)> Passes<'_, T> {
         Ok(())
     }
 
-    /// A fork goes before its lender, whose copy may be the only one of its contents. A ring goes all at once.
+    /// A fork goes before its source, whose copy may be the only one of its contents. One with layers on loan
+    /// names its source. Any other is only known to have been made before its source was replaced.
     async fn apply(&mut self, mut waiting: Vec<Refilled>) -> Result<(), Stopped> {
+        waiting.sort_by_key(|it| it.replaced_by);
+        let at_once = waiting.len().div_ceil(ORDERED_STEPS);
         while !waiting.is_empty() {
             let lenders = FxHashSet::from_iter(waiting.iter().flat_map(|it| it.lenders.clone()));
             let is_ring = waiting.iter().all(|it| lenders.contains(&it.name));
             let ready = waiting.extract_if(.., |it| is_ring || !lenders.contains(&it.name));
-            let ready = Vec::from_iter(ready.map(|it| it.name));
-            self.visit(Pass::Applying, entries(ready)).await?;
+            let ready = Vec::from_iter(ready.take(at_once).map(|it| (it.name, true)));
+            self.destroy_copies(ready).await?;
         }
         Ok(())
+    }
+
+    /// Applies the replacements of these databases, unless their copies are [spared](super::spared). Each comes
+    /// with whether it still exists.
+    async fn destroy_copies(&mut self, replaced: Vec<(DatabaseName, bool)>) -> Result<(), Stopped> {
+        if !replaced.is_empty() {
+            self.spared.trace(self.backup, self.copier).await;
+        }
+        let mut names = Vec::new();
+        for (name, exists) in replaced {
+            match self.spared.reason_to_keep(&name) {
+                Some(damaged) if exists => self.note_not_copied(name, damaged.clone()),
+                _ if exists || self.spared.may_delete(&name) => names.push(name),
+                _ => {}
+            }
+        }
+        self.visit(Pass::Applying, entries(names)).await
+    }
+
+    fn note_not_copied(&mut self, name: DatabaseName, damaged: Damaged) {
+        if self.unreadable.insert(name.clone()) {
+            self.totals.unreadable += 1;
+            self.spared.note_unreadable(name.clone(), damaged.clone());
+            (self.tell)(Event::Unreadable(name, damaged));
+        }
     }
 
     async fn visit(&mut self, pass: Pass, mut queue: BoxStream<'_, Entry>) -> Result<(), Stopped> {
@@ -162,12 +197,7 @@ impl<T: FnMut(Event)> Passes<'_, T> {
                     {
                         outrun.push(name);
                     }
-                    Err(Stopped::Unreadable(damaged)) => {
-                        if self.unreadable.insert(name.clone()) {
-                            self.totals.unreadable += 1;
-                            (self.tell)(Event::Unreadable(name, damaged));
-                        }
-                    }
+                    Err(Stopped::Unreadable(damaged)) => self.note_not_copied(name, damaged),
                     Err(stopped) => return Err(stopped),
                 }
                 (self.tell)(Event::Progress(self.totals));
@@ -180,14 +210,15 @@ impl<T: FnMut(Event)> Passes<'_, T> {
     fn note(&mut self, pass: Pass, name: DatabaseName, outcome: &Outcome) {
         self.needs_another |= outcome.is_held_back || outcome.written_bytes > 0;
         if outcome.is_held_back {
-            let refilled = || Refilled { name: name.clone(), lenders: outcome.lenders.clone() };
+            let (lenders, replaced_by) = (outcome.lenders.clone(), outcome.replaced_by);
+            let refilled = || Refilled { name: name.clone(), lenders, replaced_by };
             self.refilled.extend(outcome.exists.then(refilled));
-            self.owed.extend((pass == Pass::First).then_some(name));
+            self.owed.extend((pass == Pass::First).then_some((name, outcome.exists)));
             return;
         }
         self.totals.written_bytes += outcome.written_bytes;
         // A database that a run copies twice counts once.
-        if pass == Pass::First || self.owed.remove(&name) || !outcome.existed {
+        if pass == Pass::First || self.owed.remove(&name).is_some() || !outcome.existed {
             self.totals.count(&name, outcome);
         }
         outcome.fingerprint.inspect(|&print| self.next.add(print, outcome.exists));

@@ -18,7 +18,7 @@ use crate::cluster::roster::Peer;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::record::read_record;
-use crate::timeline::PinChange;
+use crate::timeline::{PinChange, marker};
 use crate::world::Runtime;
 
 const CHILDREN_AT_ONCE: usize = 32;
@@ -70,6 +70,7 @@ pub(crate) async fn review_all(service: &Arc<Service>, name: &DatabaseName) -> b
 pub(crate) async fn review_any(service: &Arc<Service>, parent: &DatabaseRecord) {
     let count = parent.pins().count();
     if count > 0 {
+        marker::note_earlier_lending(&service.store, &parent.name).await;
         let pins = parent.pins().chain(parent.pins()).skip(service.tasks.random() as usize % count);
         let children = pins.take(CHILDREN_AT_ONCE).map(|fork| fork.child).collect();
         review(service, &parent.name, children).await;

@@ -14,7 +14,7 @@ use roost_protocol::custody::{Custody, Logged, Newest};
 use super::{Inspector, StoredState, WHY};
 use crate::cluster::policy::FirstRead;
 use crate::request::Damaged;
-use crate::storage::record::{is_marked, read_record};
+use crate::storage::record::{has_marker, read_record};
 use crate::wal::recovery::index_of;
 use crate::world::Condition;
 
@@ -145,7 +145,7 @@ impl Inspector {
                 .map_err(Damaged::at(&keys::database(name)))
                 .err(),
         );
-        if record.has_marker && !is_marked(&self.store, WHY, name).await {
+        if record.has_marker && !has_marker(&self.store, WHY, name).await {
             found.push(Damaged::at(&keys::creation_marker(name))(Damage::Missing));
         }
         for layer in &record.layers {

@@ -1,10 +1,12 @@
 //! Deciding that an object is lost, so that a salvage may go on without it.
 
+use futures::future::join;
 use roost_format::{CreationMarker, Damage, TermId, TermRecord, TermState, keys};
 use roost_protocol::scheduler::Account;
 
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
+use crate::storage::record::is_a_lender;
 use crate::timeline::{Backend, marker};
 use crate::world::Condition;
 
@@ -32,12 +34,14 @@ pub(super) async fn write_off(
     }
 }
 
-/// `None` if it is lost.
+/// `None` if it is lost. It may be a backup's, which is empty, so the lender's marker is believed too.
 pub(super) async fn read_marker(
     backend: &Backend,
     account: &Account,
 ) -> Result<(Option<CreationMarker>, Condition), Failure> {
-    let (read, when) = marker::read(backend, account).await;
+    let is_a_lender = is_a_lender(&backend.store, Purpose::Client(account), &account.database);
+    let ((mut read, when), is_a_lender) = join(marker::read(backend, account), is_a_lender).await;
+    read.iter_mut().for_each(|marker| marker.verdicts.has_lent |= is_a_lender);
     if let Err(damage) = read {
         let key = keys::creation_marker(&account.database);
         write_off(backend, Purpose::Client(account), Damaged { key, damage }).await?;

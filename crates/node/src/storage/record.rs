@@ -4,6 +4,8 @@ use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join;
 use roost_breaks::broken;
 use roost_format::{
     Changes, CreationMarker, Damage, DatabaseName, DatabaseRecord, EPOCH_LEAD, Life, LogRecord,
@@ -53,8 +55,20 @@ pub(crate) async fn read_creation(
     found.map_or(Creation::Undecided, |(marker, _)| Creation::of(&marker.bytes))
 }
 
-pub(crate) async fn is_marked(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
+pub(crate) async fn has_marker(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
     read_creation(store, why, name).await != Creation::Undecided
+}
+
+/// Whether the name has a [lender's marker](keys::lender_marker).
+pub(crate) async fn is_a_lender(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
+    // Anything else may be a proxy's page.
+    let check = |mark: &Bytes| mark.is_empty().then_some(()).ok_or(Damage::Malformed);
+    store.get_checked(why, &keys::lender_marker(name), None, check).await.is_some()
+}
+
+/// Whether either marker shows that the name has had a record.
+pub(crate) async fn is_marked(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
+    join(has_marker(store, why, name), is_a_lender(store, why, name)).await != (false, false)
 }
 
 pub(crate) async fn read_record(
@@ -63,31 +77,38 @@ pub(crate) async fn read_record(
     name: &DatabaseName,
 ) -> Result<(DatabaseRecord, Condition), Damaged> {
     let found = store.read(why, &keys::database(name)).await?;
-    record_or_mark(store, why, name, found, is_marked(store, why, name)).await
+    record_or_mark(store, why, name, found, async { is_marked(store, why, name).boxed().await })
+        .await
 }
 
 /// Whether someone has copied the record here from a backup of this fleet. It names no owner and its epoch
 /// outranks every log, so to believe it would drop all later commits, even those of an owner that still serves.
 ///
-/// Its epoch leads the fleet's first. In a restored fleet that has the same lead, and this makes no request.
-/// But that first epoch may be lost, so the record must also have been written after a node had run here.
+/// Its epoch leads the fleet's first. A restored fleet's own records usually have the same lead as that, and
+/// they say that they were made for it. But the first epoch may be lost, and an earlier release's records do
+/// not say. So the record must also have been written after a node had run here.
 pub(crate) async fn is_from_a_backup(
     store: &Store,
     why: Purpose<'_>,
     record: &DatabaseRecord,
 ) -> bool {
-    let has_evidence = async || {
-        let lead = record.epoch.0.saturating_sub(store.unused_epoch().await.0);
-        lead >= EPOCH_LEAD && is_later_than_a_node(store, why, &keys::database(&record.name)).await
+    let has_evidence = || async {
+        let first = store.unused_epoch().await;
+        !record.is_made_for(first)
+            && record.epoch.0.saturating_sub(first.0) >= EPOCH_LEAD
+            && is_later_than_a_node(store, why, record).await
     };
-    record.is_untouched_copy() && record.epoch.0 >= EPOCH_LEAD && Box::pin(has_evidence()).await
+    record.is_untouched_copy() && record.epoch.0 >= EPOCH_LEAD && has_evidence().boxed().await
 }
 
-async fn is_later_than_a_node(store: &Store, why: Purpose<'_>, key: &str) -> bool {
-    let written = store.get(why, key, Some(0..1)).await.and_then(|it| it.date);
+/// Dates are in whole seconds. A tie counts only against a record that says that it is for another fleet.
+async fn is_later_than_a_node(store: &Store, why: Purpose<'_>, record: &DatabaseRecord) -> bool {
+    let found = store.get(why, &keys::database(&record.name), Some(0..1)).await;
+    let Some(written) = found.and_then(|it| it.date) else { return false };
+    let is_earlier = |date| date < written || date == written && record.serial > 0;
     for prefix in [keys::PEERS, keys::TERMS] {
         let by_nodes = store.list_objects(why, prefix, None, PAGE_KEYS).await;
-        if by_nodes.iter().any(|it| it.date.is_some() && it.date <= written) {
+        if by_nodes.iter().filter_map(|it| it.date).any(is_earlier) {
             return true;
         }
     }
@@ -104,8 +125,9 @@ async fn keep_forks_if_from_a_backup(store: &Store, why: Purpose<'_>, record: &m
         return;
     }
     let key = keys::creation_marker(&record.name);
-    let marker = store.get_checked(why, &key, None, |it| CreationMarker::of(it)).await;
-    if !matches!(marker, Some((_, Ok(it))) if !it.verdicts.has_lent) {
+    let marker = store.get_checked(why, &key, None, |it| CreationMarker::of(it));
+    let (marker, is_a_lender) = join(marker, is_a_lender(store, why, &record.name)).await;
+    if is_a_lender || !matches!(marker, Some((_, Ok(it))) if !it.verdicts.has_lent) {
         life.forks.lost_up_to = Some(record.epoch);
     }
 }

@@ -3,12 +3,16 @@
 //! Every other object is vouched for by a record that names it. A record has only its creation marker,
 //! which is written after it, so that no crash can leave a mark alone. No reply tells of a commit before then.
 //!
-//! A rule that expires old objects would take both. It would also take `fleet`, which is the oldest of
+//! A record is also the only list of the forks that share its database's layers. So before a database first
+//! lends any, it gets a second marker, which no backup has and nothing rewrites. While that is there, the name
+//! never begins again as an unused one, and the repair of a lost record keeps the layers.
+//!
+//! A rule that expires old objects would take them all. It would also take `fleet`, which is the oldest of
 //! all. So while that is missing, no name is taken to be unused.
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{OptionFuture, join};
 use roost_format::{
     CreationMarker, Damage, DatabaseName, DatabaseRecord, MAX_INLINE_BYTES, Stored, keys,
 };
@@ -20,7 +24,7 @@ use super::writer::Writer;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
-use crate::storage::record::{Creation, is_marked, record_or_mark};
+use crate::storage::record::{Creation, has_marker, is_a_lender, is_marked, record_or_mark};
 use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Runtime};
 
@@ -39,7 +43,7 @@ pub(crate) async fn find_record(
     let is_marked = backend.store.race(account, 0, |store, account| async move {
         is_marked(&store, Purpose::Client(&account), &account.database).await
     });
-    // Whether the creation marker is there, and whether `fleet` is.
+    // Whether a marker is there, and whether `fleet` is.
     let evidence = join(is_marked, backend.has_fleet_record(account)).boxed().shared();
     let is_unused = async {
         if !looks_new || evidence.clone().await != (false, true) {
@@ -96,19 +100,40 @@ pub(crate) async fn write(
 
 /// Makes sure that the loss of the database's record cannot hide that it has pins. False if the marker is damaged.
 pub(super) async fn note_lending(backend: &Backend, account: &Account) -> bool {
+    let (store, why, name) = (&backend.store, Purpose::Client(account), &account.database);
     loop {
-        let (Ok(mut marker), when) = read(backend, account).await else { return false };
-        if std::mem::replace(&mut marker.verdicts.has_lent, true)
-            || write(backend, account, &marker, when).await
-        {
+        let (found, is_a_lender) =
+            join(read(backend, account), is_a_lender(store, why, name)).await;
+        let (Ok(mut marker), when) = found else { return false };
+        // Earlier releases look only at the creation marker.
+        let has_lent = std::mem::replace(&mut marker.verdicts.has_lent, true);
+        let is_noted = async { has_lent || write(backend, account, &marker, when).await };
+        let second = (!is_a_lender).then(|| mark_as_lender(store, why, name));
+        if join(is_noted, OptionFuture::from(second)).await.0 {
             return true;
         }
+    }
+}
+
+async fn mark_as_lender(store: &Store, why: Purpose<'_>, name: &DatabaseName) {
+    store.write(why, &keys::lender_marker(name), Bytes::new(), Condition::Absent).await;
+}
+
+/// For a database that has pins, which an earlier release made without a lender's marker.
+pub(crate) async fn note_earlier_lending(store: &Store, name: &DatabaseName) {
+    if !is_a_lender(store, Purpose::Cleanup, name).await {
+        mark_as_lender(store, Purpose::Cleanup, name).await;
     }
 }
 
 /// For a claim that has won. The write goes out beside the first commit's segment. It shares the claim's
 /// turn, since a request that has committed can no longer be refused for its tenant's share.
 pub(super) fn mark_soon(writer: &Writer, timeline: &Timeline, is_new: bool) {
+    if timeline.image().record.pins().next().is_some() {
+        let (store, name) = (writer.backend.store.clone(), timeline.name().clone());
+        let note = async move { note_earlier_lending(&store, &name).await };
+        writer.tasks.spawn(Runtime::Background, note);
+    }
     if timeline.image().record.has_marker {
         return timeline.marked.cancel();
     }
@@ -140,7 +165,7 @@ pub(super) async fn make_sure(backend: &Backend, record: &mut DatabaseRecord) {
 /// Unless the name `is_new`, it looks first, because reads are cheaper than writes.
 /// False if a successor was first, and abandoned the creation. This term has then been sealed.
 async fn mark(store: &Store, why: Purpose<'_>, name: &DatabaseName, is_new: bool) -> bool {
-    if !is_new && is_marked(store, why, name).await {
+    if !is_new && has_marker(store, why, name).await {
         return true;
     }
     match store.write(why, &keys::creation_marker(name), Bytes::new(), Condition::Absent).await {

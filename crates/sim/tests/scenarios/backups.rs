@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use crate::damage::FLIP_FIRST;
 use crate::repeats::{NEW, batch};
 use crate::stage::{ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy};
+use crate::upgrade::of_format_4;
 
 const OPERATOR: Machine = Machine(9);
 const LARGE: Effect = Effect::Row { bytes: 400_000 };
@@ -253,6 +254,124 @@ fn contents_that_move_to_a_name_which_a_run_has_passed_are_in_the_backup_at_ever
             assert_eq!(contents(&backup, 1).await, expected);
         });
     }
+}
+
+async fn rename(stage: &Stage, from: usize, to: usize) {
+    stage.fork(from, to).await;
+    stage.delete(from).await.unwrap();
+}
+
+/// Each database has another number of pages, by which its contents are known.
+async fn fill_small(stage: &Stage, databases: usize) -> Vec<u32> {
+    let mut sizes = Vec::new();
+    for database in 0..databases {
+        let bytes = (database + 1) * 10_000;
+        stage.run(database, &[&format!("CREATE TABLE t AS SELECT zeroblob({bytes})")]).await;
+        stage.until_asleep(database).await;
+        sizes.push(stage.audit.record(&name(database)).unwrap().page_count);
+    }
+    sizes
+}
+
+/// Runs a backup whose writes land at uneven times, and fails if it ever lacks contents of one of these `sizes`.
+async fn back_up_and_watch(stage: &Stage, backup: &Fleet, sizes: &[u32]) {
+    let _uneven = backup.bucket.inject(None, BucketFault::LateWrites(layout::RECORDS));
+    let has = |size: &u32| {
+        (0..4).any(|it| backup.audit.record(&name(it)).is_some_and(|it| it.page_count == *size))
+    };
+    let watch = async {
+        while sizes.iter().all(has) {
+            stage.sim.sleep(seconds(1) / 100).await;
+        }
+    };
+    let Either::Left((totals, _)) = select(pin!(back_up(stage, backup, false)), pin!(watch)).await
+    else {
+        panic!("the backup has it under neither name");
+    };
+    assert_eq!(totals.unwrap().unreadable, 0);
+}
+
+#[test]
+fn small_contents_that_rotate_among_names_are_in_the_backup_at_every_moment() {
+    play_seeds(4, 1, of_format_4(sleepy()), async |stage| {
+        let (sizes, backup) = (fill_small(&stage, 3).await, stage.on_an_empty_bucket());
+        back_up(&stage, &backup, false).await.unwrap();
+        stage.delete(2).await.unwrap();
+        rename(&stage, 1, 2).await;
+        rename(&stage, 0, 1).await;
+        stage.run(0, &["CREATE TABLE later (x)"]).await;
+        stage.run(2, &["PRAGMA user_version = 1"]).await;
+        back_up_and_watch(&stage, &backup, &sizes[..2]).await;
+    });
+}
+
+#[test]
+fn the_copy_of_a_renamed_database_stays_until_its_new_name_can_be_read_or_is_deleted() {
+    // Whether the old name is used again, and whether it is the new name's record that is damaged.
+    for (is_reused, hides_loans) in [(false, false), (true, false), (false, true)] {
+        play_seeds(1, 1, crate::forks::sharing(), move |stage| async move {
+            let backup = fill(&stage, 2).await;
+            back_up(&stage, &backup, false).await.unwrap();
+            let txid = sound_txid(&backup, 0).await;
+            rename(&stage, 0, 2).await;
+            rename(&stage, 2, 3).await;
+            stage.delete(1).await.unwrap();
+            if is_reused {
+                stage.run(0, &["CREATE TABLE later (x)"]).await;
+            }
+            let damaged =
+                if hides_loans { keys::database(&name(3)) } else { keys::layers(&name(0)) };
+            stage.bucket.keys(&damaged).iter().for_each(|key| stage.bucket.tamper(key, |_| None));
+
+            let Totals { unreadable, deleted, .. } = back_up(&stage, &backup, false).await.unwrap();
+            assert_eq!(sound_txid(&backup, 0).await, txid);
+            assert_eq!(unreadable, 1 + u64::from(is_reused));
+            assert_eq!(deleted, u64::from(!is_reused && !hides_loans));
+
+            stage.delete(3).await.unwrap();
+            assert_eq!(back_up(&stage, &backup, false).await.unwrap().unreadable, 0);
+            assert!(sound_txid(&backup, 0).await > txid);
+        });
+    }
+}
+
+/// A known issue: no store swaps two records at once.
+#[test]
+#[should_panic(expected = "under neither name")]
+fn contents_that_change_places_are_both_in_the_backup_at_every_moment() {
+    play_seeds(1, 1, of_format_4(sleepy()), async |stage| {
+        let (sizes, backup) = (fill_small(&stage, 2).await, stage.on_an_empty_bucket());
+        back_up(&stage, &backup, false).await.unwrap();
+        for (from, to) in [(0, 2), (1, 0), (2, 1)] {
+            rename(&stage, from, to).await;
+        }
+        back_up_and_watch(&stage, &backup, &sizes).await;
+    });
+}
+
+/// A known issue: a run that waited for the renames to stop might never end.
+#[test]
+#[should_panic(expected = "under no name")]
+fn contents_that_are_renamed_ahead_of_every_pass_are_in_the_backup() {
+    play_seeds(1, 1, of_format_4(sleepy()), async |stage| {
+        let (sizes, backup) = (fill_small(&stage, 1).await, stage.on_an_empty_bucket());
+        // A run looks for a name's marker in the target after it has listed the name, and before it reads it.
+        let stall = |database| {
+            let marker = keys::creation_marker(&name(database)).leak();
+            backup.bucket.inject(None, BucketFault::StallUnder(marker))
+        };
+        let keep_renaming = async {
+            let mut _stalled = stall(0);
+            for from in 0.. {
+                stage.sim.sleep(seconds(20)).await;
+                rename(&stage, from, from + 1).await;
+                _stalled = stall(from + 1);
+            }
+        };
+        select(pin!(keep_renaming), pin!(back_up(&stage, &backup, false))).await;
+        let mut copies = (0..200).filter_map(|it| backup.audit.record(&name(it)));
+        assert!(copies.any(|it| it.page_count == sizes[0]), "the backup has it under no name");
+    });
 }
 
 #[test]
@@ -612,6 +731,134 @@ fn a_restored_fleet_gives_no_txid_that_the_original_gave() {
             sound_txid(&backup, 0).await > sound_txid(&stage, 0).await,
             "a txid has come again"
         );
+    });
+}
+
+#[test]
+fn a_parent_whose_marker_is_copied_from_a_backup_still_keeps_its_forks_layers() {
+    // The last is the lead that backups of format 4 first had.
+    for lead in [None, Some(EPOCH_LEAD), Some(1 << 24)] {
+        play_seeds(1, 1, crate::forks::sharing(), move |stage| async move {
+            stage.bucket.restore(&keys::peer_key(TermId(1), 0, "digest"), Vec::new());
+            let backup = fill(&stage, 1).await;
+            back_up(&stage, &backup, false).await.unwrap();
+            stage.fork(0, 1).await;
+            stage.until_asleep(0).await;
+            let (key, marker) = (keys::database(&name(0)), keys::creation_marker(&name(0)));
+            let copy = lead.map(|lead| {
+                let record = DatabaseRecord::decode(&backup.bucket.bytes(&key)).unwrap();
+                let epoch = Epoch(record.epoch.0 - EPOCH_LEAD + lead);
+                DatabaseRecord { epoch, ..record }.encode().to_vec()
+            });
+            stage.bucket.tamper(&key, |_| copy);
+            stage.bucket.tamper(&marker, |_| Some(backup.bucket.bytes(&marker)));
+            stage.delete(0).await.unwrap();
+            stage.sim.sleep(seconds(900)).await;
+            sound_txid(&stage, 1).await;
+        });
+    }
+}
+
+/// Has a name lose its record and its creation marker, and then be replaced and deleted.
+async fn reuse_after_removal(stage: &Stage, database: usize) {
+    stage.until_asleep(database).await;
+    for key in [keys::database(&name(database)), keys::creation_marker(&name(database))] {
+        stage.bucket.tamper(&key, |_| None);
+    }
+    // A refusal is as good as a new beginning.
+    _ = stage.sql(database, &["CREATE TABLE later (x)"]).await;
+    for _ in 0..2 {
+        stage.delete(database).await.unwrap();
+        stage.run(database, &["CREATE TABLE later AS SELECT randomblob(400000)"]).await;
+        stage.until_asleep(database).await;
+    }
+    stage.delete(database).await.unwrap();
+}
+
+async fn expect_its_layers(stage: &Stage, fork: usize) {
+    stage.sim.sleep(seconds(900)).await;
+    let check = async move |it: Inspector| it.check_database(&name(fork)).await.damaged;
+    assert_eq!(stage.inspect(OPERATOR, 1000.0, check).await, [], "the fork has lost its layers");
+}
+
+#[test]
+fn a_lender_that_loses_its_record_and_marker_keeps_its_forks_layers_and_deletes_later_ones() {
+    // The second has no layer of its own, and only lends on.
+    for lender in [0, 1] {
+        play_seeds(1, 1, crate::forks::sharing(), move |stage| async move {
+            fill(&stage, 1).await;
+            stage.fork(0, 1).await;
+            stage.fork(1, 2).await;
+            let shared = stage.bucket.keys(layout::LAYERS);
+            reuse_after_removal(&stage, lender).await;
+            stage.delete(1 - lender).await.unwrap();
+            expect_its_layers(&stage, 2).await;
+            assert_eq!(stage.bucket.keys(layout::LAYERS), shared);
+        });
+    }
+}
+
+/// Leaves the first database as an earlier release does after a fork.
+async fn lend_without_a_lenders_marker(stage: &Stage) {
+    fill(stage, 1).await;
+    stage.fork(0, 1).await;
+    stage.until_asleep(0).await;
+    stage.bucket.tamper(&keys::lender_marker(&name(0)), |_| None);
+}
+
+#[test]
+fn an_earlier_releases_lender_gets_its_marker_from_a_wake_or_the_scrubber() {
+    for (wakes, within) in [(true, seconds(1)), (false, seconds(300))] {
+        play_seeds(1, 1, crate::forks::sharing(), move |stage| async move {
+            lend_without_a_lenders_marker(&stage).await;
+            if wakes {
+                stage.run(0, &["CREATE TABLE more (x)"]).await;
+            }
+            let is_marked = || !stage.bucket.keys(&keys::lender_marker(&name(0))).is_empty();
+            assert!(stage.sim.eventually(within, is_marked).await);
+        });
+    }
+}
+
+/// A known issue: until either has come, nothing that a creation reads tells of the fork.
+#[test]
+#[should_panic(expected = "the fork has lost its layers")]
+fn an_earlier_releases_lender_that_loses_its_record_and_marker_keeps_its_forks_layers() {
+    play_seeds(1, 1, crate::forks::sharing(), async |stage| {
+        lend_without_a_lenders_marker(&stage).await;
+        reuse_after_removal(&stage, 0).await;
+        expect_its_layers(&stage, 1).await;
+    });
+}
+
+#[test]
+fn a_database_that_has_kept_a_backups_lead_is_served_from_a_copy_of_the_next_backup() {
+    serve_a_copy_with_twice_the_lead(|record| record);
+}
+
+/// A known issue: it cannot be told from a record that was copied from such a backup.
+#[test]
+#[should_panic(expected = "backup's copy")]
+fn an_earlier_releases_copy_with_such_a_lead_is_served_too() {
+    serve_a_copy_with_twice_the_lead(|record| DatabaseRecord { serial: 0, ..record });
+}
+
+fn serve_a_copy_with_twice_the_lead(as_written: fn(DatabaseRecord) -> DatabaseRecord) {
+    play(1, sleepy(), move |stage| async move {
+        let (backup, key) = (fill(&stage, 1).await, keys::database(&name(0)));
+        stage.bucket.tamper(&key, |bytes| {
+            let record = DatabaseRecord::decode(&bytes).unwrap();
+            let epoch = Epoch(record.epoch.0 + EPOCH_LEAD);
+            Some(DatabaseRecord { epoch, ..record }.encode().to_vec())
+        });
+        back_up(&stage, &backup, false).await.unwrap();
+        serve(&stage, &backup).await;
+        // A copy dates the objects in any order.
+        backup.bucket.restore(&keys::peer_key(TermId(1), 0, "digest"), Vec::new());
+        stage.sim.sleep(seconds(2)).await;
+        let copy = as_written(DatabaseRecord::decode(&backup.bucket.bytes(&key)).unwrap());
+        backup.bucket.tamper(&key, |_| Some(copy.encode().to_vec()));
+        assert_eq!(contents(&backup, 0).await, contents(&stage, 0).await);
     });
 }
 

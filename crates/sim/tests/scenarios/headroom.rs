@@ -54,7 +54,12 @@ fn a_fleet_that_is_said_to_have_room_is_back_about_when_it_was_said_to_be() {
 fn a_budget_that_would_do_for_one_zone_is_said_to_be_short_for_a_restart() {
     play_seeds(1, 0, config(), async |stage| {
         let config = Config { bucket_reads_per_s: 3.0, ..config() };
-        let [zone_loss, restart] = estimates_under_load(&stage, &config).await;
+        start(&stage, &config);
+        stage.until(|| stage.has_settled()).await;
+        // With so few reads, creating the databases takes longer than the load lasts.
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        stage.keep_writing(DATABASES, seconds(8), Manner::DOGGED).await;
+        let [zone_loss, restart] = estimates(&stage).await;
         assert_eq!((zone_loss.short_of, restart.short_of), (vec![], vec![Resource::Reads]));
     });
 }

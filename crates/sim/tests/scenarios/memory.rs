@@ -271,7 +271,7 @@ fn commits_that_are_too_large_for_a_successor_or_a_sweep_are_replayed_in_slices(
 #[test]
 #[should_panic(expected = "too late for P5")]
 fn a_successor_replays_such_commits_in_time_on_a_bucket_of_half_a_second() {
-    play_seeds(1, 1, config(), async |stage| {
+    play_seeds(8, 1, config(), async |stage| {
         let _no_layers =
             stage.bucket.inject(Some(NODE), BucketFault::Hang(Requests::Under(layout::LAYERS)));
         let insert = "INSERT INTO t VALUES (randomblob(3000000))";
