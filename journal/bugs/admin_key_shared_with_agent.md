@@ -1,6 +1,6 @@
 # admin_key_shared_with_agent: an agent was given an admin's reply
 
-**Status:** fixed, but under an owner of an earlier release. **Kind:** wrong answer. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester.
 
 **How it showed.** An admin token and a token for one database, neither with a subject or a tenant, sent the same keyed `DELETE ... RETURNING`. Both were told that they had taken the one job.
 
@@ -16,13 +16,10 @@ Marked records are still recognised.
 
 **Cost.** Two bytes in such a record.
 
-**A `db` and a `prefix` of one name** have one tenant, and so one hash. Storing two more scopes told them apart, and was undone: [a rollback could not read them](rollback_forgets_key_scope.md).
-No other hash or step will do either. An earlier release gives a record to such a token, and not to an admin, only if it has just the hash and the step that it has today.
+**A `db` and a `prefix` of one name** have one tenant, and are one scope, so they still share replies. The script's `prefix` case is expected to fail.
+Storing two more scopes told them apart, and was undone: [a rollback could not read them](rollback_forgets_key_scope.md). No other hash or step will do either: an earlier release gives a record to such a token, and not to an admin, only if it has just the hash and the step that it has today.
 
-So those stay, and one more bit says which of the two it was. It is appended to a commit and to a block, as a record's txid is, where earlier releases do not read. A record or a call that lacks it matches both, so no true repeat is refused in a deploy.
-The refusal of the second token is kept under a key of its own. Under the usual one, an earlier release would find it for the first token's repeat. Nor do the two share a transaction that a keyed `BEGIN` has opened.
+A second attempt, `d03138a7`, kept those, and appended one bit to a commit and to a block, where earlier releases do not read. With it the `prefix` case held, and fleets went from each of three earlier releases to it, back, and forward again with every repeat answered.
+It was undone because it changed two stored layouts without their version. It belongs in the next format.
 
-The script's `prefix` case now holds. Fleets also went from each of `f8073616`, `76f49bab` and `0629eded` to this build, back, and forward again: every repeat got its first reply. It costs one to three bytes in such a record, and one more look in the index.
-
-**Limits.** An owner of an earlier release does not check these scopes, or only an admin's. It could be made to only by another hash, and it would then refuse true repeats, as above.
-The bit is also missing if such a node took the request or packed the record, and, before format 4, after the owner has died.
+**Limits.** An owner of an earlier release does not check these scopes, even against an admin's. It could be made to only by another hash, and it would then refuse true repeats, as above.

@@ -21,10 +21,6 @@ pub struct Caller {
     pub has_tenant: bool,
     /// `None` for the fleet's own requests, which nothing can take back.
     pub admitted: Option<Admitted>,
-    /// Whether its token is for a prefix, if that is known. It travels at the end of a call, where an
-    /// earlier build ignores it.
-    #[serde(skip)]
-    pub has_prefix: Option<bool>,
 }
 
 /// What a node relied on when it let a client's request in. It is checked again before the request
@@ -80,7 +76,6 @@ impl Caller {
         sender: Sender::LOCALHOST,
         has_tenant: false,
         admitted: None,
-        has_prefix: None,
     };
 
     pub fn evidence(self, account: &Account, activity: Activity) -> Evidence {
@@ -103,11 +98,10 @@ impl Caller {
     }
 
     /// An admin token that names no tenant has the database pay, just as a token for that one database
-    /// does, or for its name as a prefix. So the [seed](Self::seed) cannot tell those apart, and this does.
+    /// does. So the [seed](Self::seed) cannot tell those two apart, and this does.
     pub fn key_scope(self) -> Option<KeyScope> {
         let has_token = self.admitted.is_some_and(|admitted| admitted.signer.is_some());
-        let scope =
-            if self.has_tenant { KeyScope::named(self.has_prefix) } else { KeyScope::Admin };
+        let scope = if self.has_tenant { KeyScope::Named } else { KeyScope::Admin };
         (has_token && self.subject == Subject::NOBODY).then_some(scope)
     }
 

@@ -120,7 +120,7 @@ impl Database {
                 return Ok(executed);
             }
             drop(place.take());
-            let waiter = request.id(key).waiter(request);
+            let waiter = RequestId { key, body_hash: request.body_hash }.waiter(request);
             turn = Some(Box::pin(Turn::wait_aside(&self.0, waiter, deadline)).await?);
         }
     }
@@ -185,20 +185,20 @@ impl Database {
     /// The first reply, if the request is a retry of one whose stream waits for its next step. It
     /// takes no turn of any kind, since all other requests may be waiting for that stream.
     pub fn answer_again(&self, request: &Request, key: u128) -> Option<Executed> {
-        let (id, now) = (request.id(key), self.0.engine.env.now());
+        let (id, now) = (RequestId { key, body_hash: request.body_hash }, self.0.engine.env.now());
         self.0.state.lock().streams.answer_again(id, now).map(Executed::from)
     }
 
     /// For a request that has its reply. `None` if its stream holds nothing that idleness could end.
     pub fn withhold(&self, request: &Request, key: u128) -> Option<Withheld<'_>> {
-        let id = request.id(key);
+        let id = RequestId { key, body_hash: request.body_hash };
         self.0.state.lock().streams.latest(id)?.withheld += 1;
         Some(Withheld(&self.0, id))
     }
 
     /// For a request whose reply nobody will get. A transaction that it left open expires at once.
     pub fn roll_back_unsent(&self, request: &Request, key: u128) {
-        let id = request.id(key);
+        let id = RequestId { key, body_hash: request.body_hash };
         let Common { env, limits, .. } = &*self.0.engine;
         let mut state = self.0.state.lock();
         let Some(latest) = state.streams.latest(id) else { return };

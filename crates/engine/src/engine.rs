@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_format::{Age, DatabaseName, Epoch, KeyScope, Step, TxId};
+use roost_format::{Age, DatabaseName, Epoch, Step, TxId};
 use roost_hrana::{Endpoint, Pipeline, Sql, Statement, StreamRequest};
 use roost_protocol::quarantine::Holds;
 use roost_protocol::scheduler::memory::{Holder, OverShare, Use};
@@ -12,7 +12,7 @@ use roost_protocol::scheduler::memory::{Holder, OverShare, Use};
 use crate::allowance::Allowances;
 use crate::blame::Hasher;
 use crate::pages::History;
-use crate::stream::{Baton, BatonKey, Hold, RequestId};
+use crate::stream::{Baton, BatonKey, Hold};
 use crate::{
     BadRequest, Caller, Database, Environment, ExecuteError, Limits, Offload, PageSource, vfs,
 };
@@ -206,15 +206,6 @@ impl Request {
     /// The same for all its repeats.
     pub fn body_hash(&self) -> u64 {
         self.body_hash
-    }
-
-    /// By which its copies share a stream. A token for the database's name as a prefix has the same hash
-    /// as the database's own token, and must not be given the transaction that this has opened.
-    pub(crate) fn id(&self, key: u128) -> RequestId {
-        let is_namesake = self.caller.key_scope() == Some(KeyScope::Prefix)
-            && self.holder.account().tenant.as_str() == self.name.as_str()
-            && !matches!(self.baton.hold, Hold::Connection { .. });
-        RequestId { key, body_hash: self.body_hash.wrapping_add(is_namesake.into()) }
     }
 
     /// The [mark](Caller::scope_mark) that is in its [hash](Self::body_hash).

@@ -95,9 +95,8 @@ impl PackedCommit {
         // The fields of a `Commit`. Its changes can be tens of megabytes, so they are not copied.
         let ((age, idempotency_record, changes), rest): ((_, _, &[u8]), _) =
             postcard::take_from_bytes(&plain).or(Err(Damage::Malformed))?;
-        let mut commit = Commit { age, idempotency_record, changes: plain.slice_ref(changes) };
-        let (stamp, rest) = postcard::take_from_bytes(rest).ok().unzip();
-        commit.idempotency_record.has_prefix = rest.and_then(|it| postcard::from_bytes(it).ok());
+        let commit = Commit { age, idempotency_record, changes: plain.slice_ref(changes) };
+        let stamp = postcard::from_bytes(rest).ok();
         commit.is_within_bounds().then_some((commit, stamp)).ok_or(Damage::Malformed)
     }
 
@@ -138,11 +137,11 @@ impl Commit {
     pub fn pack(&self, stamp: Option<Stamp>) -> PackedCommit {
         assert!(self.is_within_bounds(), "no successor would read so large a commit");
         let expected = self.changes.len() + self.idempotency_record.reply.len() + OVERHEAD_BYTES;
-        let room = Vec::with_capacity(expected);
-        let (plain, words) = match (stamp, self.idempotency_record.has_prefix) {
-            (Some(stamp), Some(it)) => (postcard::to_io(&(self, stamp, it), room), REPLY_WORDS),
-            (Some(stamp), None) => (postcard::to_io(&(self, stamp), room), REPLY_WORDS),
-            (None, _) => (postcard::to_io(self, room), &[][..]),
+        let (plain, words) = match stamp {
+            Some(stamp) => {
+                (postcard::to_io(&(self, stamp), Vec::with_capacity(expected)), REPLY_WORDS)
+            }
+            None => (postcard::to_io(self, Vec::with_capacity(expected)), &[][..]),
         };
         PackedCommit(compress_quickly(&plain.expect("writing to memory cannot fail"), words).into())
     }

@@ -98,47 +98,23 @@ impl Step {
     }
 }
 
-/// The kind of token that sent a request, if it named neither a subject nor a tenant. Every kind can
+/// The kind of token that sent a request, if it named neither a subject nor a tenant. Both kinds can
 /// have the database pay, so the hashes of their requests can be the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyScope {
-    Admin,
-    /// One of the next two. An earlier release does not say which.
-    Named,
-    Database,
-    Prefix,
+    Admin = 0,
+    /// For one database, or for a prefix.
+    Named = 1,
 }
 
 impl KeyScope {
     /// A request that has a scope takes no step, so its record holds the scope as a step of stream zero.
     /// Streams are numbered at random, so every release carries such a step along, and none looks for it.
-    ///
-    /// Earlier releases know only these two steps, and would give the reply under a third to any caller.
     fn as_step(self) -> Step {
-        Step { stream: 0, sequence: u64::from(self != Self::Admin) }
+        Step { stream: 0, sequence: self as u64 }
     }
 
-    /// Of a token that is not an admin's.
-    pub fn named(has_prefix: Option<bool>) -> Self {
-        has_prefix.map_or(Self::Named, |it| if it { Self::Prefix } else { Self::Database })
-    }
-
-    /// Undoes [`Self::named`].
-    pub fn has_prefix(self) -> Option<bool> {
-        matches!(self, Self::Database | Self::Prefix).then_some(self == Self::Prefix)
-    }
-
-    /// As earlier releases see it.
-    #[must_use]
-    pub fn roughly(self) -> Self {
-        if self == Self::Admin { self } else { Self::Named }
-    }
-
-    pub fn may_be(self, other: Self) -> bool {
-        self == other || self == other.roughly() || self.roughly() == other
-    }
-
-    /// What is XORed into a request's hash wherever no record's scope can tell an admin from the others.
+    /// What is XORed into a request's hash wherever no record's scope can tell the two kinds apart.
     pub fn mark(self) -> u64 {
         if self == Self::Admin { xxhash_rust::xxh3::xxh3_64(b"admin") } else { 0 }
     }
@@ -156,15 +132,11 @@ pub struct IdempotencyRecord {
     /// builds do not look, so it is `None` if such a build packed the block.
     #[serde(skip)]
     pub txid: Option<TxId>,
-    /// Its [scope's](KeyScope::has_prefix). A block keeps these last, and a commit after its stamp, so an
-    /// earlier build passes over it in the same way.
-    #[serde(skip)]
-    pub has_prefix: Option<bool>,
 }
 
 impl IdempotencyRecord {
     pub fn new(key: RequestKey, request: u64, reply: Bytes) -> Self {
-        Self { key, request, reply, step: None, txid: None, has_prefix: None }
+        Self { key, request, reply, step: None, txid: None }
     }
 
     #[must_use]
@@ -184,14 +156,12 @@ impl IdempotencyRecord {
 
     #[must_use]
     pub fn of_scope(self, scope: Option<KeyScope>) -> Self {
-        let has_prefix = scope.and_then(KeyScope::has_prefix);
-        Self { step: self.step.or(scope.map(KeyScope::as_step)), has_prefix, ..self }
+        Self { step: self.step.or(scope.map(KeyScope::as_step)), ..self }
     }
 
     /// `None` if its request had none, or if an earlier release wrote it.
     pub fn scope(&self) -> Option<KeyScope> {
-        let scopes = [KeyScope::Admin, KeyScope::named(self.has_prefix)];
-        scopes.into_iter().find(|it| self.step == Some(it.as_step()))
+        [KeyScope::Admin, KeyScope::Named].into_iter().find(|it| self.step == Some(it.as_step()))
     }
 
     /// Its step's key finds it too, but only in a block that has been found by another of its keys.
@@ -226,13 +196,9 @@ pub struct IdempotencyBlock {
 impl IdempotencyBlock {
     pub fn pack(idempotency_records: &[IdempotencyRecord], newest: Age) -> Self {
         let txids = Vec::from_iter(idempotency_records.iter().map(|record| record.txid));
-        let prefixes = Vec::from_iter(idempotency_records.iter().map(|record| record.has_prefix));
-        let plain = if prefixes.iter().any(Option::is_some) {
-            postcard::to_stdvec(&(idempotency_records, txids, prefixes))
-        } else if txids.iter().any(Option::is_some) {
-            postcard::to_stdvec(&(idempotency_records, txids))
-        } else {
-            postcard::to_stdvec(idempotency_records)
+        let plain = match txids.iter().any(Option::is_some) {
+            true => postcard::to_stdvec(&(idempotency_records, txids)),
+            false => postcard::to_stdvec(idempotency_records),
         };
         let plain = plain.expect("writing to memory cannot fail");
         assert!(plain.len() <= MAX_BLOCK_BYTES, "no successor would read so large a block");
@@ -246,10 +212,8 @@ impl IdempotencyBlock {
         let plain = self.plain()?;
         let (mut records, rest): (Vec<IdempotencyRecord>, _) =
             postcard::take_from_bytes(&plain).map_err(|_| Damage::Malformed)?;
-        let (txids, rest): (Vec<_>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let txids: Vec<Option<TxId>> = postcard::from_bytes(rest).unwrap_or_default();
         records.iter_mut().zip(txids).for_each(|(record, txid)| record.txid = txid);
-        let prefixes: Vec<_> = postcard::from_bytes(rest).unwrap_or_default();
-        records.iter_mut().zip(prefixes).for_each(|(record, it)| record.has_prefix = it);
         Ok(records)
     }
 

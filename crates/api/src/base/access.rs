@@ -28,8 +28,7 @@ impl Access {
         let (read_only, has_tenant) = (mode == Mode::ReadOnly, tenant.is_some());
         let admitted =
             Some(Admitted { signer: Some(key.signer()), is_suspendable: has_tenant, pauses: 0 });
-        let has_prefix = Some(matches!(scope, Scope::Prefix(_)));
-        let caller = Caller { subject, read_only, sender, has_tenant, admitted, has_prefix };
+        let caller = Caller { subject, read_only, sender, has_tenant, admitted };
         let subject_in_format_1 = Subject::in_format_1(claims.subject.as_deref());
         Self { scope, mode, tenant, caller, subject_in_format_1, expires: Some(claims.expires) }
     }

@@ -46,7 +46,7 @@ impl Ticket {
         request: &Request,
         key: u128,
     ) -> Result<Admitted, ExecuteError> {
-        let id = request.id(key);
+        let id = RequestId { key, body_hash: request.body_hash };
         let stream = match request.baton.hold {
             Hold::Connection { epoch, stream, .. } if epoch == shared.epoch => Some(stream),
             // We have been replaced, and cannot know that the transaction is lost: it may have committed.

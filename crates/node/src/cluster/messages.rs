@@ -182,9 +182,6 @@ pub(crate) struct Call {
     /// A sender of an earlier build leaves it out.
     #[serde(deserialize_with = "roost_format::appended")]
     pub read: Option<ReadMode>,
-    /// Its [caller's](Caller::has_prefix).
-    #[serde(deserialize_with = "roost_format::appended")]
-    pub has_prefix: Option<bool>,
 }
 
 /// For a field that an older sender leaves out, and whose safe value is true.
@@ -193,21 +190,6 @@ fn true_unless_said<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error
 }
 
 impl Call {
-    /// For one that has come from a peer: gives its caller what has travelled apart.
-    pub fn complete_caller(&mut self) {
-        let caller = match &mut self.work {
-            Work::Sql(sql) => &mut sql.caller,
-            Work::Admin(what) => match &mut **what {
-                AdminOp::Prepare(it) | AdminOp::Replace(it, _) | AdminOp::Refuse(it, _) => {
-                    &mut it.caller
-                }
-                _ => return,
-            },
-            Work::Describe { .. } => return,
-        };
-        caller.has_prefix = self.has_prefix;
-    }
-
     /// `default` is the receiver's, and stands for that of a sender which has none.
     pub fn read_mode(&self, default: ReadMode) -> ReadMode {
         let is_strict = matches!(self.work, Work::Sql(Sql { strict: true, .. }));

@@ -125,8 +125,8 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
     match finder.key_use(look_up, identity, call.former_key.as_deref()).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return Ok(replacements::recall(&record)),
-        KeyUse::AnotherRequest(reuse) => {
-            repeats::bind_reused_key(term, database, by, reuse, call.deadline).await?;
+        KeyUse::AnotherRequest => {
+            repeats::bind_reused_key(term, database, by, identity, call.deadline).await?;
             return Ok(Answer::Refused(Failure::key_reused()));
         }
     }

@@ -177,10 +177,10 @@ pub(super) async fn bind_reused_key(
     term: &Term,
     database: &OpenDatabase,
     by: (Caller, &Holder),
-    reuse: Identity,
+    request: Identity,
     deadline: Instant,
 ) -> Result<(), Failure> {
-    let record = reuse.record_of_refusal(&Failure::key_reused());
+    let record = request.as_reuse().record_of_refusal(&Failure::key_reused());
     database.bind_key(term, record.expect("it is final"), by, deadline).await.map(drop)
 }
 
@@ -233,11 +233,11 @@ pub(super) async fn recall(
     match finder.key_use(look_up, identity, call.former_key.as_deref()).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return Box::pin(repeat(finder, database, record)).await,
-        KeyUse::AnotherRequest(_) if key != sql.key => return Err(baton_reused()),
-        KeyUse::AnotherRequest(reuse) => {
+        KeyUse::AnotherRequest if key != sql.key => return Err(baton_reused()),
+        KeyUse::AnotherRequest => {
             if refusal_binds_key(sql) {
                 let by = (sql.caller, request.holder());
-                Box::pin(bind_reused_key(term, database, by, reuse, call.deadline)).await?;
+                Box::pin(bind_reused_key(term, database, by, identity, call.deadline)).await?;
             }
             return Err(Failure::key_reused());
         }

@@ -331,7 +331,6 @@ impl Journey<'_> {
             former_key: self.former_key.map(Box::new),
             waits_after: self.work.waits_after().map(Box::new),
             read: Some(self.read),
-            has_prefix: self.work.caller().and_then(|caller| caller.has_prefix),
         };
         if is_local {
             let outcome;

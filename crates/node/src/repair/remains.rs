@@ -148,7 +148,7 @@ impl Remains {
         match finder.key_use(look_up, Identity::of(replacement), former_key).await? {
             KeyUse::Nothing => Ok(None),
             KeyUse::ThisRequest(record) => Ok(Some(replacements::recall(&record))),
-            KeyUse::AnotherRequest(_) => Err(unbound(Failure::key_reused())),
+            KeyUse::AnotherRequest => Err(unbound(Failure::key_reused())),
         }
     }
 

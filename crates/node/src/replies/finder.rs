@@ -24,8 +24,7 @@ const UNPACKED_IN_PLACE_BYTES: usize = 32 << 10;
 pub(crate) enum KeyUse {
     Nothing,
     ThisRequest(IdempotencyRecord),
-    /// With the identity under which this one's refusal is to be kept.
-    AnotherRequest(Identity),
+    AnotherRequest,
 }
 
 /// Reads idempotency records for one request.
@@ -49,11 +48,12 @@ impl Finder<'_> {
         former: Option<&FormerKey>,
     ) -> Result<KeyUse, Failure> {
         let former = former.map(|it| Identity { key: it.key, hash: it.request, scope: None });
-        let all = [request.as_namesakes_reuse(), Some(request.as_reuse()), Some(request), former];
-        for it in all.into_iter().flatten() {
-            match self.read_for(it, look_up(it.key), it.key).await? {
-                Some(record) if it.has_left(&record) => return Ok(KeyUse::ThisRequest(record)),
-                Some(record) => return Ok(KeyUse::AnotherRequest(request.as_reuse_of(&record))),
+        for request in [request.as_reuse(), request].into_iter().chain(former) {
+            match self.read_for(request, look_up(request.key), request.key).await? {
+                Some(record) if request.has_left(&record) => {
+                    return Ok(KeyUse::ThisRequest(record));
+                }
+                Some(_) => return Ok(KeyUse::AnotherRequest),
                 None => {}
             }
         }

@@ -25,8 +25,7 @@ impl Node {
             Err(refusal) => return refusal.into(),
         };
         let reply = match message {
-            Message::Call(mut call) => {
-                call.complete_caller();
+            Message::Call(call) => {
                 let mut feedback = Feedback::default();
                 let outcome =
                     server.service.serve(to, call, Origin::Peer(hang_up), &mut feedback).await;

@@ -1082,14 +1082,9 @@ fn no_failover_can_keep_an_overtaken_commit_without_the_txid_of_its_rows() {
 #[test]
 fn an_admin_and_a_databases_token_never_share_a_reply() {
     let admitted = Admitted { signer: Some(Signer([1; 4])), is_suspendable: false, pauses: 0 };
-    let [admin, named, database, prefix] =
-        [(false, None), (true, None), (true, Some(false)), (true, Some(true))];
-    for kinds in
-        [[admin, named], [named, admin], [database, admin], [database, prefix], [prefix, database]]
-    {
-        let [first, second] = kinds.map(|(has_tenant, has_prefix)| Caller {
+    for admin_is_first in [false, true] {
+        let [first, second] = [!admin_is_first, admin_is_first].map(|has_tenant| Caller {
             has_tenant,
-            has_prefix,
             admitted: Some(admitted),
             ..Caller::ANY_WRITER
         });
@@ -1102,8 +1097,6 @@ fn an_admin_and_a_databases_token_never_share_a_reply() {
             stage.replace_the_owner(0).await;
             stage.until_asleep(0).await;
             assert_eq!(told(&insert(second).await), KEY_REUSED);
-            // As a node of an earlier release passes it on.
-            assert_eq!(insert(Caller { has_prefix: None, ..first }).await, reply);
             assert_eq!(insert(first).await, reply);
 
             let delete = async |caller| {
@@ -1114,13 +1107,6 @@ fn an_admin_and_a_databases_token_never_share_a_reply() {
             assert_eq!(told(&delete(second).await.map(|()| Value::Null)), KEY_REUSED);
             assert_eq!(delete(first).await, Ok(()));
             assert_eq!(stage.rows().await, "1");
-
-            let begin = async |caller| {
-                stage.send(&Request { caller, ..batch(Some("b"), NEW, &["BEGIN"]) }).await.unwrap()
-            };
-            let begun = begin(first).await;
-            assert_ne!(begin(second).await["baton"], begun["baton"]);
-            assert_eq!(begin(first).await, begun);
         });
     }
 }
