@@ -165,6 +165,7 @@ When you add a file, add its line here.
 - [testers-after-f8073616](testers-after-f8073616.md): What seven testers ran, their verdicts on changed tests, and their leads.
 - [testers-after-05a408a2](testers-after-05a408a2.md): The same for eight later testers.
 - [testers-after-76f49bab](testers-after-76f49bab.md): The same for the testers after those.
+- [testers-after-0629eded](testers-after-0629eded.md): The same for the round's last testers.
 - [savers-against-langgraphs-own](savers-against-langgraphs-own.md): Why some random graphs end differently under our savers.
 - [stopped-turns](stopped-turns.md): What judges a saver on a turn that is stopped.
 - [round-of-correctness](round-of-correctness.md): The bugs that were found or worked on after `f8073616`, who found each, and its state.

@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 370 bugs here, 268 are fixed, 69 fixed in part and 33 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 372 bugs here, 270 are fixed, 72 fixed in part and 30 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
 
@@ -333,8 +333,8 @@ These are the bugs:
 | [edited_subgraph_steals_answer](bugs/edited_subgraph_steals_answer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
 | [edited_subgraph_takes_old_yes](bugs/edited_subgraph_takes_old_yes.md) | wrong answer | an independent tester | during it | fixed |
 | [equal_command_is_dropped](bugs/equal_command_is_dropped.md) | lost data | a tester of the savers' fixes | during it | fixed |
-| [expired_source_destroys_fork](bugs/expired_source_destroys_fork.md) | lost data | a developer, following a tester's lead | during it | open |
-| [forks_by_time_queue](bugs/forks_by_time_queue.md) | needless refusal | an independent tester | during it | open |
+| [expired_source_destroys_fork](bugs/expired_source_destroys_fork.md) | lost data | a developer, following a tester's lead | during it | fixed in part |
+| [forks_by_time_queue](bugs/forks_by_time_queue.md) | needless refusal | an independent tester | during it | fixed |
 | [frozen_node_undoes_fleet_set](bugs/frozen_node_undoes_fleet_set.md) | security | an independent tester | during it | fixed |
 | [half_saved_answer_approves_all](bugs/half_saved_answer_approves_all.md) | wrong answer | an independent tester | during it | fixed |
 | [hard_link_hides_wal](bugs/hard_link_hides_wal.md) | lost data | an independent tester | during it | fixed in part |
@@ -365,16 +365,18 @@ These are the bugs:
 | [second_cancel_skips_the_wait](bugs/second_cancel_skips_the_wait.md) | broken promise | a reader of the code | during it | fixed |
 | [second_restore_revives_revoked](bugs/second_restore_revives_revoked.md) | security | an independent tester | during it | fixed in part |
 | [second_update_in_python](bugs/second_update_in_python.md) | wrong answer | a developer, trying a JavaScript bug in Python | during it | fixed |
-| [sound_record_called_a_backups](bugs/sound_record_called_a_backups.md) | false alarm | an independent tester | during it | open |
+| [sound_record_called_a_backups](bugs/sound_record_called_a_backups.md) | false alarm | an independent tester | during it | fixed in part |
 | [stopped_reader_is_never_idle](bugs/stopped_reader_is_never_idle.md) | broken promise | an independent tester | during it | fixed |
 | [subgraph_stores_whole_list](bugs/subgraph_stores_whole_list.md) | cost | an independent tester | during it | open |
 | [unsaved_subgraph_takes_later_yes](bugs/unsaved_subgraph_takes_later_yes.md) | wrong answer | independent testers | during it | fixed |
 | [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
+| [backup_drops_unreadable_rename](bugs/backup_drops_unreadable_rename.md) | lost data | an independent tester | during it | fixed in part |
 | [cancelled_subgraph_refuses_next_turn](bugs/cancelled_subgraph_refuses_next_turn.md) | needless refusal | an independent tester | during it | fixed |
 | [command_for_another_message_passes_for_a_repeat](bugs/command_for_another_message_passes_for_a_repeat.md) | lost data | an independent tester | during it | fixed |
 | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md) | hang (P5) | an independent tester | during it | open |
 | [dump_shifts_rtree](bugs/dump_shifts_rtree.md) | wrong answer | an independent tester | during it | fixed in part |
 | [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | an independent tester | during it | fixed |
+| [import_skips_unreadable_wal](bugs/import_skips_unreadable_wal.md) | lost data | an independent tester | during it | fixed |
 | [job_in_deploy_drops_children](bugs/job_in_deploy_drops_children.md) | lost data | an independent tester | during it | fixed |
 | [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md) | wrong answer | an independent tester | during it | fixed |
 | [js_default_is_never_saved](bugs/js_default_is_never_saved.md) | lost data | an independent tester | during it | fixed in part |

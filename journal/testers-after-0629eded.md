@@ -14,7 +14,7 @@ The machine was busy, so times are rough.
 | tester of | finds |
 |---|---|
 | recorded histories | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md), [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md), `many_threads_outgrow_node`, [replies_refuse_restore](bugs/replies_refuse_restore.md), `full_disk_refuses_restore`, [repeated_begin_loses_temp](bugs/repeated_begin_loses_temp.md) |
-| an operator's work | [job_in_deploy_drops_children](bugs/job_in_deploy_drops_children.md), `backup_drops_unreadable_rename`, `import_skips_unreadable_wal`, [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md), [upgrade_breaks_regexp_index](bugs/upgrade_breaks_regexp_index.md), [dump_shifts_rtree](bugs/dump_shifts_rtree.md) |
+| an operator's work | [job_in_deploy_drops_children](bugs/job_in_deploy_drops_children.md), [backup_drops_unreadable_rename](bugs/backup_drops_unreadable_rename.md), [import_skips_unreadable_wal](bugs/import_skips_unreadable_wal.md), [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md), [upgrade_breaks_regexp_index](bugs/upgrade_breaks_regexp_index.md), [dump_shifts_rtree](bugs/dump_shifts_rtree.md) |
 | the clients | [js_default_is_never_saved](bugs/js_default_is_never_saved.md), [command_for_another_message_passes_for_a_repeat](bugs/command_for_another_message_passes_for_a_repeat.md), [js_late_answer_erases_first_update](bugs/js_late_answer_erases_first_update.md), [js_finished_thread_update_erased](bugs/js_finished_thread_update_erased.md), [js_update_after_overwrite_is_dropped](bugs/js_update_after_overwrite_is_dropped.md), [saves_reorder_parallel_calls](bugs/saves_reorder_parallel_calls.md), [no_after_an_error_is_taken_for_yes](bugs/no_after_an_error_is_taken_for_yes.md), [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md), [resent_command_counts_at_next_step](bugs/resent_command_counts_at_next_step.md), [cancelled_subgraph_refuses_next_turn](bugs/cancelled_subgraph_refuses_next_turn.md) |
 
 ## Leads that nobody followed

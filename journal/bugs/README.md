@@ -11,6 +11,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 |---|---|---|
 | [admin_key_shared_with_agent](admin_key_shared_with_agent.md) | wrong answer | An agent was given an admin's reply (fixed in part) |
 | [azure_listing_drops_dots](azure_listing_drops_dots.md) | broken promise (D41) | On Azure, a node's listing may show a name without its final dots |
+| [backup_drops_unreadable_rename](backup_drops_unreadable_rename.md) | lost data | A run that could not copy a renamed database deleted its only sound copy (fixed in part) |
 | [backup_misses_a_rename](backup_misses_a_rename.md) | lost data | A database that was renamed during a backup was in it under neither name (fixed in part) |
 | [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed in part) |
 | [backup_revives_revoked_tokens](backup_revives_revoked_tokens.md) | security | A restored fleet accepted tokens that had been revoked (fixed in part) |
@@ -33,14 +34,13 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view (fixed, but for some search tables that have no content) (fixed in part) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) (fixed in part) |
 | [expired_seal_lets_owner_back](expired_seal_lets_owner_back.md) | lost data | A replaced owner acknowledged writes once its seals had expired (fixed; open if its clock has not counted its pause either) (fixed in part) |
-| [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers |
+| [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers (fixed in part) |
 | [failover_needs_bandwidth](failover_needs_bandwidth.md) | broken promise (P5) | A failover is late if its commits take long to read |
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy (fixed in part) |
 | [flood_refuses_the_innocent](flood_refuses_the_innocent.md) | broken promise (D70) | In a flood, a calm tenant's requests can be shed (open for calm tenants. It does not befall a step of a transaction) |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed, but for the two cases that one rule names. The sections before the last fix describe mechanisms that have been removed) (fixed in part) |
 | [fork_guest_reads_deleted_words](fork_guest_reads_deleted_words.md) | leak | A fork's guest could read words that were deleted before the fork (fixed, unless SQLite cannot merge the index) (fixed in part) |
 | [fork_keeps_merged_words](fork_keeps_merged_words.md) | leak | A fork kept deleted words of an FTS4 table after `merge=` (fixed in the form that was found) (fixed in part) |
-| [forks_by_time_queue](forks_by_time_queue.md) | needless refusal | A burst of forks at a time gets 429 |
 | [format_2_is_weaker](format_2_is_weaker.md) | broken promise (P5, N38) | A fleet of format 2 is slower to fail over on a narrow link |
 | [garbage_outlasts_its_times](garbage_outlasts_its_times.md) | broken promise (D60) | A very late write stays for over six minutes |
 | [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) (fixed in part) |
@@ -102,7 +102,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [small_disk_leaves_unanswered](small_disk_leaves_unanswered.md) | broken promise (D1, D30) | With a small disk and few reads, requests time out |
 | [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota, and for layers that an earlier build wrote) (fixed in part) |
 | [sound_node_is_sealed](sound_node_is_sealed.md) | broken promise (D47) | A short pause can cost a node its term |
-| [sound_record_called_a_backups](sound_record_called_a_backups.md) | false alarm | A sound database answers `DAMAGED` in a restored fleet |
+| [sound_record_called_a_backups](sound_record_called_a_backups.md) | false alarm | A sound database answers `DAMAGED` in a restored fleet (fixed in part) |
 | [sqlite_crash_ends_nodes](sqlite_crash_ends_nodes.md) | crash | Given a bug in SQLite, one statement can end three nodes |
 | [sqlite_vec_takeover](sqlite_vec_takeover.md) | security (P6) | With `--sqlite-vec`, SQL is assumed able to take over a node |
 | [status_says_yes_too_readily](status_says_yes_too_readily.md) | broken promise (N87) | `roost status` promises 20 s that the fleet cannot keep |
@@ -274,6 +274,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [fork_inherits_held_lock](fork_inherits_held_lock.md) | hang | A forked child could wait for ever |
 | [fork_outgrows_its_source](fork_outgrows_its_source.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | A fork with a search table is larger than its source |
 | [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
+| [forks_by_time_queue](forks_by_time_queue.md) | needless refusal | A burst of forks at a time gets 429 |
 | [format_version](format_version.md) | wrong answer | A node on an older build's bucket was ready, and called every database damaged |
 | [frozen_node_undoes_fleet_set](frozen_node_undoes_fleet_set.md) | security | A frozen node undid settings that an operator had set again |
 | [frozen_socket](frozen_socket.md) | lost data | A keyed request that waited in a frozen node was applied again |
@@ -313,6 +314,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [import_outlasts_key](import_outlasts_key.md) | lost data | A slow copy of an import applied again, and erased later writes |
 | [import_over_damage_drops_history](import_over_damage_drops_history.md) | lost history | An import over a damaged database dropped its sound earlier states |
 | [import_schema_memory](import_schema_memory.md) | crash | An import of 1 MB took a node far past its memory |
+| [import_skips_unreadable_wal](import_skips_unreadable_wal.md) | lost data | An import dropped the commits in a WAL file that it could not read |
 | [import_undecodable_row](import_undecodable_row.md) | wrong answer | A file with a row that cannot be decoded was imported |
 | [import_without_its_wal](import_without_its_wal.md) | lost data (the source file keeps it) | An import of a file that is open in WAL mode leaves out its latest commits |
 | [imports_starve](imports_starve.md) | broken promise (a transfer's buffers "only save time") | Many imports at once took half a minute, and got each other refused |
