@@ -10,4 +10,6 @@
 
 **Test.** `test_additions_after_an_overwrite_count`, and its twin in `commands.test.ts`.
 
-**Cost.** That value is stored twice, and its reducer runs again for each later `Command` to the step. A message that was added with no id may get another each time.
+**Cost.** That value is stored twice, and its reducer runs again for each later `Command` to the step.
+
+**Attacked.** See [overwrite_sum_keeps_its_wrapper](overwrite_sum_keeps_its_wrapper.md).

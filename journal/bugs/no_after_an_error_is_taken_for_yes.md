@@ -11,3 +11,5 @@
 **Test.** `test_another_answer_after_an_error_counts`, and its twin in `commands.test.ts`: a node, a task and a subgraph, plainly and by id, with and without a death.
 
 **Cost.** One more save in such a run. A program that sent any answer just to try the node again now changes the answer: it should send no input, or the same answer.
+
+**Attacked.** A node that has called a task or a subgraph [now refuses the new answer](new_answer_gets_old_results.md).

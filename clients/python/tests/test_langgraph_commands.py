@@ -407,3 +407,49 @@ def test_another_answer_after_an_error_counts(
         database.restore(txids[1])
         graph.invoke(None, config)
     assert heard == [["ann", "yes"], *[["ann", "no"]] * (1 + dies)]
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_so_do_those_to_a_field_that_has_no_empty_value(
+    client: roost.Client, name: str, is_written: bool
+) -> None:
+    class Chat(Order):
+        messages: Annotated[list[Any] | None, add_messages]
+
+    shop = Shop(RoostSaver(client), name, Chat, asks=4)
+    if is_written:
+        shop.graph.invoke({"messages": [HumanMessage("old")]}, shop.config)
+    for messages in (Overwrite([HumanMessage("a")]), [("user", "b"), ("user", "c")]):
+        shop.send("yes", messages=messages)
+    shop.send("yes", messages=[RemoveMessage(shop.state().values["messages"][1].id)])
+    assert [it.content for it in shop.state().values["messages"]] == ["a", "c"]
+
+
+@pytest.mark.parametrize("kind", ["a task", "a subgraph"])
+@pytest.mark.parametrize("is_by_id", [False, True])
+def test_another_answer_is_refused_if_calls_have_acted_on_the_first(
+    client: roost.Client, name: str, kind: str, is_by_id: bool
+) -> None:
+    tried, config = list[str](), thread(name)
+
+    def pay(state: Any) -> Any:
+        tried.append(state["log"][0])
+        if len(tried) == 1:
+            raise ConnectionError
+
+    def node(_: Any) -> Any:
+        order = {"log": [interrupt("whom?")]}
+        task(pay)(order).result() if kind == "a task" else chain(pay).compile().invoke(order)
+        return order
+
+    graph = chain(node).compile(RoostSaver(client))
+    asked = graph.invoke({"log": []}, config)["__interrupt__"][0].id
+
+    def send(answer: str) -> Any:
+        return graph.invoke(Command(resume={asked: answer} if is_by_id else answer), config)
+
+    with pytest.raises(ConnectionError):
+        send("ann")
+    with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
+        send("bob")
+    assert (graph.invoke(None, config), tried) == ({"log": ["ann"]}, ["ann", "ann"])

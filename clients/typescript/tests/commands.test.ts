@@ -16,7 +16,7 @@ import {
 import { expect, test, vi } from "vitest";
 import { NULL_TASK_ID, RESUME } from "../src/langgraph/private-types.js";
 import { Death, Disturbed } from "./disturbed.js";
-import { asker, newThread, planner, State } from "./graphs.js";
+import { asker, type Log, newThread, planner, State } from "./graphs.js";
 import { Delta } from "./shapes.js";
 import { checkpointer, client, dyingAtAWriteTo } from "./shared-saver.js";
 
@@ -511,4 +511,43 @@ test("a command for another message is no repeat", async () => {
     await graph.invoke(new Command({ update }), thread).catch(() => {});
   }
   expect((await graph.getState(thread)).values.messages).toMatchObject([{ id: "c" }]);
+});
+
+test("a message that is added after an overwrite keeps its id", async () => {
+  const graph = new StateGraph(MessagesAnnotation)
+    .addNode("ask", () => interrupt(1) && interrupt(2) && interrupt(3) && {})
+    .addEdge(START, "ask")
+    .compile({ checkpointer });
+  const thread = newThread();
+  const send = (messages: unknown) =>
+    graph.invoke(new Command({ resume: "yes", update: { messages } }) as never, thread);
+  await graph.invoke({ messages: [] }, thread);
+  await send(new Overwrite([new HumanMessage("a")]));
+  const { messages } = await send([..."bc"].map((content) => ({ role: "user", content })));
+  const left = await send([new RemoveMessage({ id: String(messages[1]?.id) })]);
+  expect(left.messages.map((it) => it.content)).toEqual(["a", "c"]);
+});
+
+test.for(
+  ["a task", "a subgraph"].flatMap((kind) => [
+    [kind, "plainly"],
+    [kind, "by id"],
+  ]),
+)("another answer is refused if calls have acted on the first: %s, %s", async ([kind, how]) => {
+  const [tried, thread] = [[] as unknown[], newThread()];
+  const pay = ({ log }: Log) => (tried.push(log[0]) === 1 ? Promise.reject(new Error("down")) : {});
+  const only = (node: (state: Log) => object) =>
+    new StateGraph(State).addNode("pay", node).addEdge(START, "pay");
+  const graph = only(async () => {
+    const order = { log: [interrupt("whom?")] };
+    await (kind === "a task" ? task("pay", pay)(order) : only(pay).compile().invoke(order));
+    return order;
+  }).compile({ checkpointer });
+  await graph.invoke({}, thread);
+  const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+  const send = (it: string) =>
+    graph.invoke(new Command({ resume: how === "by id" ? { [id]: it } : it }), thread);
+  await expect(send("ann")).rejects.toThrow("down");
+  await expect(send("bob")).rejects.toThrow("ANSWER_IN_USE");
+  expect([await graph.invoke(null, thread), tried]).toEqual([{ log: ["ann"] }, ["ann", "ann"]]);
 });

@@ -18,6 +18,8 @@ export function attemptOf(config: RunnableConfig | undefined): Attempt | undefin
 
 export class Attempt {
   readonly clock = new Clock();
+  /** Whether it has called a task or a graph. */
+  hasCalled = false;
   #hasEnded = false;
   /** How many attempts inside it are running their code, which an abort does not stop. */
   #inside = 0;

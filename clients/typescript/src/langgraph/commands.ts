@@ -63,6 +63,10 @@ export async function keepUpdates(loop: Loop, graph: Caller): Promise<void> {
     if (writes.length === 0) return;
     if (mark && !isLate) writes.push([mark, true]);
     const stored = storedUpdates(loop);
+    if (stored.some(({ write }) => isOverwrite(write[1]))) {
+      // This gives the messages their ids, which LangGraph would not do for those kept aside.
+      withoutSaving(loop, () => put(taskId, writes));
+    }
     const isKept = (old: Update): boolean =>
       !writes.some((it) => it[0] === old.write[0] && (old.sentTo === sentTo || !addsUp(loop, it)));
     // A repeat keeps the place of its first copy.
@@ -99,13 +103,7 @@ export function saveUpdatesOnceTaken(loop: Loop, graph: Caller, onSaving: () => 
     if (!decide) return put(taskId, writes, isCached);
     hasUpdates ||= writes.some(([channel]) => channel !== RESUME);
     // This saves nothing, but gives the messages their ids.
-    const { durability } = loop;
-    loop.durability = "exit";
-    try {
-      put(taskId, writes, isCached);
-    } finally {
-      loop.durability = durability;
-    }
+    withoutSaving(loop, () => put(taskId, writes, isCached));
     // The saver gets copies, since a wrapper may pass them on only after the reducers have run.
     const given = loop.checkpointPendingWrites;
     const copies = writes.map((it) => (it[0] === RESUME ? it : copyOf(it)));
@@ -137,6 +135,16 @@ export function noteStops(loop: Loop, save: Save): void {
     if (hasStopped && isNeeded) save(LATEST_STOP, [[RESUME, randomId()]]);
     return finish(error);
   };
+}
+
+function withoutSaving(loop: Loop, put: () => void): void {
+  const { durability } = loop;
+  loop.durability = "exit";
+  try {
+    put();
+  } finally {
+    loop.durability = durability;
+  }
 }
 
 function shownIds(loop: Loop): string {

@@ -27,7 +27,7 @@ import { Abandoned, ATTEMPT, Attempt, countAsWorkOf } from "./attempts.js";
 import { guardedCallbacks, ToolGate } from "./callbacks.js";
 import { keepUpdates, noteStops, saveUpdatesOnceTaken } from "./commands.js";
 import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./private-types.js";
-import { Questions } from "./questions.js";
+import { noteFailure, Questions } from "./questions.js";
 import { resumeOnlyThisCall } from "./resuming.js";
 import { type Caller, type Run, unguarded } from "./runs.js";
 import { Clock, takeOverStepTimeout, takeOverTimeout } from "./timeouts.js";
@@ -40,6 +40,7 @@ export async function runGuarded(
 ): Promise<void> {
   const { run } = graph;
   graph.hasBegun = true;
+  if (graph.calledBy) graph.calledBy.hasCalled = true;
   const isAnswered = isCommand(loop.input) && loop.input.resume != null;
   // A subgraph of another thread is still given its parent's answer.
   if (graph.isRoot) run.hasAnswer = isAnswered || (loop.isNested && graph.parentHasAnswer);
@@ -224,7 +225,9 @@ class Guard {
     this.#answers ??= this.#loadAnswers();
     const [answers, { proc }, timed] = [this.#answers, task, takeOverTimeout(task)];
     Questions.withholdStrayAnswers(task);
-    Questions.replaceFailedAnswer(this.#loop, task, this.#saveWrites.bind(this));
+    const save = this.#saveWrites.bind(this);
+    const refusal = Questions.replaceFailedAnswer(this.#loop, task, save);
+    if (refusal) this.#run.failure ??= { error: refusal };
     answers.before(task);
     const invoke = (input: unknown, config: RunnableConfig): Promise<unknown> => {
       const signals = this.#loop.config.configurable?.__pregel_abort_signals;
@@ -237,6 +240,8 @@ class Guard {
           return await attempt.watching(proc).invoke(input, this.#guarded(task, attempt, config));
         } catch (error) {
           answers.afterError(task, error);
+          // Once its attempt is given up, a save could come after its run.
+          if (attempt.givenUpFor === undefined) noteFailure(task, error, attempt.hasCalled, save);
           const isCalledTask = outer !== this.#calledBy;
           throw isCalledTask && error === outer?.givenUpFor ? this.#abandoned(error) : error;
         }
@@ -256,6 +261,7 @@ class Guard {
     const [{ configurable }, messages] = [config, [] as (() => void)[]];
     this.#latest.set(task, { attempt, messages });
     const call = (...args: unknown[]): Promise<unknown> => {
+      attempt.hasCalled = true;
       const outcome: Promise<unknown> = configurable?.__pregel_call(...args);
       const saved = outcome
         .finally(() => this.#untilOutcomeIsSaved(attempt))

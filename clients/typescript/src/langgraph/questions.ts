@@ -15,8 +15,9 @@
 
 import { isDeepStrictEqual } from "node:util";
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
-import { interrupt, isCommand, isGraphInterrupt } from "@langchain/langgraph";
+import { interrupt, isCommand, isGraphBubbleUp, isGraphInterrupt } from "@langchain/langgraph";
 import { ERROR, INTERRUPT } from "@langchain/langgraph-checkpoint";
+import { Rejected } from "../errors.js";
 import type { Save } from "./answers.js";
 import { type BeforeEdit, beforeEdit } from "./edits.js";
 import { type Loop, NULL_TASK_ID, RESUME, type Task } from "./private-types.js";
@@ -33,6 +34,8 @@ const BYSTANDER = Symbol("roost.bystander");
 const PLAIN_ANSWER = "plain-answer";
 // Among those ids: the next question of an edited or replayed subgraph.
 const NEXT = "next";
+// With a task's id, these make the ids of writes that say how it failed after an answer.
+const [FAILED_ALONE, HAS_CALLED] = ["failed-alone:", "has-called:"];
 
 type Kept = [ids: string[], answer: unknown];
 
@@ -66,9 +69,15 @@ export class Questions {
 
   /**
    * A task that fails keeps its last answer, yet the thread shows that question again. So another
-   * answer to it takes the place of the first. Call it once stray answers are withheld.
+   * answer to it takes the place of the first. That is refused unless the task is known to have
+   * called no task or subgraph, since those keep what they did for the first answer. Call it once
+   * stray answers are withheld.
    */
-  static replaceFailedAnswer(loop: Loop, { id, writes, config }: Task, save: Save): void {
+  static replaceFailedAnswer(
+    loop: Loop,
+    { id, writes, config }: Task,
+    save: Save,
+  ): Rejected | undefined {
     const configurable = Object(config.configurable);
     const answers: unknown[] = configurable.__pregel_scratchpad.resume;
     if (answers.length === 0 || writes.length > 0) return;
@@ -79,9 +88,18 @@ export class Questions {
     const plain: Questions | undefined = configurable[QUESTIONS];
     const given = asked in byId ? byId[asked] : plain ? plain.#newAnswerTo(asked) : undefined;
     if (given === undefined || isDeepStrictEqual(given, answers.at(-1))) return;
+    const isNoted = (note: string) => loop.checkpointPendingWrites.some(([it]) => it === note + id);
+    if (isNoted(HAS_CALLED) || !isNoted(FAILED_ALONE)) {
+      return new Rejected(
+        "ANSWER_IN_USE",
+        "the node has failed after another answer, on which its tasks or subgraphs may have " +
+          "acted; send that answer or no input, or begin the node again with updateState",
+      );
+    }
     answers.pop();
     save(id, [[RESUME, [...answers]]]);
     if (asked in byId) answers.push(given);
+    return undefined;
   }
 
   #newAnswerTo(id: string): unknown {
@@ -188,6 +206,16 @@ export class Questions {
       return answer;
     };
   }
+}
+
+/** Saves what `replaceFailedAnswer` needs, if the task has failed after an answer. */
+export function noteFailure(task: Task, error: unknown, hasCalled: boolean, save: Save): void {
+  if (
+    isGraphBubbleUp(error) ||
+    Object(task.config.configurable).__pregel_scratchpad.resume.length === 0
+  )
+    return;
+  save((hasCalled ? HAS_CALLED : FAILED_ALONE) + task.id, [[RESUME, true]]);
 }
 
 /**

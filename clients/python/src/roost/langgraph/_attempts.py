@@ -49,6 +49,8 @@ class Attempt:
     outer: "Attempt | None"
     run: Run
     has_ended: bool = False
+    has_called: bool = False
+    """Whether it, or an earlier attempt of its task, has called a `@task` or a graph."""
     is_cancelled: Callable[[], bool] = field(default_factory=_watch_cancellation)
     thread: threading.Thread = field(default_factory=threading.current_thread)
     messages: list[tuple[Any, Any]] = field(default_factory=list)
@@ -121,7 +123,9 @@ class GuardedProc:
     def _attempt(self, config: RunnableConfig) -> Iterator[RunnableConfig]:
         self._run.stop_if_failed()
         stop_if_given_up(self.outer)
-        self.latest = attempt = Attempt(self._task_ns, self._clocks, self.outer, self._run)
+        attempt = Attempt(self._task_ns, self._clocks, self.outer, self._run)
+        attempt.has_called = self.latest is not None and self.latest.has_called
+        self.latest = attempt
         token, was_cancelled = current_attempt.set(attempt), False
         try:
             yield patch_configurable(config, {_ATTEMPT_KEY: attempt})

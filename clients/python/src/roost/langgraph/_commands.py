@@ -20,10 +20,18 @@ from typing import Any, NamedTuple
 
 from langgraph._internal._constants import NO_WRITES, NULL_TASK_ID
 from langgraph._internal._typing import MISSING
-from langgraph.channels import AnyValue, EphemeralValue, LastValue, LastValueAfterFinish
+from langgraph.channels import (
+    AnyValue,
+    BaseChannel,
+    BinaryOperatorAggregate,
+    EphemeralValue,
+    LastValue,
+    LastValueAfterFinish,
+)
 from langgraph.channels.binop import _get_overwrite
 from langgraph.checkpoint.serde.types import RESUME
 from langgraph.pregel._loop import PregelLoop
+from langgraph.pregel._messages import ensure_message_ids
 from langgraph.pregel._utils import is_xxh3_128_hexdigest
 from langgraph.types import Command, Overwrite
 
@@ -74,6 +82,8 @@ def is_late_copy(loop: PregelLoop, answer: Any, writes: Sequence[Write]) -> bool
 def merged(loop: PregelLoop, answer: Any, writes: Sequence[Write]) -> list[Write]:
     """All that the step's `Command`s have written, once `writes` are among them."""
     command = _name(loop, answer, writes)
+    # LangGraph would not find the messages of an update that is kept inside a mark.
+    ensure_message_ids(loop.specs, writes := [*writes])
     added = [_Update(command, *it) for it in writes if it[0] != RESUME]
     # A repeat is the latest word.
     stored, kept = [it for it in _stored(loop) if it.command != command], list[_Update]()
@@ -161,12 +171,22 @@ def _marked(loop: PregelLoop, updates: list[_Update]) -> list[Write]:
         plain = [(MARK, it.command), (it.channel, it.value)]
         writes += [(MARK, [*it])] if it.channel in summed else plain
     for name in sorted(summed & loop.channels.keys()):
-        channel = loop.channels[name].from_checkpoint(MISSING)
-        for it in updates:
-            if it.channel == name:
-                channel.update([copy.deepcopy(it.value)])
-        writes += [(MARK, _SUM), (name, Overwrite(channel.get()))]
+        terms = [it.value for it in updates if it.channel == name]
+        writes += [(MARK, _SUM), (name, _sum(loop.channels[name], copy.deepcopy(terms)))]
     return writes
+
+
+def _sum(channel: BaseChannel[Any, Any, Any], terms: list[Any]) -> Any:
+    # While one of these has no value it takes a write as it is, even an `Overwrite`.
+    is_literal = isinstance(channel, BinaryOperatorAggregate)
+    total = channel.from_checkpoint(MISSING)
+    for term in terms:
+        is_overwrite, value = _get_overwrite(term)
+        if is_overwrite and is_literal:
+            total = channel.from_checkpoint(value)
+        else:
+            total.update([term])
+    return total.get() if is_literal and not channel.is_available() else Overwrite(total.get())
 
 
 def _is_whole(loop: PregelLoop, update: _Update) -> bool:

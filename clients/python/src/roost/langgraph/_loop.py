@@ -69,6 +69,7 @@ from ._questions import (
     bind_questions,
     edit_of,
     mark_bystanders,
+    note_failure,
     note_questions,
     replace_failed_answer,
     withhold_stray_answers,
@@ -108,6 +109,8 @@ class _Loop(PregelLoop):
         self._caller = attempt_of(self.config)
         # A graph with a wholly new config outlives the attempt, which may yet be waiting for it.
         self._waiter = self._caller or current_attempt.get()
+        if self._waiter:
+            self._waiter.has_called = True
         # The writes of the step's `Command`s, until the channels have taken them.
         self._unsaved_updates: list[Write] = []
         self._saves_of_updates: list[Future[None]] = []
@@ -227,7 +230,8 @@ class _Loop(PregelLoop):
                 if not task.writes and task.id not in self._prepared:
                     self._prepared.add(task.id)
                     withhold_stray_answers(task, self._holds_plain_answer)
-                    replace_failed_answer(self, task, self._save_writes)
+                    if refusal := replace_failed_answer(self, task, self._save_writes):
+                        self._run.failure = self._run.failure or refusal
                     self._answers.before(task)
                     self._guard(task)
             if is_first_step:
@@ -245,6 +249,7 @@ class _Loop(PregelLoop):
     def _note_call(self, task: PregelExecutableTask | None, caller: Attempt | None) -> None:
         if task and caller:
             self._guard(task).outer = caller
+            caller.has_called = True
 
     def _load_answers(self) -> Answers:
         is_plain = self._run.has_answer and CONFIG_KEY_RESUME_MAP not in self.config["configurable"]
@@ -325,6 +330,8 @@ class _Loop(PregelLoop):
     def put_writes(self, task_id: str, writes: Any, **options: Any) -> None:
         if self._answers is not None:
             self._answers.after(task_id, writes)
+        if attempt := latest_attempt(self.tasks.get(task_id)) if self._answers else None:
+            note_failure(task_id, writes, attempt.has_called, self._save_writes)
         if self._holds_plain_answer:
             note_questions(self, writes, self._save_writes)
         has_updates = task_id == NULL_TASK_ID and any(it[0] != RESUME for it in writes)

@@ -32,6 +32,7 @@ from langgraph.pregel._loop import PregelLoop
 from langgraph.pregel._utils import is_xxh3_128_hexdigest
 from langgraph.types import Command, PregelExecutableTask, _interrupt_id
 
+from .._errors import Rejected
 from ._commands import is_by_id
 from ._edits import Edit, question_ids
 from ._fingerprints import fingerprint
@@ -44,6 +45,8 @@ PLAIN_ANSWER = "plain-answer"
 # With a question's id, this makes the id of a write that says where it was asked. Only a subgraph
 # that begins afresh in each run needs one, since it will ask again under another id.
 _ASKED_AT = "asked-at:"
+# With a task's id, these make the ids of writes that say how it failed after an answer.
+_FAILED_ALONE, _HAS_CALLED = "failed-alone:", "has-called:"
 # In a config: the namespace of the outermost graph that is never saved, or found its thread empty.
 _AFRESH_KEY = "__pregel_roost_afresh"
 # In a config: whether the next question of its graph may take the plain answer, whatever its id.
@@ -189,31 +192,52 @@ def _load_plain_answer(writes: list[PendingWrite], kept: Any) -> Any:
 def _is_same(one: Any, other: Any) -> bool:
     """Equal sets can be serialized differently, and some types have no usable `==`."""
     with contextlib.suppress(Exception):
-        if one == other:
+        if one is other or one == other:
             return True
     return fingerprint(one) == fingerprint(other)
 
 
-def replace_failed_answer(loop: PregelLoop, task: PregelExecutableTask, save: Save) -> None:
+def note_failure(
+    task_id: str, writes: Sequence[tuple[str, Any]], has_called: bool, save: Save
+) -> None:
+    """Saves what `replace_failed_answer` needs, if `writes` are of a task that has failed so."""
+    last = dict(writes)
+    if ERROR in last and last.get(RESUME):
+        save((_HAS_CALLED if has_called else _FAILED_ALONE) + task_id, [(RESUME, True)])
+
+
+def replace_failed_answer(
+    loop: PregelLoop, task: PregelExecutableTask, save: Save
+) -> Rejected | None:
     """A task that fails keeps its last answer, yet the thread shows that question again.
 
-    So another answer to it takes the place of the first. Call it once stray answers are withheld.
+    So another answer to it takes the place of the first. That is refused unless the task is known
+    to have called no `@task` or subgraph, since those keep what they did for the first answer.
+    Call it once stray answers are withheld.
     """
     configurable = task.config["configurable"]
     if not (answers := configurable[CONFIG_KEY_SCRATCHPAD].resume):
-        return
+        return None
     writes = [it[1:] for it in loop.checkpoint_pending_writes if it[0] == task.id]
     asked = _interrupt_id(configurable["checkpoint_ns"], len(answers) - 1)
     if ERROR not in dict(writes) or asked not in question_ids(writes):
-        return
+        return None
     by_id, plain = configurable.get(CONFIG_KEY_RESUME_MAP) or {}, configurable.get(QUESTIONS_KEY)
-    is_plain = plain and plain.is_new and not plain.is_taken and asked in plain.answered
-    if asked in by_id and not _is_same(answers[-1], by_id[asked]):
-        save(task.id, [(RESUME, answers[:-1])])
-        answers[-1] = by_id[asked]
-    elif plain and is_plain and not _is_same(answers[-1], plain.answer):
-        save(task.id, [(RESUME, answers[:-1])])
-        answers.pop()
+    given = answers[-1]
+    if plain and plain.is_new and not plain.is_taken and asked in plain.answered:
+        given = plain.answer
+    if _is_same(answers[-1], given := by_id.get(asked, given)):
+        return None
+    notes = {it[0] for it in loop.checkpoint_pending_writes}
+    if _HAS_CALLED + task.id in notes or _FAILED_ALONE + task.id not in notes:
+        return Rejected(
+            "ANSWER_IN_USE",
+            "the node has failed after another answer, on which its tasks or subgraphs may have "
+            "acted; send that answer or no input, or begin the node again with update_state",
+        )
+    save(task.id, [(RESUME, answers[:-1])])
+    answers[-1:] = [given] if asked in by_id else []
+    return None
 
 
 def withhold_stray_answers(task: PregelExecutableTask, holds_plain_answer: bool) -> None:
