@@ -16,7 +16,8 @@ from langgraph.types import Command, Overwrite, interrupt
 from test_langgraph_durability import chain, run
 
 import roost
-from roost.langgraph import RoostSaver
+from roost.langgraph import RoostSaver, _commands
+from roost.langgraph._fingerprints import first_fingerprint
 
 
 class Order(Turns):
@@ -453,3 +454,45 @@ def test_another_answer_is_refused_if_calls_have_acted_on_the_first(
     with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
         send("bob")
     assert (graph.invoke(None, config), tried) == ({"log": ["ann"]}, ["ann", "ann"])
+
+
+@pytest.mark.parametrize("is_repeat", [False, True])
+def test_a_repeat_is_known_by_the_mark_of_an_earlier_release(
+    client: roost.Client, name: str, monkeypatch: pytest.MonkeyPatch, is_repeat: bool
+) -> None:
+    class Chat(Order):
+        messages: Annotated[list[Any], add_messages]
+
+    shop = Shop(RoostSaver(client), name, Chat, outages=2)
+    shop.graph.invoke({"messages": (first := [HumanMessage(it) for it in "ab"])}, shop.config)
+    with monkeypatch.context() as earlier:
+        earlier.setattr(_commands, "fingerprint", lambda it, _=None: first_fingerprint(it))
+        shop.send("yes", messages=[RemoveMessage(str(first[0].id))], log=[{1, 2}])
+    shop.send("yes", messages=[RemoveMessage(str(first[not is_repeat].id))], log=[{1, 2}])
+    values = shop.state().values
+    assert (len(values["messages"]), len(values["log"])) == ((1, 1) if is_repeat else (0, 2))
+
+
+@pytest.mark.parametrize(
+    "is_sent_again",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/update_state_erases_command_update.md",
+            ),
+        ),
+    ],
+)
+def test_an_update_is_there_after_an_edit(
+    client: roost.Client, name: str, is_sent_again: bool
+) -> None:
+    shop = Shop(RoostSaver(client), name, asks=2)
+    shop.send(answer := {shop.state().interrupts[0].id: "yes"}, log=[1])
+    shop.graph.update_state(shop.config, {"amount": 5})
+    for _ in range(2 * is_sent_again):
+        shop.send(answer, log=[1])
+    assert shop.state().values == {"log": [1], "amount": 5}

@@ -551,3 +551,36 @@ test.for(
   await expect(send("bob")).rejects.toThrow("ANSWER_IN_USE");
   expect([await graph.invoke(null, thread), tried]).toEqual([{ log: ["ann"] }, ["ann", "ann"]]);
 });
+
+test("a plain answer to one of two questions does not replace the other's", async () => {
+  const audit = vi.fn(async () => {}).mockRejectedValueOnce(new Error("down"));
+  const pay = async () => {
+    const answer = interrupt("pay?");
+    await audit();
+    return { log: [`pay: ${answer}`] };
+  };
+  const graph = new StateGraph(State)
+    .addNode({ pay, mail: () => ({ log: [`mail: ${interrupt("mail?")}`] }) })
+    .addEdge(START, "pay")
+    .addEdge(START, "mail")
+    .compile({ checkpointer });
+  const thread = newThread();
+  await graph.invoke({}, thread);
+  const asker = (await graph.getState(thread)).tasks.find((it) => it.name === "pay");
+  const resume = { [String(asker?.interrupts[0]?.id)]: "no" };
+  await expect(graph.invoke(new Command({ resume }), thread)).rejects.toThrow("down");
+  expect((await graph.invoke(new Command({ resume: "yes" }), thread)).log).toContain("pay: no");
+});
+
+// See journal/bugs/update_state_erases_command_update.md.
+test.fails("an update is there after an edit of the latest checkpoint", async () => {
+  const graph = new StateGraph(State)
+    .addNode("ask", () => interrupt(1) && interrupt(2) && {})
+    .addEdge(START, "ask")
+    .compile({ checkpointer });
+  const thread = newThread();
+  await graph.invoke({}, thread);
+  await graph.invoke(new Command({ resume: "yes", update: { log: ["note"] } }), thread);
+  await graph.updateState((await graph.getState(thread)).config, { log: ["edit"] }, START);
+  expect((await graph.getState(thread)).values.log).toContain("note");
+});

@@ -103,7 +103,9 @@ export class Questions {
   }
 
   #newAnswerTo(id: string): unknown {
-    return this.#isNew && !this.#isTaken && this.#answered.has(id) ? this.#given : undefined;
+    // If the thread shows several questions, it may be meant for one that has no answer yet.
+    const isOnly = [...this.#answered].filter((it) => it !== NEXT).join() === id;
+    return this.#isNew && !this.#isTaken && isOnly ? this.#given : undefined;
   }
 
   private constructor(loop: Loop, save: Save) {

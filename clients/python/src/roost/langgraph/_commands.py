@@ -35,7 +35,7 @@ from langgraph.pregel._messages import ensure_message_ids
 from langgraph.pregel._utils import is_xxh3_128_hexdigest
 from langgraph.types import Command, Overwrite
 
-from ._fingerprints import fingerprint, named_messages
+from ._fingerprints import fingerprint, first_fingerprint, named_messages
 
 Write = tuple[str, Any]
 
@@ -82,11 +82,12 @@ def is_late_copy(loop: PregelLoop, answer: Any, writes: Sequence[Write]) -> bool
 def merged(loop: PregelLoop, answer: Any, writes: Sequence[Write]) -> list[Write]:
     """All that the step's `Command`s have written, once `writes` are among them."""
     command = _name(loop, answer, writes)
+    copies = {command, *_name_in_earlier_release(loop, answer, writes)}
     # LangGraph would not find the messages of an update that is kept inside a mark.
     ensure_message_ids(loop.specs, writes := [*writes])
     added = [_Update(command, *it) for it in writes if it[0] != RESUME]
     # A repeat is the latest word.
-    stored, kept = [it for it in _stored(loop) if it.command != command], list[_Update]()
+    stored, kept = [it for it in _stored(loop) if it.command not in copies], list[_Update]()
     # Earlier releases stored values that cannot stand together, so the stored ones are merged too.
     for updates in [*([it] for it in stored), added]:
         replaced = {it.channel for it in updates if _is_whole(loop, it)}
@@ -125,6 +126,14 @@ def _name(loop: PregelLoop, answer: Any, writes: Sequence[Write]) -> str:
     state = [it.get() for it in loop.channels.values() if it.is_available()]
     named = named_messages([*state, *(it.value for it in _stored(loop))], [it[1] for it in writes])
     return fingerprint([_addressed(loop, answer), writes], named.__contains__)
+
+
+def _name_in_earlier_release(loop: PregelLoop, answer: Any, writes: Sequence[Write]) -> list[str]:
+    """Such a name may be another `Command`'s too, so the updates under it must be the same."""
+    name = first_fingerprint([_addressed(loop, answer), writes])
+    stored = [(it.channel, it.value) for it in _stored(loop) if it.command == name]
+    given = [it for it in writes if it[0] != RESUME]
+    return [name] if stored and _name(loop, answer, stored) == _name(loop, answer, given) else []
 
 
 def _addressed(loop: PregelLoop, answer: Any) -> object:

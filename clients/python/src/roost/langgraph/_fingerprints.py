@@ -23,13 +23,25 @@ def fingerprint(value: Any, counts: Callable[[str], bool] = lambda _: False) -> 
 
     It leaves out each generated id of a message, unless `counts` is true of that id.
     """
-    try:
-        kind, data = JsonPlusSerializer(pickle_fallback=True).dumps_typed([value])
-    except Exception:
-        return secrets.token_hex(16)
+    kind, data = _serialized(value)
     if kind == "msgpack" and any(ormsgpack.packb(it)[1:] in data for it in _SETS):
         data = _with_sets_sorted(data)
-    data = _GENERATED_ID.sub(lambda it: it[0] if counts(it[0].decode()) else b"", data)
+    return _digest(_GENERATED_ID.sub(lambda it: it[0] if counts(it[0].decode()) else b"", data))
+
+
+def first_fingerprint(value: Any) -> str:
+    """As an earlier release made it, which sorted no set and left out every generated id."""
+    return _digest(_GENERATED_ID.sub(b"", _serialized(value)[1]))
+
+
+def _serialized(value: Any) -> tuple[str, bytes]:
+    try:
+        return JsonPlusSerializer(pickle_fallback=True).dumps_typed([value])
+    except Exception:
+        return "unknown", secrets.token_bytes(16)
+
+
+def _digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:32]
 
 

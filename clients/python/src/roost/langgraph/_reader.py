@@ -71,11 +71,17 @@ class Reader:
         if answered := config["configurable"].get(ANSWERED_IDS_KEY):
             asked = question_ids([it[1:] for it in decoded.pending_writes or ()])
             if asked.isdisjoint(answered):
-                args: list[Value] = [ns, stored.parent, NULL_TASK_ID, MARK]
+                args: list[Value] = [ns, stored.id, NULL_TASK_ID, MARK]
                 results = yield from or_empty(
                     read(self._database, [(sql.EARLIER_WRITES, args)]), []
                 )
-                marks = (self._unpack(*it) for rows in results for it in rows)
+                # An edit leaves out the updates of the step that it cuts short.
+                marks = (
+                    self._unpack(*it[:2])
+                    for rows in results
+                    for it in rows
+                    if self._unpack(*it[2:]).get("source") != "update"
+                )
                 read_id.earlier_marks = [it for it in marks if isinstance(it, str)]
         return decoded
 

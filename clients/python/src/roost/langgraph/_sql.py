@@ -192,8 +192,10 @@ SWEEP = [
   DELETE FROM pieces WHERE digest NOT IN (SELECT digest FROM needed WHERE digest IS NOT NULL)""",
 ]
 
-# What a task (?3) wrote to a channel (?4) at a checkpoint (?2) of a namespace (?1), or before it.
+# What a task (?3) wrote to a channel (?4) at the ancestors of a checkpoint (?2) of a namespace
+# (?1). Each write comes with the metadata of the checkpoint that followed it.
 EARLIER_WRITES = """WITH RECURSIVE line(id) AS (
   SELECT ?2 UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id)
-  SELECT type, data FROM line CROSS JOIN writes
-  ON ns = ?1 AND checkpoint = id AND task = ?3 AND channel = ?4"""
+  SELECT w.type, w.data, metadata_type, metadata
+  FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id CROSS JOIN writes w
+  ON w.ns = ?1 AND checkpoint = parent AND task = ?3 AND channel = ?4"""
