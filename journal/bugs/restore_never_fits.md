@@ -12,4 +12,4 @@ A span may be as large as its database, whatever the node's memory.
 
 **Test.** `tests/repro/restore_never_fits.py`, which compares the bytes of the restored database, a fork and an export with the original.
 
-**Cost.** Disk for the pages that the span changed. If the disk fails, the replay is made in memory as before.
+**Cost.** Disk for the pages that the span changed. If the disk fails, the replay is made in memory as before, and [may be refused](full_disk_refuses_restore.md).
