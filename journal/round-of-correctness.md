@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 372 bugs here, 270 are fixed, 72 fixed in part and 30 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 379 bugs here, 276 are fixed, 72 fixed in part and 31 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
 
@@ -372,10 +372,12 @@ These are the bugs:
 | [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
 | [backup_drops_unreadable_rename](bugs/backup_drops_unreadable_rename.md) | lost data | an independent tester | during it | fixed in part |
 | [cancelled_subgraph_refuses_next_turn](bugs/cancelled_subgraph_refuses_next_turn.md) | needless refusal | an independent tester | during it | fixed |
+| [command_counts_twice_across_upgrade](bugs/command_counts_twice_across_upgrade.md) | wrong answer | a tester of the fixes that changed the digest | during it | fixed |
 | [command_for_another_message_passes_for_a_repeat](bugs/command_for_another_message_passes_for_a_repeat.md) | lost data | an independent tester | during it | fixed |
 | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md) | hang (P5) | an independent tester | during it | open |
 | [dump_shifts_rtree](bugs/dump_shifts_rtree.md) | wrong answer | an independent tester | during it | fixed in part |
 | [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | an independent tester | during it | fixed |
+| [full_disk_refuses_restore](bugs/full_disk_refuses_restore.md) | broken promise (D43, D113) | an independent tester | during it | fixed |
 | [import_skips_unreadable_wal](bugs/import_skips_unreadable_wal.md) | lost data | an independent tester | during it | fixed |
 | [job_in_deploy_drops_children](bugs/job_in_deploy_drops_children.md) | lost data | an independent tester | during it | fixed |
 | [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md) | wrong answer | an independent tester | during it | fixed |
@@ -383,7 +385,11 @@ These are the bugs:
 | [js_finished_thread_update_erased](bugs/js_finished_thread_update_erased.md) | lost data | an independent tester | during it | fixed |
 | [js_late_answer_erases_first_update](bugs/js_late_answer_erases_first_update.md) | lost data | an independent tester | during it | fixed |
 | [js_update_after_overwrite_is_dropped](bugs/js_update_after_overwrite_is_dropped.md) | lost data | an independent tester | during it | fixed |
+| [js_yes_to_neighbour_replaces_a_no](bugs/js_yes_to_neighbour_replaces_a_no.md) | wrong answer | a tester of the fix of no_after_an_error_is_taken_for_yes, which caused it | during it | fixed |
+| [many_threads_outgrow_node](bugs/many_threads_outgrow_node.md) | broken promise (D68, and P6 under a container's limit) | an independent tester | during it | fixed |
+| [new_answer_gets_old_results](bugs/new_answer_gets_old_results.md) | wrong answer | a tester of the fix of no_after_an_error_is_taken_for_yes, which caused it | during it | fixed |
 | [no_after_an_error_is_taken_for_yes](bugs/no_after_an_error_is_taken_for_yes.md) | wrong answer | an independent tester | during it | fixed |
+| [overwrite_sum_keeps_its_wrapper](bugs/overwrite_sum_keeps_its_wrapper.md) | wrong answer | a tester of the fix of js_update_after_overwrite_is_dropped, which caused it | during it | fixed |
 | [repeated_begin_loses_temp](bugs/repeated_begin_loses_temp.md) | broken promise (D9, D22) | an independent tester | during it | fixed |
 | [replies_refuse_restore](bugs/replies_refuse_restore.md) | broken promise (D113, N51) | an independent tester | during it | fixed in part |
 | [resent_command_counts_at_next_step](bugs/resent_command_counts_at_next_step.md) | wrong answer | an independent tester | during it | fixed |
@@ -391,4 +397,5 @@ These are the bugs:
 | [saves_reorder_parallel_calls](bugs/saves_reorder_parallel_calls.md) | wrong answer | an independent tester | during it | fixed in part |
 | [swallowed_reply_hangs_command](bugs/swallowed_reply_hangs_command.md) | hang | an independent tester, by reading | during it | fixed |
 | [table_shadows_builtin](bugs/table_shadows_builtin.md) | wrong answer | an independent tester, as a needless refusal | during it | fixed |
+| [update_state_erases_command_update](bugs/update_state_erases_command_update.md) | lost data | an independent tester | during it | open |
 | [upgrade_breaks_regexp_index](bugs/upgrade_breaks_regexp_index.md) | wrong answer | an independent tester | during it | open |

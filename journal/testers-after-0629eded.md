@@ -13,9 +13,25 @@ The machine was busy, so times are rough.
 
 | tester of | finds |
 |---|---|
-| recorded histories | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md), [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md), `many_threads_outgrow_node`, [replies_refuse_restore](bugs/replies_refuse_restore.md), `full_disk_refuses_restore`, [repeated_begin_loses_temp](bugs/repeated_begin_loses_temp.md) |
+| recorded histories | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md), [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md), [many_threads_outgrow_node](bugs/many_threads_outgrow_node.md), [replies_refuse_restore](bugs/replies_refuse_restore.md), [full_disk_refuses_restore](bugs/full_disk_refuses_restore.md), [repeated_begin_loses_temp](bugs/repeated_begin_loses_temp.md) |
 | an operator's work | [job_in_deploy_drops_children](bugs/job_in_deploy_drops_children.md), [backup_drops_unreadable_rename](bugs/backup_drops_unreadable_rename.md), [import_skips_unreadable_wal](bugs/import_skips_unreadable_wal.md), [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md), [upgrade_breaks_regexp_index](bugs/upgrade_breaks_regexp_index.md), [dump_shifts_rtree](bugs/dump_shifts_rtree.md) |
 | the clients | [js_default_is_never_saved](bugs/js_default_is_never_saved.md), [command_for_another_message_passes_for_a_repeat](bugs/command_for_another_message_passes_for_a_repeat.md), [js_late_answer_erases_first_update](bugs/js_late_answer_erases_first_update.md), [js_finished_thread_update_erased](bugs/js_finished_thread_update_erased.md), [js_update_after_overwrite_is_dropped](bugs/js_update_after_overwrite_is_dropped.md), [saves_reorder_parallel_calls](bugs/saves_reorder_parallel_calls.md), [no_after_an_error_is_taken_for_yes](bugs/no_after_an_error_is_taken_for_yes.md), [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md), [resent_command_counts_at_next_step](bugs/resent_command_counts_at_next_step.md), [cancelled_subgraph_refuses_next_turn](bugs/cancelled_subgraph_refuses_next_turn.md) |
+
+## On the fixes
+
+| tester of | runs | what held | finds |
+|---|---|---|---|
+| the savers, on `b6e934cc` | 191 random programs in each language, against `0629eded`, and begun under `f8073616`. Resent and late `Command`s in 512 Python threads with 767 deaths of workers, and in 670 JavaScript threads with 1,089 failed savers. About 25 shapes of edits, 100 parallel subgraphs, and 120 cancelled runs | Each update counted once, and no answer was misplaced. Three Python threads raised `InvalidUpdateError`, presumably because two of the tester's subgraphs wrote one field. The random programs differed first by the intended replacement of an answer. After an upgrade, two asked a question again, as documented, and one kept an update that the new saver alone replaces | Four regressions: [new_answer_gets_old_results](bugs/new_answer_gets_old_results.md), [js_yes_to_neighbour_replaces_a_no](bugs/js_yes_to_neighbour_replaces_a_no.md), [overwrite_sum_keeps_its_wrapper](bugs/overwrite_sum_keeps_its_wrapper.md) and [command_counts_twice_across_upgrade](bugs/command_counts_twice_across_upgrade.md). One older bug: [update_state_erases_command_update](bugs/update_state_erases_command_update.md) |
+
+## Verdicts on changed tests
+
+A reviewer who had written none of them read the changes to tests, checkers and CI's scripts from `76f49bab` to `356e4c10`. Nothing was run.
+
+- **Weaker:** none. No fault test's limit, timing or seed changed, but for one new expected failure in `memory.rs`, which went from one seed to eight.
+- **Stricter:** the simulator's check of keys under `clocks/`, the oracle of streams, `losses.rs`, `window.rs`, `cpu.rs`, `overload.rs`, `partitions.rs`, `test_refills.py`, the test of a step's timeout, and four scripts of jobs, dumps and Azure.
+- **A changed workload:** the scenario of a budget for one zone, in `headroom.rs`, now creates its databases before its load, since a creation takes one more read. It injects no fault, and its budget and assertion are the same.
+- **A risk:** the Rust tests that judge by the wall clock now run at a lower priority than the release build beside them. A shallow clone now skips `second_restore_revives_revoked.py`.
+- **Stored with no new version:** the field `roost_defaults` in LangGraph.js's checkpoints, new kinds of pending write in both savers, an epoch in a backup's `serial`, and the lender's marker. The reviewer saw no harm in them, but no test has an earlier saver read the first two.
 
 ## Leads that nobody followed
 
@@ -39,18 +55,23 @@ The machine was busy, so times are rough.
 
 ### Savers
 
-These are of Python, and have no scripts. Injected failures of saves stood in for deaths.
+None has a script. The first five are of Python, where injected failures of saves stood in for deaths.
 
 - After a death between the save of a task's question and that of its node's, `get_state` shows one question, and a plain answer raises "multiple pending interrupts".
 - After a death between the save of an update and that of its plain answer, and then `invoke(None)`, the same `Command` counts twice. This was seen three times.
 - With no fault, a subgraph that asks in a retried attempt drops the plain answer and asks again. LangGraph's own saver takes it.
 - A plain answer to an edited subgraph that stops at a breakpoint went to a later question, which had not been shown.
 - After a replay at the head, `invoke` left out a finished neighbour's write that `get_state` had. It was not compared with LangGraph's own saver.
+- In JavaScript, a default of about 1 MB made ten turns take 3.6 s in place of 0.5, where LangGraph's own saver takes 2.6. A default that is a shared `Set`, or has a getter, is frozen at the first turn.
+- After an edit, a node that validates its answer in a loop asks once more.
+- Read: a summed update of over 15 MiB would fail every late `Command` of its thread.
+- Read: in JavaScript, two late `Command`s that edit different messages to the same text pass for one.
+- Read: after a worker's death, a different answer can get its tasks' old results.
 
 [The earlier leads](testers-after-76f49bab.md#leads-that-nobody-followed) stand too, but for those that now have a row in the round's table.
 
 ### What no tester ran
 
 - **Nodes:** a limit on memory that the kernel enforces, since the machine's control groups were not the tester's to change. Floods over HTTP/2, shedding, and fleets of over seven nodes.
-- **Clients:** parallel tools that each interrupt, compaction, cuts of the network, Rust's and npm's `libsql`, Drizzle, SQLAlchemy, and saves of over 16 MiB.
+- **Clients:** parallel tools that each interrupt, compaction, cuts of the network, Rust's and npm's `libsql`, Drizzle, SQLAlchemy, and saves of over 16 MiB. The savers' fixes met no pause, partition or return to an earlier saver.
 - **Operations:** `npx roost` and a release's folder, a killed conversion in `roost dev`, `--to-endpoint`, `sqlite-vec` tables, Azure and Google.

@@ -129,6 +129,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (fixed for `doctor`; a node still starts on such a store) (fixed in part) |
 | [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
 | [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end (fixed in part) |
+| [update_state_erases_command_update](update_state_erases_command_update.md) | lost data | An edit erases the update of a `Command` whose step has not ended |
 | [upgrade_breaks_regexp_index](upgrade_breaks_regexp_index.md) | wrong answer | An index on REGEXP from `f8073616` disagrees with its rows |
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
@@ -186,6 +187,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [closed_events_drop_saves](closed_events_drop_saves.md) | lost data | Closing a stream of LangGraph events neither waited for its last saves nor raised their failure |
 | [cold_start_violations_unread](cold_start_violations_unread.md) | a possible loss, of which none was found | Two runs had violations that nobody read (fixed, as far as it can be: those two runs' records were not kept) |
 | [command_applies_twice_after_keys_lost](command_applies_twice_after_keys_lost.md) | wrong answer | A command's write applied twice when its key was lost between a proxy's copies |
+| [command_counts_twice_across_upgrade](command_counts_twice_across_upgrade.md) | wrong answer | A repeat had another digest than the copy that `0629eded` stored |
 | [command_for_another_message_passes_for_a_repeat](command_for_another_message_passes_for_a_repeat.md) | lost data | A second `RemoveMessage` undid the first |
 | [command_forgets_doubt](command_forgets_doubt.md) | wrong answer | A command said that it was refused, though its first copy had applied |
 | [commit_repeated_late](commit_repeated_late.md) | wrong answer | A COMMIT that was repeated after ten minutes was told that it had not committed |
@@ -282,6 +284,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [fts4_automerge](fts4_automerge.md) | wrong answer | A full-text table merged its segments by a setting that another stream had rolled back |
 | [fts5_counters](fts5_counters.md) | wrong answer | A full-text table told how often other streams had searched it |
 | [fts5_locale](fts5_locale.md) | wrong answer | A text with a locale was indexed as a blob if its stream had changed connections |
+| [full_disk_refuses_restore](full_disk_refuses_restore.md) | broken promise (D43, D113) | With a full disk, a small node refuses an earlier state that it wrote itself |
 | [full_disk_stops_exports](full_disk_stops_exports.md) | other broken promise | A full disk stopped the export of a database with a search table |
 | [garbage_merges](garbage_merges.md) | crash | Databases that had shrunk took a node past its memory as they fell asleep |
 | [garbled_chunks_cached](garbled_chunks_cached.md) | false alarm | A garbled reply was kept on the disk, and the disk was blamed |
@@ -377,6 +380,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_task_takes_answer_for_unshown_question](js_task_takes_answer_for_unshown_question.md) | wrong answer | A task's question, which nobody had seen, took a plain answer |
 | [js_transaction_outlives_rollback](js_transaction_outlives_rollback.md) | wrong answer | Half of an `@libsql/client` transaction committed after a trigger had rolled it back |
 | [js_update_after_overwrite_is_dropped](js_update_after_overwrite_is_dropped.md) | lost data | After one `Command`'s `Overwrite`, later additions were dropped |
+| [js_yes_to_neighbour_replaces_a_no](js_yes_to_neighbour_replaces_a_no.md) | wrong answer | A plain answer to one question replaced another's |
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
 | [keyed_write_dropped_unclosed](keyed_write_dropped_unclosed.md) | other broken promise | A keyed write that left its stream open was dropped when its client hung up |
 | [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
@@ -408,6 +412,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [lost_transaction_commits](lost_transaction_commits.md) | wrong answer | The Python client called a transaction lost, and it committed |
 | [manual_compaction](manual_compaction.md) | lost data | `run_compaction` erased a turn that another worker had just added |
 | [many_tenants](many_tenants.md) | broken promise (P6) | Beside 180 greedy tenants, a calm one was refused far within its share |
+| [many_threads_outgrow_node](many_threads_outgrow_node.md) | broken promise (D68, and P6 under a container's limit) | Large commits take a small node with many threads past `--memory-mb` |
 | [merge_outgrows_node](merge_outgrows_node.md) | crash | Every checkpoint of a large database rewrote most of it in memory |
 | [messages_stream_shows_unsaved](messages_stream_shows_unsaved.md) | wrong answer | A stream of messages showed a result that was never saved |
 | [misplaced_txid_ignored](misplaced_txid_ignored.md) | lost data | A condition in the wrong place was ignored |
@@ -420,6 +425,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [negative_limit_hides_session](negative_limit_hides_session.md) | lost data | A limit of -1 hid the whole session |
 | [neighbours_refused](neighbours_refused.md) | broken promise (P6) | Beside greedy tenants, a calm tenant's small commits got 429 |
 | [nested_saves_count_in_timeout](nested_saves_count_in_timeout.md) | wrong answer | A stall timed out the node that called a task or a subgraph |
+| [new_answer_gets_old_results](new_answer_gets_old_results.md) | wrong answer | A new answer was given what tasks had done for the old one |
 | [new_secret_hides_databases](new_secret_hides_databases.md) | wrong answer | Replacing an upgraded fleet's secret made every database look empty |
 | [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
 | [no_after_an_error_is_taken_for_yes](no_after_an_error_is_taken_for_yes.md) | wrong answer | After a node's error, another answer to its question was dropped |
@@ -437,6 +443,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [overtaken_interrupt](overtaken_interrupt.md) | lost data | A LangGraph run that ended in an interrupt was acknowledged though another had overtaken it |
 | [overtaken_subgraph_takes_approval](overtaken_subgraph_takes_approval.md) | lost data | A refused run's subgraph took another run's approval |
 | [overtaken_tasks_go_on](overtaken_tasks_go_on.md) | broken promise (N66) | An overtaken run went on starting tasks |
+| [overwrite_sum_keeps_its_wrapper](overwrite_sum_keeps_its_wrapper.md) | wrong answer | An addition after an `Overwrite` stored a corrupt value |
 | [own_commit_denied](own_commit_denied.md) | wrong answer | The Python client said that nothing was applied, after a COMMIT of the caller's own |
 | [owner_taken_for_gone](owner_taken_for_gone.md) | lost data | A database whose log could not be read was replaced behind a living owner |
 | [paced_backup_gives_up](paced_backup_gives_up.md) | broken promise | A backup at a low rate left sound databases out |

@@ -1,6 +1,6 @@
 # backup_drops_unreadable_rename: a run that could not copy a renamed database deleted its only sound copy
 
-**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester.
 
 **How it showed.** A database was backed up, and then renamed by a fork and a deletion. The fleet's bucket lost the shared layer. The next run said `NOT COPIED` of the new name, and deleted the old one from the backup.
 
