@@ -337,8 +337,10 @@ async def test_a_step_that_is_slow_itself_still_meets_its_timeout(
 ) -> None:
     def node(_: Any) -> None:
         in_tasks(lambda: None, lambda: None)
-        held.now += 1
-        time.sleep(1.5)
+        # In many small moves, since one that falls in a wait for a save does not count.
+        for _ in range(300):
+            held.now += 0.01
+            time.sleep(0.01)
 
     graph = of(node, RoostSaver(client))
     graph.step_timeout = 0.1

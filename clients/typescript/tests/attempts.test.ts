@@ -14,6 +14,7 @@ import { RoostSaver } from "../src/langgraph/index.js";
 import { graphOf } from "../src/langgraph/runs.js";
 import { Disturbed } from "./disturbed.js";
 import { newThread, planner, State } from "./graphs.js";
+import { knownBug } from "./known-bugs.js";
 
 const client = new Client(inject("urls"));
 const retryPolicy = { initialInterval: 0, jitter: false, logWarning: false };
@@ -189,9 +190,13 @@ async function paymentsInATakeover() {
 }
 
 // See journal/bugs/tool_runs_twice.md.
-test.fails("a worker that resumes does not run the node that another is in", async () => {
-  expect(await paymentsInATakeover()).toHaveLength(1);
-});
+knownBug(
+  "a worker that resumes does not run the node that another is in",
+  /to have a length of 1 but got 2/,
+  async () => {
+    expect(await paymentsInATakeover()).toHaveLength(1);
+  },
+);
 
 test("both runs of such a node have one task id", async () => {
   expect([...new Set(await paymentsInATakeover())]).toEqual([expect.any(String)]);
@@ -245,22 +250,28 @@ test("a read after an abort waits for a subgraph's saves too", async () => {
 });
 
 // See journal/bugs/subgraph_stores_whole_list.md.
-test.fails("a subgraph stores only what it adds to its parent's list", async () => {
-  const [checkpointer, thread] = [new RoostSaver(client), newThread()];
-  const builder = new StateGraph(State).addNode("sub", (state) =>
-    both(step(), step())
-      .invoke(state)
-      .then(() => ({})),
-  );
-  const graph = builder.addEdge(START, "sub").compile({ checkpointer });
-  const database = client.database(await checkpointer.databaseName(thread.configurable.thread_id));
-  const size = async () =>
-    Number((await database.execute("SELECT sum(length(data)) FROM pieces")).rows[0]?.[0]);
-  await graph.invoke({ log: ["x".repeat(100_000)] }, thread);
-  const before = await size();
-  await graph.invoke({ log: ["more"] }, thread);
-  expect((await size()) - before).toBeLessThan(50_000);
-});
+knownBug(
+  "a subgraph stores only what it adds to its parent's list",
+  /to be less than 50000/,
+  async () => {
+    const [checkpointer, thread] = [new RoostSaver(client), newThread()];
+    const builder = new StateGraph(State).addNode("sub", (state) =>
+      both(step(), step())
+        .invoke(state)
+        .then(() => ({})),
+    );
+    const graph = builder.addEdge(START, "sub").compile({ checkpointer });
+    const database = client.database(
+      await checkpointer.databaseName(thread.configurable.thread_id),
+    );
+    const size = async () =>
+      Number((await database.execute("SELECT sum(length(data)) FROM pieces")).rows[0]?.[0]);
+    await graph.invoke({ log: ["x".repeat(100_000)] }, thread);
+    const before = await size();
+    await graph.invoke({ log: ["more"] }, thread);
+    expect((await size()) - before).toBeLessThan(50_000);
+  },
+);
 
 test.for(["is never saved", "has its own thread"])(
   "after an abort, no tool starts in a subgraph that %s",
@@ -308,7 +319,7 @@ test("a step that hangs still meets its timeout", async () => {
 });
 
 // See journal/bugs/tool_starts_after_cancel.md.
-test.fails("work that an aborted node detached starts no tool", async () => {
+knownBug("work that an aborted node detached starts no tool", /to not be called/, async () => {
   const [pay, detached] = [step(), [] as Promise<object>[]];
   await abortIn(async (plan) => {
     detached.push(WORK["a tool that ignores signals"](plan, pay));

@@ -17,6 +17,7 @@ import { expect, test, vi } from "vitest";
 import { NULL_TASK_ID, RESUME } from "../src/langgraph/private-types.js";
 import { Death, Disturbed } from "./disturbed.js";
 import { asker, type Log, newThread, planner, State } from "./graphs.js";
+import { knownBug } from "./known-bugs.js";
 import { Delta } from "./shapes.js";
 import { checkpointer, client, dyingAtAWriteTo } from "./shared-saver.js";
 
@@ -573,14 +574,18 @@ test("a plain answer to one of two questions does not replace the other's", asyn
 });
 
 // See journal/bugs/update_state_erases_command_update.md.
-test.fails("an update is there after an edit of the latest checkpoint", async () => {
-  const graph = new StateGraph(State)
-    .addNode("ask", () => interrupt(1) && interrupt(2) && {})
-    .addEdge(START, "ask")
-    .compile({ checkpointer });
-  const thread = newThread();
-  await graph.invoke({}, thread);
-  await graph.invoke(new Command({ resume: "yes", update: { log: ["note"] } }), thread);
-  await graph.updateState((await graph.getState(thread)).config, { log: ["edit"] }, START);
-  expect((await graph.getState(thread)).values.log).toContain("note");
-});
+knownBug(
+  "an update is there after an edit of the latest checkpoint",
+  /to include 'note'/,
+  async () => {
+    const graph = new StateGraph(State)
+      .addNode("ask", () => interrupt(1) && interrupt(2) && {})
+      .addEdge(START, "ask")
+      .compile({ checkpointer });
+    const thread = newThread();
+    await graph.invoke({}, thread);
+    await graph.invoke(new Command({ resume: "yes", update: { log: ["note"] } }), thread);
+    await graph.updateState((await graph.getState(thread)).config, { log: ["edit"] }, START);
+    expect((await graph.getState(thread)).values.log).toContain("note");
+  },
+);

@@ -21,6 +21,7 @@ import { Conflict } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
 import { Disturbed } from "./disturbed.js";
 import { type Log, newThread, planner, State } from "./graphs.js";
+import { knownBug } from "./known-bugs.js";
 import { build, stateOf, take } from "./shapes.js";
 import { checkpointer, client } from "./shared-saver.js";
 
@@ -310,12 +311,16 @@ test.for([Infinity, 0n, new URL("http://localhost")])(
 );
 
 // See journal/bugs/js_default_is_never_saved.md.
-test.fails("such a default is the same at the next read", async () => {
-  let calls = 0;
-  const [graph, thread] = [withDefault(() => new Date(calls++)), newThread()];
-  const { value } = await graph.invoke(input, thread);
-  expect((await graph.getState(thread)).values.value).toEqual(value);
-});
+knownBug(
+  "such a default is the same at the next read",
+  /expected 1970.* to deeply equal 1970/,
+  async () => {
+    let calls = 0;
+    const [graph, thread] = [withDefault(() => new Date(calls++)), newThread()];
+    const { value } = await graph.invoke(input, thread);
+    expect((await graph.getState(thread)).values.value).toEqual(value);
+  },
+);
 
 test("replies in another order do not swap the results of parallel subgraphs", async () => {
   let calls = 0;
