@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 379 bugs here, 276 are fixed, 72 fixed in part and 31 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 381 bugs here, 274 are fixed, 72 fixed in part and 35 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
 
@@ -377,16 +377,17 @@ These are the bugs:
 | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md) | hang (P5) | an independent tester | during it | open |
 | [dump_shifts_rtree](bugs/dump_shifts_rtree.md) | wrong answer | an independent tester | during it | fixed in part |
 | [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | an independent tester | during it | fixed |
-| [full_disk_refuses_restore](bugs/full_disk_refuses_restore.md) | broken promise (D43, D113) | an independent tester | during it | fixed |
+| [full_disk_refuses_restore](bugs/full_disk_refuses_restore.md) | broken promise (D43, D113) | an independent tester | during it | open |
 | [import_skips_unreadable_wal](bugs/import_skips_unreadable_wal.md) | lost data | an independent tester | during it | fixed |
 | [job_in_deploy_drops_children](bugs/job_in_deploy_drops_children.md) | lost data | an independent tester | during it | fixed |
+| [job_mended_key_hides_orphans](bugs/job_mended_key_hides_orphans.md) | wrong answer, and a regression from `0629eded`, which refused the job with "foreign key mismatch" | an independent tester | during it | open |
 | [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md) | wrong answer | an independent tester | during it | fixed |
 | [js_default_is_never_saved](bugs/js_default_is_never_saved.md) | lost data | an independent tester | during it | fixed in part |
 | [js_finished_thread_update_erased](bugs/js_finished_thread_update_erased.md) | lost data | an independent tester | during it | fixed |
 | [js_late_answer_erases_first_update](bugs/js_late_answer_erases_first_update.md) | lost data | an independent tester | during it | fixed |
 | [js_update_after_overwrite_is_dropped](bugs/js_update_after_overwrite_is_dropped.md) | lost data | an independent tester | during it | fixed |
 | [js_yes_to_neighbour_replaces_a_no](bugs/js_yes_to_neighbour_replaces_a_no.md) | wrong answer | a tester of the fix of no_after_an_error_is_taken_for_yes, which caused it | during it | fixed |
-| [many_threads_outgrow_node](bugs/many_threads_outgrow_node.md) | broken promise (D68, and P6 under a container's limit) | an independent tester | during it | fixed |
+| [many_threads_outgrow_node](bugs/many_threads_outgrow_node.md) | broken promise (D68, and P6 under a container's limit) | an independent tester | during it | open |
 | [new_answer_gets_old_results](bugs/new_answer_gets_old_results.md) | wrong answer | a tester of the fix of no_after_an_error_is_taken_for_yes, which caused it | during it | fixed |
 | [no_after_an_error_is_taken_for_yes](bugs/no_after_an_error_is_taken_for_yes.md) | wrong answer | an independent tester | during it | fixed |
 | [overwrite_sum_keeps_its_wrapper](bugs/overwrite_sum_keeps_its_wrapper.md) | wrong answer | a tester of the fix of js_update_after_overwrite_is_dropped, which caused it | during it | fixed |
@@ -395,6 +396,7 @@ These are the bugs:
 | [resent_command_counts_at_next_step](bugs/resent_command_counts_at_next_step.md) | wrong answer | an independent tester | during it | fixed |
 | [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md) | broken promise (P5) | an independent tester | during it | fixed |
 | [saves_reorder_parallel_calls](bugs/saves_reorder_parallel_calls.md) | wrong answer | an independent tester | during it | fixed in part |
+| [sound_dump_with_vectors_refused](bugs/sound_dump_with_vectors_refused.md) | needless refusal, and a regression from `0629eded` by the fix for dump_shifts_rtree | an independent tester | during it | open |
 | [swallowed_reply_hangs_command](bugs/swallowed_reply_hangs_command.md) | hang | an independent tester, by reading | during it | fixed |
 | [table_shadows_builtin](bugs/table_shadows_builtin.md) | wrong answer | an independent tester, as a needless refusal | during it | fixed |
 | [update_state_erases_command_update](bugs/update_state_erases_command_update.md) | lost data | an independent tester | during it | open |
