@@ -1,5 +1,5 @@
 """After `PRAGMA foreign_keys = ON`, a job rebuilds `users` to make `email` UNIQUE, which mends a malformed key of `invites`. The copy drops a
-duplicate that `orders` refers to by a sound key. The job exits 0 and leaves the orphan. `--control` has no invites."""
+duplicate that `orders` refers to by a sound key. The job exited 0 and left the orphan. `--control` has no invites."""
 from fleet import *
 
 fleet = Fleet(nodes=1)
@@ -12,4 +12,4 @@ script = """PRAGMA foreign_keys = ON; BEGIN; CREATE TABLE n(id INTEGER PRIMARY K
 DROP TABLE users; ALTER TABLE n RENAME TO users; COMMIT"""
 ran = subprocess.run([BIN / "roost", "sql", "--url", f"http://127.0.0.1:{fleet.ports[0]}", "--prefix", "agent-", script], capture_output=True, text=True)
 orphans = fleet.sql(0, "agent-1", "SELECT user FROM orders WHERE user NOT IN (SELECT id FROM users)")[1][0]
-verdict(not orphans, f"the job exited {ran.returncode} ({ran.stderr.splitlines()[0]}), and the orphans in orders are {orphans}")
+verdict(not orphans and "lacks rows" in ran.stderr, f"the job exited {ran.returncode} ({ran.stderr.splitlines()[0]}), and the orphans in orders are {orphans}")

@@ -1,6 +1,7 @@
 """A job turns foreign keys on, drops a parent, and gives its name to a table that lacks one of its rows. SQLite refuses that, and the job committed an orphan.
-A whole copy must still apply, even beside an older orphan and malformed keys: another table's, a child's to another table, and one that the rebuild mends."""
-import subprocess
+A whole copy must still apply, even beside an older orphan and malformed keys: another table's, a child's to another table, and one that the rebuild mends.
+With `stays`, a used key to the rebuilt table is malformed before and after, and the job is needlessly refused."""
+import subprocess, sys
 from fleet import BIN, Fleet, verdict
 
 fleet, got = Fleet(nodes=1), {}
@@ -10,7 +11,7 @@ for db, copied in ("part", "id = 1"), ("whole", "1"):
     script = f"PRAGMA foreign_keys = ON; CREATE TABLE n(id INTEGER PRIMARY KEY); INSERT INTO n SELECT * FROM p WHERE {copied}; DROP TABLE p; ALTER TABLE n RENAME TO p"
     code = subprocess.run([BIN / "roost", "sql", "--url", f"http://127.0.0.1:{fleet.ports[0]}", "--prefix", db, script]).returncode
     got[db] = code, len(fleet.sql(0, db, "SELECT p FROM c WHERE p NOT IN p")[1][0])
-for db, old, new in ("mended", "", "UNIQUE"), ("spoilt", "UNIQUE", ""):
+for db, old, new in ("mended", "", "" if "stays" in sys.argv else "UNIQUE"), ("spoilt", "UNIQUE", ""):
     fleet.sql(0, db, f"CREATE TABLE p(id {old})", "CREATE TABLE c(p REFERENCES p(id))", "INSERT INTO p VALUES (1)",
               "PRAGMA foreign_keys = OFF", "INSERT INTO c VALUES (1)", "PRAGMA foreign_keys = ON")
     script = f"PRAGMA foreign_keys = ON; CREATE TABLE n(id {new}); INSERT INTO n SELECT * FROM p; DROP TABLE p; ALTER TABLE n RENAME TO p"

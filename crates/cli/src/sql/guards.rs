@@ -36,12 +36,13 @@ pub fn owner_spares_children() -> String {
 /// The statements to run before a table is rebuilt, and those that fail afterwards if it has more orphans.
 /// `names` are all that it has from then on. Each rebuild in a script needs its own `id`.
 ///
-/// A malformed key counts as one whose parent is missing. Otherwise any such key of a child, even to
-/// another table, would fail the count, as it does on an owner that does not know these pragmas.
+/// Any malformed key of a child, even to another table, would fail a plain count, as it does on an owner that
+/// does not know these pragmas. Nobody can say which rows of such a key are orphans, so none counts before and
+/// all do afterwards. Either guess can only refuse the job, and neither can hide a new orphan.
 pub fn no_new_orphans(names: &[String], id: usize) -> (Vec<String>, Vec<String>) {
-    let leniently = |sql| {
+    let leniently = |how: &str, sql| {
         vec![
-            "PRAGMA roost_pass_malformed_keys".into(),
+            format!("PRAGMA roost_{how}_malformed_keys"),
             sql,
             "PRAGMA roost_fail_malformed_keys".into(),
         ]
@@ -58,9 +59,9 @@ pub fn no_new_orphans(names: &[String], id: usize) -> (Vec<String>, Vec<String>)
     let message = "FOREIGN KEY constraint failed: a rebuilt table lacks rows that others refer to";
     let check =
         fail_if(&format!("({orphans}) > (SELECT orphans FROM temp._roost_before_{id})"), message);
-    let mut after = leniently(check);
+    let mut after = leniently("pass", check);
     after.push(format!("DROP TABLE temp._roost_before_{id}"));
-    (leniently(format!("CREATE TEMP TABLE _roost_before_{id} AS {orphans}")), after)
+    (leniently("skip", format!("CREATE TEMP TABLE _roost_before_{id} AS {orphans}")), after)
 }
 
 /// Leaves only the guard's own message, if the error is a guard's.

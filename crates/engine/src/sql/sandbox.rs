@@ -342,7 +342,9 @@ impl Sandbox {
             _ if stand_in.is_some() => {
                 self.deny(&format!("PRAGMA {name} must be a statement of its own"))
             }
-            ("roost_pass_malformed_keys", None) => self.allow_and_taint(),
+            ("roost_pass_malformed_keys" | "roost_skip_malformed_keys", None) => {
+                self.allow_and_taint()
+            }
             // With no value it sets nothing, and virtual tables ask for several.
             (_, None) => Verdict::Allow,
             ("application_id" | "user_version", _) if schema == Some("temp") => {
