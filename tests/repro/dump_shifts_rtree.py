@@ -1,5 +1,6 @@
 """A plain `.dump` renumbers a table whose rowids an R-tree or a `vec0` table holds. `roost import` exited 0, and a query then found another row.
-It must accept the dump if that keeps its rowids, if the index goes by a key, or if the index stands alone. Needs the sqlite3 command."""
+It must accept the dump if that keeps its rowids, if the index goes by a key, or if the index stands alone. Needs the sqlite3 command.
+With `partial` the index leaves out a row, and the shift goes unseen."""
 from fleet import *
 
 fleet, wrong = Fleet(), []
@@ -22,7 +23,8 @@ for number, (module, columns, values, finds) in enumerate(KINDS):
         db, file, dump = f"{case}{number}", fleet.dir / f"{case}{number}.db", fleet.dir / "dump.sql"
         made = fleet.sql(0, f"source-{db}", "CREATE TABLE places(name TEXT PRIMARY KEY, code)", f"CREATE VIRTUAL TABLE found USING {module}",
                          "INSERT INTO places VALUES ('one', 10), ('two', 20), ('three', 30)", "DELETE FROM places WHERE rowid = 1",
-                         f"INSERT INTO found({columns}) SELECT {values.format(key)} FROM places",
+                         "INSERT INTO places VALUES ('left out', 0), ('last', 50)" if "partial" in sys.argv and case == "shifted" else "SELECT 1",
+                         f"INSERT INTO found({columns}) SELECT {values.format(key)} FROM places WHERE code",
                          "INSERT INTO places VALUES ('four', 40)" if case == "alone" else "SELECT 1")
         assert not any(isinstance(it, str) for it in made[1]) and roost("export", f"source-{db}", file).returncode == 0, made
         dump.write_bytes(subprocess.check_output(["sqlite3", file, ".dump" + flag]))

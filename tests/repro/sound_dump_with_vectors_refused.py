@@ -1,5 +1,6 @@
-"""`roost import` refuses a sound plain `.dump` whose vec0 table, R-tree or sizeless FTS5 table goes by an INTEGER PRIMARY KEY, because an unrelated
-table has a TEXT key. `--control` leaves out that table's rows. Needs the sqlite3 command."""
+"""`roost import` refused a sound plain `.dump` whose vec0 table, R-tree or sizeless FTS5 table goes by an INTEGER PRIMARY KEY, because an unrelated
+table has a TEXT key. `--control` leaves out that table's rows. Needs the sqlite3 command.
+With `as-many`, that table has just as many rows as an index that stands alone, which is still refused."""
 from fleet import *
 
 fleet, refused = Fleet(), []
@@ -13,7 +14,12 @@ CASES = {
     "stale-vector": (DOCS + ["CREATE VIRTUAL TABLE v USING vec0(e float[1])", "INSERT INTO v(rowid, e) SELECT id, json_array(id) FROM docs", "DELETE FROM docs WHERE id = 2"], 4),
     "stale-box": (DOCS + ["CREATE VIRTUAL TABLE v USING rtree(id, a, b)", "INSERT INTO v SELECT id, id, id FROM docs", "DELETE FROM docs WHERE id = 2"], 4),
     "stale-words": (DOCS + ["CREATE VIRTUAL TABLE v USING fts5(t, content='', columnsize=0)", "INSERT INTO v(rowid, t) SELECT id, 'w' FROM docs", "DELETE FROM docs WHERE id = 2"], 4),
+    "split": (DOCS + ["CREATE TABLE notes(id INTEGER PRIMARY KEY)", "INSERT INTO notes VALUES (7), (9)", "CREATE VIRTUAL TABLE v USING rtree(id, a, b)",
+                      "INSERT INTO v SELECT id, id, id FROM (SELECT id FROM docs UNION SELECT id FROM notes)"], 5),
+    "repeated": (["CREATE TABLE uses(box)", "INSERT INTO uses VALUES (7), (7), (9)", "CREATE VIRTUAL TABLE v USING rtree(id, a, b)", "INSERT INTO v VALUES (7, 0, 0), (9, 0, 0)"], 2),
+    "alone": (["CREATE VIRTUAL TABLE v USING rtree(id, a, b)", "INSERT INTO v VALUES (7, 0, 0), (9, 0, 0)"], 2 if "as-many" in sys.argv else 4),
 }
+CASES |= {f"{db}-as-many": (statements, 3) for db, (statements, _) in CASES.items() if db.startswith("stale")}
 for db, (statements, count) in CASES.items():
     other = [f"INSERT INTO settings VALUES ('k{i}', 'v')" for i in range(0 if "--control" in sys.argv else count)]
     made = fleet.sql(0, f"source-{db}", *statements, "CREATE TABLE settings(key TEXT PRIMARY KEY, value)", *other)

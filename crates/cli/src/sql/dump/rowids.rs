@@ -66,9 +66,13 @@ fn find_shifted(sqlite: &Connection, statements: &[&str]) -> rusqlite::Result<Op
         let module = module_of(&sql).unwrap_or_default();
         let is_shifted = match content_of(&sql).as_deref() {
             _ if module.starts_with("rtree") => {
-                unnamed::is_rtree_shifted(sqlite, &name, &renumbered)?
+                unnamed::are_ids_lost(sqlite, &format!("{name}_rowid"), &renumbered)?
             }
-            _ if module == "vec0" => unnamed::are_vectors_shifted(sqlite, &name, &renumbered)?,
+            // One that declares a key of its own is taken to go by that.
+            _ if module == "vec0" => {
+                !words(&sql).any(|it| it == "primary")
+                    && unnamed::are_ids_lost(sqlite, &format!("{name}_rowids"), &renumbered)?
+            }
             _ if !is_copied("data") && !is_copied("segdir") => false,
             None => unnamed::is_copy_shifted(sqlite, &name, &renumbered)?,
             Some("") => unnamed::is_index_shifted(sqlite, &name, &renumbered)?,

@@ -50,22 +50,42 @@ impl Ids {
         (self.count..self.highest).contains(&table.rows)
     }
 
-    /// Whether some table has each of them once, in a column or as rowids that the dump has kept.
+    /// Whether a renumbered table has just one row for each of them, and no table has even half of them now.
+    /// Less shows nothing, since an index may stand alone, or keep the ids of deleted rows.
+    fn are_plainly_lost(&self, sqlite: &Connection, renumbered: &[Renumbered]) -> Result<bool> {
+        let has_half = |column: &str| format!("2 * count(DISTINCT {column}) >= {}", self.count);
+        Ok(renumbered.iter().any(|it| it.rows == self.count && self.may_be_lost_by(it))
+            && !self.are_in_a_column(sqlite, renumbered, has_half)?)
+    }
+
+    /// Whether some table has each of them once.
     fn are_kept(&self, sqlite: &Connection, renumbered: &[Renumbered]) -> Result<bool> {
+        let count = self.count;
+        self.are_in_a_column(sqlite, renumbered, |column| {
+            format!("count(*) = {count} AND count(DISTINCT {column}) = {count}")
+        })
+    }
+
+    /// Whether `test` holds for the rows that have them in some column, or as rowids that the dump has kept.
+    fn are_in_a_column(
+        &self,
+        sqlite: &Connection,
+        renumbered: &[Renumbered],
+        test: impl Fn(&str) -> String,
+    ) -> Result<bool> {
         for table in sqlite.prepare(TABLES)?.query_map([], |row| row.try_into())? {
             let (table, is_without_rowid): (String, bool) = table?;
             let mut columns = texts(sqlite, COLUMNS, [&table])?;
             if !is_without_rowid && renumbered.iter().all(|it| it.name != table) {
                 columns.push("_rowid_".to_owned());
             }
-            let (table, ids, count) = (quoted(&table), &self.table, self.count);
+            let (table, ids) = (quoted(&table), &self.table);
             for column in columns.iter().map(|it| quoted(it)) {
-                let has_each_once = format!(
-                    "count(*) = {count} AND count(DISTINCT {column}) = {count} \
-                    FROM {table} WHERE {column} IN (SELECT rowid FROM {ids})"
-                );
+                let test = test(&column);
+                let query =
+                    format!("{test} FROM {table} WHERE {column} IN (SELECT rowid FROM {ids})");
                 // A generated column may need a function that only the application has.
-                if holds(sqlite, &has_each_once) == Ok(true) {
+                if holds(sqlite, &query) == Ok(true) {
                     return Ok(true);
                 }
             }
@@ -81,53 +101,22 @@ pub fn is_index_shifted(
     renumbered: &[Renumbered],
 ) -> Result<bool> {
     let ids = Ids::read(sqlite, &format!("{name}_docsize"));
+    let has_sizes = ids.is_some();
     let Some(ids) = ids.or_else(|| Ids::read_index(sqlite, name)) else { return Ok(false) };
     for table in renumbered {
         if !ids.are_rowids_of(table) && gives_its_rowids(sqlite, table, name)? {
             return Ok(true);
         }
     }
+    if !has_sizes {
+        return ids.are_plainly_lost(sqlite, renumbered);
+    }
     Ok(renumbered.iter().any(|it| ids.may_be_lost_by(it)) && !ids.are_kept(sqlite, renumbered)?)
 }
 
-pub fn is_rtree_shifted(
-    sqlite: &Connection,
-    name: &str,
-    renumbered: &[Renumbered],
-) -> Result<bool> {
-    let inner = format!("{name}_rowid");
-    // Its auxiliary columns follow an id and a node.
-    let has_own_data = texts(sqlite, COLUMNS, [&inner])?.len() > 2;
-    are_ids_lost(sqlite, &inner, has_own_data, renumbered)
-}
-
-/// For a `vec0` table.
-pub fn are_vectors_shifted(
-    sqlite: &Connection,
-    name: &str,
-    renumbered: &[Renumbered],
-) -> Result<bool> {
-    let inner = format!("{name}_rowids");
-    let has_text_keys = format!("EXISTS (SELECT 1 FROM {} WHERE id NOT NULL)", quoted(&inner));
-    let exists =
-        |suffix| texts(sqlite, COLUMNS, [format!("{name}_{suffix}")]).map(|it| !it.is_empty());
-    let has_own_data = exists("auxiliary")? || exists("metadatachunks00")?;
-    Ok(holds(sqlite, &has_text_keys) == Ok(false)
-        && are_ids_lost(sqlite, &inner, has_own_data, renumbered)?)
-}
-
-/// Whether a renumbered table may have had the rowids of `inner`, which no table has now. An index with data of
-/// its own may well stand alone, so that table must then have just as many rows.
-fn are_ids_lost(
-    sqlite: &Connection,
-    inner: &str,
-    has_own_data: bool,
-    renumbered: &[Renumbered],
-) -> Result<bool> {
-    let Some(ids) = Ids::read(sqlite, inner) else { return Ok(false) };
-    let had_them =
-        |it: &Renumbered| ids.may_be_lost_by(it) && (!has_own_data || it.rows == ids.count);
-    Ok(renumbered.iter().any(had_them) && !ids.are_kept(sqlite, renumbered)?)
+/// For an R-tree or a `vec0` table, whose ids are the rowids of `inner`.
+pub fn are_ids_lost(sqlite: &Connection, inner: &str, renumbered: &[Renumbered]) -> Result<bool> {
+    Ids::read(sqlite, inner).map_or(Ok(false), |ids| ids.are_plainly_lost(sqlite, renumbered))
 }
 
 /// For a search table that keeps its own text. Gaps in its ids show nothing by themselves, since it may
