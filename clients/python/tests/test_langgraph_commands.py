@@ -11,8 +11,8 @@ from graphs import Logged, Turns
 from langchain_core.messages import HumanMessage, RemoveMessage
 from langgraph._internal._constants import NULL_TASK_ID
 from langgraph.func import entrypoint, task
-from langgraph.graph import START, StateGraph, add_messages
-from langgraph.types import Command, Overwrite, interrupt
+from langgraph.graph import END, START, StateGraph, add_messages
+from langgraph.types import Command, Overwrite, Send, StateUpdate, interrupt
 from test_langgraph_durability import chain, run
 
 import roost
@@ -473,26 +473,61 @@ def test_a_repeat_is_known_by_the_mark_of_an_earlier_release(
     assert (len(values["messages"]), len(values["log"])) == ((1, 1) if is_repeat else (0, 2))
 
 
-@pytest.mark.parametrize(
-    "is_sent_again",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bugs/update_state_erases_command_update.md",
-            ),
-        ),
-    ],
-)
-def test_an_update_is_there_after_an_edit(
-    client: roost.Client, name: str, is_sent_again: bool
+@pytest.mark.parametrize("schema", [Order, DeltaOrder])
+@pytest.mark.parametrize("copies", [0, 2])
+@pytest.mark.parametrize("way", ["by thread", "by checkpoint", "async", "in two steps", "cleared"])
+async def test_an_update_is_there_after_an_edit(
+    client: roost.Client, name: str, schema: Any, copies: int, way: str
 ) -> None:
-    shop = Shop(RoostSaver(client), name, asks=2)
-    shop.send(answer := {shop.state().interrupts[0].id: "yes"}, log=[1])
+    shop = Shop(RoostSaver(client), name, schema, asks=2)
+    shop.send(answer := {shop.state().interrupts[0].id: "yes"}, log=[1], amount=7)
+    config = shop.state().config if way == "by checkpoint" else shop.config
+    if way == "async":
+        await shop.graph.aupdate_state(config, {"log": [2]})
+    else:
+        first = {"in two steps": StateUpdate({}, START), "cleared": StateUpdate(None, END)}.get(way)
+        last = StateUpdate({"log": [2]}, START)
+        shop.graph.bulk_update_state(config, [[it] for it in (first, last) if it])
+    for _ in range(copies):
+        shop.send(answer, log=[1], amount=7)
+    assert shop.state().values == {"log": [1, 2], "amount": 7}
+    for _ in range(2):
+        shop.send("yes")
+    assert (shop.paid, shop.state().values["log"]) == ([(["yes", "yes"], 7)], [1, 2])
+
+
+def test_an_edit_follows_the_update_and_decides_what_is_next(
+    client: roost.Client, name: str
+) -> None:
+    class Chat(Order):
+        messages: Annotated[list[Any], add_messages]
+
+    shop = Shop(RoostSaver(client), name, Chat)
+    update = {"amount": 7, "messages": [HumanMessage("a"), HumanMessage("b")]}
+    shop.graph.invoke(Command(update=update, goto=["pay", Send("pay", update)]), shop.config)
+    removal = RemoveMessage(shop.state().values["messages"][0].id)
+    shop.graph.update_state(shop.config, {"amount": 5, "messages": [removal]}, "pay")
+    state = shop.state()
+    assert [it.content for it in state.values["messages"]] == ["b"]
+    assert (state.values["amount"], state.next) == (5, ())
+
+
+@pytest.mark.parametrize("schema", [Order, DeltaOrder])
+def test_a_branch_from_before_an_update_lacks_it_until_it_is_sent_there(
+    client: roost.Client, name: str, schema: Any
+) -> None:
+    shop = Shop(RoostSaver(client), name, schema)
+    before = shop.state()
+    shop.send(answer := {before.interrupts[0].id: "yes"}, log=[1])
+    shop.graph.update_state(before.config, {"log": [2]})
+    assert shop.state().values["log"] == [2]
+    shop.send(answer, log=[1])
+    assert shop.state().values["log"] == [2, 1]
+
+
+def test_an_edit_mends_updates_that_cannot_stand_together(client: roost.Client, name: str) -> None:
+    shop = Shop(saver := RoostSaver(client), name)
+    writes = [("amount", 1), ("amount", 2), ("log", [1])]
+    saver.put_writes(shop.state().config, writes, NULL_TASK_ID)
     shop.graph.update_state(shop.config, {"amount": 5})
-    for _ in range(2 * is_sent_again):
-        shop.send(answer, log=[1])
     assert shop.state().values == {"log": [1], "amount": 5}

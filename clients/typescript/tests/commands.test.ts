@@ -573,19 +573,59 @@ test("a plain answer to one of two questions does not replace the other's", asyn
   expect((await graph.invoke(new Command({ resume: "yes" }), thread)).log).toContain("pay: no");
 });
 
-// See journal/bugs/update_state_erases_command_update.md.
-knownBug(
-  "an update is there after an edit of the latest checkpoint",
-  /to include 'note'/,
-  async () => {
-    const graph = new StateGraph(State)
-      .addNode("ask", () => interrupt(1) && interrupt(2) && {})
-      .addEdge(START, "ask")
-      .compile({ checkpointer });
-    const thread = newThread();
-    await graph.invoke({}, thread);
-    await graph.invoke(new Command({ resume: "yes", update: { log: ["note"] } }), thread);
-    await graph.updateState((await graph.getState(thread)).config, { log: ["edit"] }, START);
-    expect((await graph.getState(thread)).values.log).toContain("note");
+/** A thread whose node has had the first of its two answers, by id and with a note. */
+async function noted(schema = State, goto: "ask"[] = []) {
+  const graph = new StateGraph(schema)
+    .addNode("ask", () => interrupt(1) && interrupt(2) && {})
+    .addEdge(START, "ask")
+    .compile({ checkpointer });
+  const thread = newThread();
+  await graph.invoke({}, thread);
+  const { config, tasks } = await graph.getState(thread);
+  const resume = { [String(tasks[0]?.interrupts[0]?.id)]: "yes" };
+  const send = () => graph.invoke(new Command({ resume, update: { log: ["note"] }, goto }), thread);
+  await send();
+  return {
+    graph,
+    thread,
+    config,
+    send,
+    log: async () => (await graph.getState(thread)).values.log,
+  };
+}
+
+test.for([State, Delta])(
+  "an update is there once after an edit that names the latest checkpoint: %#",
+  async (schema) => {
+    const { graph, thread, config, send, log } = await noted(schema);
+    await graph.updateState(config, { log: ["edit"] });
+    expect(await log()).toEqual(["note", "edit"]);
+    await send();
+    expect(await log()).toEqual(["note", "edit"]);
+    expect((await graph.getState(thread)).next).toEqual(["ask"]);
+    for (const resume of ["yes", "yes"]) await graph.invoke(new Command({ resume }), thread);
+    expect([await log(), (await graph.getState(thread)).next]).toEqual([["note", "edit"], []]);
   },
 );
+
+test("such an edit decides what is next", async () => {
+  const { graph, thread, config, log } = await noted(State, ["ask"]);
+  await graph.updateState(config, { log: ["edit"] }, "ask");
+  expect([await log(), (await graph.getState(thread)).next]).toEqual([["note", "edit"], []]);
+});
+
+test("a branch from before an update lacks it until it is sent there", async () => {
+  const { graph, thread, config, send, log } = await noted();
+  await graph.invoke(new Command({ resume: "yes" }), thread);
+  await graph.updateState(config, { log: ["edit"] });
+  expect(await log()).toEqual(["edit"]);
+  await send();
+  expect(await log()).toEqual(["edit", "note"]);
+});
+
+// See journal/bugs/update_state_erases_command_update.md.
+knownBug("an update is there after an edit with no values", /to include 'note'/, async () => {
+  const { graph, thread, log } = await noted();
+  await graph.updateState(thread, null);
+  expect(await log()).toContain("note");
+});

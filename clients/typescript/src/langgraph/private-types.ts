@@ -30,8 +30,8 @@ export interface Proc {
 
 interface Channel {
   lc_graph_name: string;
-  /** Gives an empty one of the same kind. */
-  fromCheckpoint(): Channel;
+  /** Gives one of the same kind, which is empty if nothing was stored. */
+  fromCheckpoint(stored?: unknown): Channel;
   update(values: unknown[]): unknown;
   get(): unknown;
 }
@@ -132,5 +132,11 @@ export interface Graph {
   /** Every kind of call of a graph comes here, before its read. */
   _streamIterator(input: unknown, options?: RunnableConfig): AsyncGenerator<unknown>;
   _runLoop(params: { loop: Loop; runner: Runner }): Promise<void>;
-  bulkUpdateState(config: RunnableConfig, steps: unknown): Promise<RunnableConfig>;
+  bulkUpdateState(config: RunnableConfig, steps: EditStep[]): Promise<RunnableConfig>;
+  channels: Loop["channels"];
+  triggerToNodes: Record<string, string[]>;
+}
+
+export interface EditStep {
+  updates: { values?: unknown; asNode?: string }[];
 }

@@ -61,6 +61,8 @@ export class Reader {
 
   async get(config: RunnableConfig): Promise<CheckpointTuple | undefined> {
     const [ns, id, { caller, writer }] = [namespaceOf(config), getCheckpointId(config), this];
+    const start = caller.keptUpdates?.takeStart();
+    if (start) return start;
     // A subgraph that was given up may still be saving what this one is about to read.
     const earlier = caller.hasBegun ? [] : [...caller.run.saves].filter(([, it]) => it === ns);
     await Promise.all(earlier.map(([save]) => save));
@@ -76,12 +78,13 @@ export class Reader {
     }
     if (!caller.hasBegun) {
       caller.savedFor = stored?.caller ?? null;
-      caller.wasWrittenEarlier = this.#searchBefore(ns, stored?.parent ?? null);
+      caller.wasWrittenEarlier = this.#searchBefore(ns, stored?.id ?? null);
     }
     if (!caller.latest.has(place)) caller.latest.set(place, stored?.latest ?? null);
-    return (
-      stored && this.tuple(snapshot, stored, caller.kind === "graph" ? writer.tips : undefined)
-    );
+    const tips = caller.kind === "graph" ? writer.tips : undefined;
+    const tuple = stored && (await this.tuple(snapshot, stored, tips));
+    caller.keptUpdates?.noteRead(tuple, stored?.id === stored?.latest);
+    return tuple;
   }
 
   /**
@@ -105,10 +108,15 @@ export class Reader {
     return snapshot;
   }
 
-  #searchBefore(ns: string, parent: string | null): Caller["wasWrittenEarlier"] {
+  #searchBefore(ns: string, id: string | null): Caller["wasWrittenEarlier"] {
     return async (channel) => {
-      const query: Query = [sql.EARLIER_WRITE, [ns, parent, NULL_TASK_ID, channel]];
-      return (await readRows(await this.database(), [query])).flat().length > 0;
+      const query: Query = [sql.EARLIER_WRITE, [ns, id, NULL_TASK_ID, channel]];
+      const rows = (await readRows(await this.database(), [query])).flat();
+      for (const [isBranch, type, data] of rows as [number, string, Uint8Array][]) {
+        // An edit of an earlier checkpoint leaves out the updates that were sent there.
+        if (!isBranch || (await this.serde.loadsTyped(type, data)).source !== "update") return true;
+      }
+      return false;
     };
   }
 

@@ -12,6 +12,7 @@ import { Rejected } from "../errors.js";
 import type { Statement } from "../hrana.js";
 import { randomId } from "../names.js";
 import type { Attempt } from "./attempts.js";
+import type { KeptUpdates } from "./kept-updates.js";
 import { Writer } from "./writer.js";
 
 /** Carries a failure up to the root. Like an interrupt, it is neither retried nor handled. */
@@ -103,6 +104,7 @@ export class Caller {
   isInputTaken: Promise<boolean> | undefined;
   /** Whether a `Command` has written to a channel at an ancestor of the checkpoint that it read. */
   wasWrittenEarlier: ((channel: string) => Promise<boolean>) | undefined;
+  keptUpdates: KeptUpdates | undefined;
   deltaChannels: readonly string[] = [];
   /** The latest checkpoint that it has read or saved, by thread and namespace. */
   readonly latest = new Map<string, string | null>();

@@ -98,11 +98,16 @@ export const LINEAGE = `line(channel, id) AS (
     ON p.ns = ?1 AND p.channel = j.key AND p.version = j.value WHERE j.key = line.channel)),
   chosen AS (SELECT DISTINCT ?1 AS ns, id FROM line)`;
 
-/** Finds a write of a task (?3) to a channel (?4), at a checkpoint (?2) of ?1 or before it. */
+/**
+ * Finds the writes of a task (?3) to a channel (?4), at the ancestors of a checkpoint (?2) of ?1. For
+ * each it gives whether the checkpoint that followed began a branch, and the metadata of that one.
+ */
 export const EARLIER_WRITE = `WITH RECURSIVE line(id) AS (
   SELECT ?2 UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id)
-  SELECT 1 FROM line CROSS JOIN writes
-  ON ns = ?1 AND checkpoint = id AND task = ?3 AND channel = ?4 LIMIT 1`;
+  SELECT EXISTS (SELECT 1 FROM checkpoints WHERE ns = ?1 AND id > c.parent AND id < c.id),
+    metadata_type, metadata
+  FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id CROSS JOIN writes w
+  ON w.ns = ?1 AND checkpoint = parent AND task = ?3 AND channel = ?4`;
 
 /** The queries for the chosen checkpoints, their values' pieces, and their writes. */
 export function contentsOf(choice: string): string[] {

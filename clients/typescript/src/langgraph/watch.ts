@@ -12,6 +12,7 @@ import { noteEnd, watchAbort } from "./aborts.js";
 import { attemptOf } from "./attempts.js";
 import loadCommonJs from "./commonjs.cjs";
 import { runGuarded } from "./guard.js";
+import { KeptUpdates } from "./kept-updates.js";
 import type { Graph } from "./private-types.js";
 import { Caller, graphOf, RunFailed, updates, withGraph } from "./runs.js";
 
@@ -68,9 +69,11 @@ function watch(graphs: Graph): void {
   graphs.bulkUpdateState = async function (config, steps) {
     const graph = graphOf(config);
     const caller = new Caller("update", String(config?.configurable?.thread_id), graph);
+    const kept = new KeptUpdates(this);
+    caller.keptUpdates = kept;
     try {
       const saved = await updates.run({ update: caller, graph }, () =>
-        update.call(this, config, steps),
+        kept.during(config, steps, (it) => update.call(this, it, steps)),
       );
       for (const { send } of caller.unsent.values()) await send();
       return saved;

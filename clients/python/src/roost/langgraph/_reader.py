@@ -65,9 +65,14 @@ class Reader:
                 yield from self._rows((sql.METADATA, ["", root]))
             ):
                 stored = yield from self._before_orphans(stored)
+        is_start = not first_read and stored.id == stored.latest
         read_id = stored.read_id()
         read_id.latest = first_read.setdefault(place, stored.latest)
         decoded = self.decode(stored, read_id)
+        if update and is_start:
+            update.commands = [
+                it[1:] for it in decoded.pending_writes or () if it[0] == NULL_TASK_ID
+            ]
         if answered := config["configurable"].get(ANSWERED_IDS_KEY):
             asked = question_ids([it[1:] for it in decoded.pending_writes or ()])
             if asked.isdisjoint(answered):
@@ -75,12 +80,12 @@ class Reader:
                 results = yield from or_empty(
                     read(self._database, [(sql.EARLIER_WRITES, args)]), []
                 )
-                # An edit leaves out the updates of the step that it cuts short.
+                # An edit of an earlier checkpoint leaves out the updates that were sent there.
                 marks = (
                     self._unpack(*it[:2])
                     for rows in results
                     for it in rows
-                    if self._unpack(*it[2:]).get("source") != "update"
+                    if not it[2] or self._unpack(*it[3:]).get("source") != "update"
                 )
                 read_id.earlier_marks = [it for it in marks if isinstance(it, str)]
         return decoded

@@ -193,9 +193,12 @@ SWEEP = [
 ]
 
 # What a task (?3) wrote to a channel (?4) at the ancestors of a checkpoint (?2) of a namespace
-# (?1). Each write comes with the metadata of the checkpoint that followed it.
+# (?1). Each write comes with whether the checkpoint that followed it began a branch, and with that
+# one's metadata.
 EARLIER_WRITES = """WITH RECURSIVE line(id) AS (
   SELECT ?2 UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id)
-  SELECT w.type, w.data, metadata_type, metadata
+  SELECT w.type, w.data,
+    EXISTS (SELECT 1 FROM checkpoints WHERE ns = ?1 AND id > c.parent AND id < c.id),
+    metadata_type, metadata
   FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id CROSS JOIN writes w
   ON w.ns = ?1 AND checkpoint = parent AND task = ?3 AND channel = ?4"""

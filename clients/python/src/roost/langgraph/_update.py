@@ -4,17 +4,23 @@ An update of several steps reads each of its checkpoints back by id, and a copy 
 parent of what was read. To a saver, both look like a branch that was made on purpose, which may
 hide whatever is newer. And a step saves its writes before its checkpoint, so they would count
 even if that were refused. So this wraps the two methods through which every update goes.
+
+Until its step ends, what a `Command` wrote is only among the checkpoint's pending writes, which
+LangGraph's update leaves out. So this also wraps the functions with which that loads its channels.
 """
 
 import contextlib
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias
 
 from langchain_core.runnables import RunnableConfig
-from langgraph.pregel import Pregel
+from langgraph._internal._constants import INPUT, TASKS
+from langgraph.constants import END
+from langgraph.pregel import Pregel, main
+from langgraph.pregel._algo import PregelTaskWrites, apply_writes
 
 from .._hrana import Statement
 from ._run import run_of
@@ -34,6 +40,10 @@ class Update:
     run: object = None
     """The one whose node has called it, if any."""
     is_over: bool = False
+    fields: Sequence[str] = ()
+    """The channels in which it keeps what `Command`s wrote."""
+    commands: list[tuple[str, Any]] = field(default_factory=list)
+    """What those wrote, if it starts from the latest checkpoint, until its channels are loaded."""
 
 
 _update: ContextVar[Update | None] = ContextVar("update", default=None)
@@ -59,22 +69,65 @@ def watch_updates() -> None:
     update, aupdate = Pregel.bulk_update_state, Pregel.abulk_update_state
 
     @functools.wraps(update)
-    def watched(*args: Any, **kwargs: Any) -> Any:
-        with _updating():
-            return update(*args, **kwargs)
+    def watched(self: Any, config: RunnableConfig, supersteps: Any) -> Any:
+        with _updating(_kept_fields(self, supersteps)):
+            return update(self, config, supersteps)
 
     @functools.wraps(aupdate)
-    async def awatched(*args: Any, **kwargs: Any) -> Any:
-        with _updating():
-            return await aupdate(*args, **kwargs)
+    async def awatched(self: Any, config: RunnableConfig, supersteps: Any) -> Any:
+        with _updating(_kept_fields(self, supersteps)):
+            return await aupdate(self, config, supersteps)
 
     Pregel.bulk_update_state = watched  # type: ignore[method-assign]
     Pregel.abulk_update_state = awatched  # type: ignore[method-assign]
+    _watch_loads(main)
+
+
+def _watch_loads(module: Any) -> None:
+    load, aload = module.channels_from_checkpoint, module.achannels_from_checkpoint
+
+    @functools.wraps(load)
+    def watched(specs: Any, checkpoint: Any, **kwargs: Any) -> Any:
+        channels, managed = load(specs, checkpoint, **kwargs)
+        return _with_commands(channels, checkpoint, kwargs.get("saver")), managed
+
+    @functools.wraps(aload)
+    async def awatched(specs: Any, checkpoint: Any, **kwargs: Any) -> Any:
+        channels, managed = await aload(specs, checkpoint, **kwargs)
+        return _with_commands(channels, checkpoint, kwargs.get("saver")), managed
+
+    module.channels_from_checkpoint, module.achannels_from_checkpoint = watched, awatched
+
+
+def _kept_fields(graph: Any, supersteps: Any) -> list[str]:
+    # LangGraph applies the writes when it clears the tasks. A copy is a branch from before them.
+    if supersteps and supersteps[0] and supersteps[0][0][1] in (END, "__copy__"):
+        return []
+    # The update, and not a `goto`, decides what runs next.
+    return [it for it in graph.channels if it != TASKS and it not in graph.trigger_to_nodes]
+
+
+def _with_commands(channels: Mapping[str, Any], checkpoint: Any, saver: Any) -> Mapping[str, Any]:
+    update = _update.get()
+    if update is None or not update.commands:
+        return channels
+    commands, update.commands, channels = update.commands, [], {**channels}
+    for name in update.fields:
+        if writes := [it for it in commands if it[0] == name]:
+            # Earlier releases stored writes that their channel refuses. An update is the way out.
+            with contextlib.suppress(Exception):
+                changed, task = (
+                    {name: channels[name].copy()},
+                    PregelTaskWrites((), INPUT, writes, []),
+                )
+                apply_writes(checkpoint, changed, [task], saver.get_next_version, {})
+                channels.update(changed)
+    return channels
 
 
 @contextlib.contextmanager
-def _updating() -> Iterator[None]:
-    update = Update()
+def _updating(fields: Sequence[str]) -> Iterator[None]:
+    update = Update(fields=fields)
     token = _update.set(update)
     try:
         yield
