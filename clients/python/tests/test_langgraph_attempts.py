@@ -310,17 +310,19 @@ async def test_work_that_a_cancelled_node_detached_starts_no_tool(
     assert acts == []
 
 
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="journal/bugs/nested_saves_count_in_timeout.md"
+)
 @pytest.mark.filterwarnings("ignore:.*step_timeout")
 @pytest.mark.parametrize("call", ["invoke", "ainvoke", "stream", "astream"])
 @pytest.mark.parametrize("work", [in_tasks, in_a_subgraph])
 async def test_a_stalled_save_does_not_count_in_a_steps_timeout(
-    client: roost.Client, name: str, held: HeldTime, call: str, work: Any
+    client: roost.Client, name: str, call: str, work: Any
 ) -> None:
-    acts, stalls = list[str](), [1]
+    acts, stalls = list[str](), [3]
 
     def stall(_: int) -> None:
         if acts and stalls:
-            held.now += stalls[0]
             time.sleep(stalls.pop())
 
     saver = Disturbed(client, stall)
@@ -333,19 +335,35 @@ async def test_a_stalled_save_does_not_count_in_a_steps_timeout(
 @pytest.mark.filterwarnings("ignore:.*step_timeout")
 @pytest.mark.parametrize("call", ["invoke", "ainvoke", "stream", "astream"])
 async def test_a_step_that_is_slow_itself_still_meets_its_timeout(
-    client: roost.Client, name: str, held: HeldTime, call: str
+    client: roost.Client, name: str, call: str
 ) -> None:
     def node(_: Any) -> None:
         in_tasks(lambda: None, lambda: None)
-        # In many small moves, since one that falls in a wait for a save does not count.
-        for _ in range(300):
-            held.now += 0.01
-            time.sleep(0.01)
+        time.sleep(3)
 
     graph = of(node, RoostSaver(client))
     graph.step_timeout = 0.1
     with pytest.raises(TimeoutError):
         await run_by(graph, call, {"log": []}, thread(name))
+
+
+@pytest.mark.filterwarnings("ignore:.*step_timeout")
+async def test_so_does_one_whose_tasks_are_always_waiting_for_a_save(
+    client: roost.Client, name: str
+) -> None:
+    async def is_ready() -> bool:
+        return False
+
+    async def poll(_: Any) -> None:
+        while not await task(is_ready)():
+            pass
+
+    graph = of(poll, Disturbed(client, lambda _: time.sleep(0.2)))
+    graph.step_timeout = 3
+    running = asyncio.create_task(graph.ainvoke({"log": []}, thread(name)))
+    await asyncio.wait([running], timeout=40)
+    assert not running.cancel()
+    assert isinstance(running.exception(), TimeoutError)
 
 
 @pytest.mark.xfail(

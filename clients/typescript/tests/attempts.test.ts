@@ -300,16 +300,15 @@ function withStepTimeout(node: Step, checkpointer: RoostSaver) {
   return Object.assign(builder.compile({ checkpointer }), { stepTimeout: TIMEOUT_MS });
 }
 
-test.for(["tasks", "a subgraph"] as const)(
-  "a stalled save in %s does not count in a step's timeout",
-  async (kind) => {
-    const [saver, plan, pay, stalls] = [new Disturbed(client), step(), step(), [1.5 * TIMEOUT_MS]];
-    const pass = holdTime();
-    saver.before = () => pass((plan.mock.calls.length && stalls.pop()) ?? 0);
-    await withStepTimeout(() => WORK[kind](plan, pay), saver).invoke({}, newThread());
-    expect(pay).toHaveBeenCalledOnce();
-  },
-);
+// See journal/bugs/nested_saves_count_in_timeout.md.
+for (const kind of ["tasks", "a subgraph"] as const) {
+  knownBug(`a stalled save in ${kind} does not count in a step's timeout`, /TimeoutError/, async () => {
+    const [saver, plan, stalls] = [new Disturbed(client), step(), [5 * TIMEOUT_MS]];
+    saver.before = () => sleep((plan.mock.calls.length && stalls.pop()) ?? 0);
+    const running = withStepTimeout(() => WORK[kind](plan, step()), saver).invoke({}, newThread());
+    expect(await running.then(() => "done", (error) => (error.cause ?? error).name)).toBe("done");
+  });
+}
 
 test("a step that hangs still meets its timeout", async () => {
   const node = () => task("plan", step())().then(() => new Promise<object>(() => {}));

@@ -27,15 +27,8 @@ export class Attempt {
   readonly #outer: Attempt | undefined;
   readonly #signal: AbortSignal | undefined;
   readonly #step: StepSignals;
-  readonly #stepClock: Clock | undefined;
 
-  constructor(
-    outer: Attempt | undefined,
-    signal: AbortSignal | undefined,
-    step: StepSignals,
-    stepClock?: Clock,
-  ) {
-    this.#stepClock = stepClock;
+  constructor(outer: Attempt | undefined, signal: AbortSignal | undefined, step: StepSignals) {
     this.#outer = outer;
     this.#signal = signal;
     this.#step = step;
@@ -84,7 +77,6 @@ export class Attempt {
   /** Keeps a wait for the saver out of the timeouts of this attempt and those around it. */
   untimed<T>(wait: Promise<T>): Promise<T> {
     this.clock.stopDuring(wait);
-    this.#stepClock?.stopDuring(wait);
     return this.#outer?.untimed(wait) ?? wait;
   }
 }

@@ -4,7 +4,7 @@
  * Whatever `durability` its caller chose:
  *
  * 1. No node starts until every save that its graph has begun is durable, and each step is saved.
- *    No wait counts in the timeout of a node or a step.
+ *    No wait counts in a node's timeout.
  * 2. A task's result reaches its caller, and state reaches a stream, only once it is durable.
  * 3. A graph that resumes first claims the thread, with its answer or else an empty write, and waits
  *    for that. The saver refuses the write if another worker has written since the read.
@@ -30,7 +30,7 @@ import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./
 import { noteFailure, Questions } from "./questions.js";
 import { resumeOnlyThisCall } from "./resuming.js";
 import { type Caller, type Run, unguarded } from "./runs.js";
-import { Clock, takeOverStepTimeout, takeOverTimeout } from "./timeouts.js";
+import { takeOverTimeout } from "./timeouts.js";
 
 export async function runGuarded(
   graph: Caller,
@@ -76,14 +76,13 @@ class Guard {
   /** Resolves once the saves so far have ended, and the chunks so far have been streamed. */
   #settled: Promise<unknown> = Promise.resolve();
   #hasSaved = false;
-  #stepClock = new Clock();
   #updatesSaved: Promise<unknown> | undefined;
   #answers: Answers | undefined;
   /** Resolves once the claim and the answers are saved. */
   #claimed: Promise<unknown> | undefined;
 
   constructor(graph: Caller, loop: Loop, runner: Runner) {
-    if (!LOOP_FIELDS.every((field) => field in loop) || !runner._initializeAbortSignals) {
+    if (!LOOP_FIELDS.every((field) => field in loop)) {
       throw unguarded("roost-client does not support this release of @langchain/langgraph");
     }
     this.#run = graph.run;
@@ -99,7 +98,6 @@ class Guard {
     this.#watchSaves();
     this.#holdChunks();
     this.#watchLateTasks();
-    takeOverStepTimeout(runner, () => this.#stepClock);
   }
 
   async beforeInput(graph: Caller): Promise<void> {
@@ -120,7 +118,6 @@ class Guard {
   }
 
   async beforeStep(): Promise<void> {
-    this.#stepClock = new Clock();
     const isFirstStep = this.#answers === undefined;
     Questions.saveNewAnswer(this.#loop);
     if (isFirstStep) Questions.markBystanders(this.#loop);
@@ -231,7 +228,7 @@ class Guard {
     answers.before(task);
     const invoke = (input: unknown, config: RunnableConfig): Promise<unknown> => {
       const signals = this.#loop.config.configurable?.__pregel_abort_signals;
-      const attempt = new Attempt(outer, config.signal, signals, this.#stepClock);
+      const attempt = new Attempt(outer, config.signal, signals);
       return timed(attempt.clock, config, async () => {
         if (waitsInAttempt) await this.#untilOutcomeIsSaved(attempt);
         this.#run.stopIfFailed();

@@ -120,9 +120,7 @@ export interface Runner {
   /** The errors of tasks that do not fail the step. */
   handledExceptions: WeakSet<object>;
   /** Runs one step's tasks. Their timeouts begin here. */
-  tick(options: { timeout?: number }): Promise<void>;
-  /** Each `tick` calls it first. */
-  _initializeAbortSignals(signals: { stepTimeoutSignal: AbortSignal | undefined }): unknown;
+  tick(options: unknown): Promise<void>;
 }
 
 export interface Graph {

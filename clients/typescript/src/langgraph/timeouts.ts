@@ -1,18 +1,17 @@
 /**
- * Keeps the time that a node's tasks and subgraphs wait for the saver out of that node's `timeout`,
- * and out of its graph's `stepTimeout`.
+ * Keeps the time that a node's tasks and subgraphs wait for the saver out of that node's `timeout`.
  *
  * Otherwise a stall of the fleet would time out a sound node, and its retry policy would repeat all
  * that it had done. The saver's own deadline bounds each such wait.
  */
 
 import type { RunnableConfig } from "@langchain/core/runnables";
-import type { Runner, Task } from "./private-types.js";
+import type { Task } from "./private-types.js";
 
 const SHORTEST_SLEEP_MS = 10;
 const BEATS_PER_IDLE_TIMEOUT = 4;
 
-/** An attempt's own time, or a step's. */
+/** An attempt's own time. */
 export class Clock {
   /** For an idle timeout, a wait counts as progress. */
   heart: { beat: () => void; everyMs: number } | undefined;
@@ -39,35 +38,6 @@ export class Clock {
   }
 }
 
-/** Calls `expire` once the clock has run for `ms`. The result gives the timer that is set. */
-function onExpiry(clock: Clock, ms: number, expire: () => void): () => NodeJS.Timeout | undefined {
-  let timer: NodeJS.Timeout | undefined;
-  const check = (): void => {
-    const leftMs = ms - clock.elapsedMs;
-    if (leftMs > 0) timer = setTimeout(check, Math.max(leftMs, SHORTEST_SLEEP_MS));
-    else expire();
-  };
-  check();
-  return () => timer;
-}
-
-/** Gives the runner a signal of our own in place of its step's timer, which cannot be stopped. */
-export function takeOverStepTimeout(runner: Runner, clockOfStep: () => Clock): void {
-  const [tick, combine] = [runner.tick.bind(runner), runner._initializeAbortSignals.bind(runner)];
-  let stepTimeoutSignal: AbortSignal | undefined;
-  runner._initializeAbortSignals = (signals) => combine({ ...signals, stepTimeoutSignal });
-  runner.tick = async ({ timeout, ...options }) => {
-    if (!timeout) return tick(options);
-    const expiry = new AbortController();
-    stepTimeoutSignal = expiry.signal;
-    const clock = clockOfStep();
-    const timer = onExpiry(clock, clock.elapsedMs + timeout, () =>
-      expiry.abort(new DOMException("The operation was aborted due to timeout", "TimeoutError")),
-    );
-    return tick(options).finally(() => clearTimeout(timer()));
-  };
-}
-
 type Timed = (
   clock: Clock,
   config: RunnableConfig,
@@ -92,19 +62,22 @@ export function takeOverTimeout(task: Task): Timed {
     if (!policy || runTimeout === undefined) return work();
     // The next attempt gets a policy of its own.
     task.timeout = { ...rest };
-    let timer = (): NodeJS.Timeout | undefined => undefined;
+    let timer: NodeJS.Timeout | undefined;
     const expiry = new Promise((_, reject) => {
-      timer = onExpiry(clock, runTimeout, () =>
-        reject(new Error(`the node exceeded its run timeout of ${runTimeout}ms`)),
-      );
+      const check = (): void => {
+        const leftMs = runTimeout - clock.elapsedMs;
+        if (leftMs > 0) timer = setTimeout(check, Math.max(leftMs, SHORTEST_SLEEP_MS));
+        else reject(new Error(`the node exceeded its run timeout of ${runTimeout}ms`));
+      };
+      check();
     });
     // An attempt that has idled out may never end, and must not keep the process alive.
-    const release = (): unknown => clock.heart && timer()?.unref();
+    const release = (): unknown => clock.heart && timer?.unref();
     config.signal?.addEventListener("abort", release);
     try {
       return await Promise.race([work(), expiry]);
     } finally {
-      clearTimeout(timer());
+      clearTimeout(timer);
       if (clock.elapsedMs >= runTimeout) policy.runTimeout = runTimeout;
     }
   };

@@ -44,8 +44,7 @@ def _watch_cancellation() -> Callable[[], bool]:
 @dataclass
 class Attempt:
     task_ns: str
-    clocks: tuple[Clock, Clock]
-    """Those of its task and of its step."""
+    clock: Clock
     outer: "Attempt | None"
     run: Run
     has_ended: bool = False
@@ -79,8 +78,7 @@ def untimed(attempt: Attempt | None) -> contextlib.ExitStack:
     """Stops the clocks of an attempt and of those around it, until the result is closed."""
     stops = contextlib.ExitStack()
     for each in attempt.and_outer() if attempt else ():
-        for clock in each.clocks:
-            stops.enter_context(clock.stopped())
+        stops.enter_context(each.clock.stopped())
     return stops
 
 
@@ -96,15 +94,12 @@ def stop_if_given_up(attempt: Attempt | None) -> None:
 class GuardedProc:
     """Stands in for a task's runnable. Each call of it is one attempt."""
 
-    def __init__(
-        self, task: PregelExecutableTask, run: Run, outer: Attempt | None, step_clock: Clock
-    ) -> None:
+    def __init__(self, task: PregelExecutableTask, run: Run, outer: Attempt | None) -> None:
         self._proc, self._run = task.proc, run
         self._task_ns = task.config["configurable"]["checkpoint_ns"]
         self.outer = outer
         self.latest: Attempt | None = None
         self.roost_clock = Clock()
-        self._clocks = self.roost_clock, step_clock
 
     def invoke(self, given: Any, config: RunnableConfig) -> Any:
         with self._attempt(config) as config:
@@ -123,7 +118,7 @@ class GuardedProc:
     def _attempt(self, config: RunnableConfig) -> Iterator[RunnableConfig]:
         self._run.stop_if_failed()
         stop_if_given_up(self.outer)
-        attempt = Attempt(self._task_ns, self._clocks, self.outer, self._run)
+        attempt = Attempt(self._task_ns, self.roost_clock, self.outer, self._run)
         attempt.has_called = self.latest is not None and self.latest.has_called
         self.latest = attempt
         token, was_cancelled = current_attempt.set(attempt), False

@@ -76,7 +76,6 @@ from ._questions import (
 )
 from ._resuming import alast_step_before_edits, last_step_before_edits, resume_only_this_call
 from ._run import RUN_KEY, Run, RunEnded, in_run, run_of
-from ._timeouts import Clock
 
 FAILURE_NOTE = "The LangGraph run has stopped, because its checkpointer failed."
 
@@ -116,7 +115,6 @@ class _Loop(PregelLoop):
         self._saves_of_updates: list[Future[None]] = []
         self._shown_at_first: set[str] = set()
         self._has_saved = False
-        self._step_clock = Clock()
         self._prepared: set[str] = set()
         self._answers: Answers | None = None
         self._starting = threading.Lock()
@@ -135,10 +133,6 @@ class _Loop(PregelLoop):
         self._chunks = HeldChunks(self._run)
         if self.stream is not None:
             self.stream = StreamProtocol(self._show, self.stream.modes)
-
-    def tick(self) -> bool:
-        self._step_clock = Clock()
-        return super().tick()
 
     def _show(self, chunk: Any) -> None:
         if self._run.uses_roost:
@@ -241,7 +235,7 @@ class _Loop(PregelLoop):
     def _guard(self, task: PregelExecutableTask) -> GuardedProc:
         proc: object = task.proc
         if not isinstance(proc, GuardedProc):
-            proc = GuardedProc(task, self._run, self._caller, self._step_clock)
+            proc = GuardedProc(task, self._run, self._caller)
             # A task is a frozen dataclass.
             object.__setattr__(task, "proc", proc)
         return proc
@@ -457,8 +451,7 @@ class _SyncLoop(_Loop, SyncPregelLoop):
         save(*args)
 
     def _wait_for(self, saves: list[Future[None]]) -> None:
-        with self._step_clock.stopped():
-            concurrent.futures.wait(saves)
+        concurrent.futures.wait(saves)
         self._run.stop_if_failed()
 
 
@@ -553,8 +546,7 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
         await save(*args)
 
     async def _wait_for(self, saves: list[Future[None]]) -> None:
-        with self._step_clock.stopped():
-            await _settled(saves)
+        await _settled(saves)
         self._run.stop_if_failed()
 
 

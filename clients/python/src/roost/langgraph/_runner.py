@@ -12,8 +12,6 @@ from langgraph.pregel._runner import PregelRunner
 from langgraph.types import PregelExecutableTask
 
 from ._loop import _Loop, _settled, _SyncLoop
-from ._step_timeouts import Deadline
-from ._timeouts import Clock
 
 
 class _Runner(PregelRunner):
@@ -27,10 +25,9 @@ class _Runner(PregelRunner):
     def tick(self, tasks: Iterable[PregelExecutableTask], **options: Any) -> Iterator[None]:
         tasks = [*tasks]
         try:
-            for _ in super().tick(tasks, **self._timed(options)):
+            for _ in super().tick(tasks, **options):
                 if any(map(_is_at_work, tasks)):
-                    with self._step_clock().stopped():
-                        concurrent.futures.wait(self._awaited())
+                    concurrent.futures.wait(self._awaited())
                 yield
         except GraphBubbleUp:
             raise
@@ -44,10 +41,9 @@ class _Runner(PregelRunner):
     ) -> AsyncIterator[None]:
         tasks = [*tasks]
         try:
-            async for _ in super().atick(tasks, **self._timed(options)):
+            async for _ in super().atick(tasks, **options):
                 if any(map(_is_at_work, tasks)):
-                    with self._step_clock().stopped():
-                        await _settled(self._awaited())
+                    await _settled(self._awaited())
                 yield
         except GraphBubbleUp:
             raise
@@ -62,15 +58,6 @@ class _Runner(PregelRunner):
         finally:
             if isinstance(loop := self._loop(), _SyncLoop):
                 loop._note_committed(task)
-
-    def _timed(self, options: dict[str, Any]) -> dict[str, Any]:
-        loop, timeout = self._loop(), options.get("timeout")
-        if timeout and isinstance(loop, _Loop) and loop._run.uses_roost:
-            return {**options, "timeout": Deadline(loop._step_clock, timeout)}
-        return options
-
-    def _step_clock(self) -> Clock:
-        return loop._step_clock if isinstance(loop := self._loop(), _Loop) else Clock()
 
     def _awaited(self) -> set[Future[None]]:
         if isinstance(loop := self._loop(), _SyncLoop):

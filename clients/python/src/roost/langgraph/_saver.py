@@ -25,7 +25,6 @@ from ._loop import install_loops
 from ._pieces import Hints
 from ._run import in_run, in_turn
 from ._runner import install_runner
-from ._step_timeouts import watch_step_timeouts
 from ._streams import watch_aborts, watch_logs
 from ._thread import Thread
 from ._timeouts import watch_timeouts
@@ -213,6 +212,5 @@ install_runner()
 watch_updates()
 watch_messages()
 watch_timeouts()
-watch_step_timeouts()
 watch_aborts()
 watch_logs(RoostSaver)

@@ -15,11 +15,11 @@ from typing import Any
 
 from langgraph.pregel import _retry
 
-SHORTEST_SLEEP_S = 0.01
+_SHORTEST_SLEEP_S = 0.01
 
 
 class Clock:
-    """A task's own time, or a step's."""
+    """A task's own time."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -41,10 +41,6 @@ class Clock:
                 if not self._waits:
                     self._stops.append((self._stopped_at, time.monotonic()))
 
-    def now(self) -> float:
-        """A start for `since`."""
-        return time.monotonic()
-
     def since(self, start: float) -> float:
         with self._lock:
             now = max(start, self._stopped_at) if self._waits else time.monotonic()
@@ -58,7 +54,7 @@ _watched: ContextVar[Clock | None] = ContextVar("watched", default=None)
 
 async def _sleep_on_clock(clock: Clock, seconds: float, start: Callable[[], float]) -> None:
     while (left := seconds - clock.since(start())) > 0:
-        await asyncio.sleep(max(left, SHORTEST_SLEEP_S))
+        await asyncio.sleep(max(left, _SHORTEST_SLEEP_S))
 
 
 def watch_timeouts() -> None:
