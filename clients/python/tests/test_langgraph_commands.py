@@ -531,3 +531,89 @@ def test_an_edit_mends_updates_that_cannot_stand_together(client: roost.Client, 
     saver.put_writes(shop.state().config, writes, NULL_TASK_ID)
     shop.graph.update_state(shop.config, {"amount": 5})
     assert shop.state().values == {"log": [1], "amount": 5}
+
+
+@pytest.mark.parametrize("is_by_id", [False, True])
+@pytest.mark.parametrize("ends", ["error death", "death error", "error death error", "error error"])
+def test_another_answer_is_refused_if_a_run_with_the_first_has_left_no_note(
+    client: roost.Client, name: str, is_by_id: bool, ends: str
+) -> None:
+    saver, config, txids = RoostSaver(client), thread(name), list[Any]()
+    database = client.database(saver.database_name(name))
+
+    def node(_: Any) -> Any:
+        payee = interrupt("whom?")
+        if end == "error":
+            raise ConnectionError
+        receipt = task(lambda: payee)().result()
+        txids.append(database.execute("SELECT 1").txid)
+        return {"log": [payee, receipt]}
+
+    graph = chain(node).compile(saver)
+    asked = graph.invoke({"log": []}, config)["__interrupt__"][0].id
+
+    def send(answer: str) -> Any:
+        return graph.invoke(Command(resume={asked: answer} if is_by_id else answer), config)
+
+    for end in ends.split():
+        with contextlib.suppress(ConnectionError):
+            send("ann")
+        if end == "death":
+            database.restore(txids.pop())
+    end = "success"
+    if "death" in ends:
+        with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
+            send("bob")
+    payee = "ann" if "death" in ends else "bob"
+    assert send(payee) == {"log": [payee, payee]}
+
+
+@pytest.mark.parametrize("is_by_id", [False, True])
+def test_the_same_answer_is_taken_though_its_node_has_changed_it(
+    client: roost.Client, name: str, is_by_id: bool
+) -> None:
+    config, outages = thread(name), [ConnectionError] * 3
+
+    def node(_: Any) -> Any:
+        interrupt(task(lambda: "a draft")().result()).setdefault("currency", "EUR")
+        if outages:
+            raise outages.pop()
+
+    graph = chain(node).compile(RoostSaver(client))
+    asked = graph.invoke({"log": []}, config)["__interrupt__"][0].id
+
+    def send(amount: int) -> Any:
+        answer = {"pay": amount}
+        return graph.invoke(Command(resume={asked: answer} if is_by_id else answer), config)
+
+    while outages:
+        with pytest.raises(ConnectionError):
+            send(5)
+        for _ in range(2):
+            with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
+                send(6)
+    send(5)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/no_after_a_later_error_is_taken_for_yes.md",
+)
+def test_a_no_to_a_question_that_a_subgraph_has_left_pays_nothing(
+    client: roost.Client, name: str
+) -> None:
+    config, tried = thread(name), list[Any]()
+
+    def pay(state: Any) -> None:
+        tried.append(state["log"][-1])
+        raise ConnectionError
+
+    inner = chain(lambda _: {"log": [interrupt("pay?")]}, pay).compile()
+    graph = chain(lambda state: inner.invoke(state)).compile(RoostSaver(client))
+    graph.invoke({"log": []}, config)
+    for answer in ("yes", "no"):
+        shown = graph.get_state(config).interrupts
+        with contextlib.suppress(ConnectionError, roost.Rejected):
+            graph.invoke(Command(resume=answer), config)
+    assert not (shown and tried == ["yes", "yes"])

@@ -302,12 +302,24 @@ function withStepTimeout(node: Step, checkpointer: RoostSaver) {
 
 // See journal/bugs/nested_saves_count_in_timeout.md.
 for (const kind of ["tasks", "a subgraph"] as const) {
-  knownBug(`a stalled save in ${kind} does not count in a step's timeout`, /TimeoutError/, async () => {
-    const [saver, plan, stalls] = [new Disturbed(client), step(), [5 * TIMEOUT_MS]];
-    saver.before = () => sleep((plan.mock.calls.length && stalls.pop()) ?? 0);
-    const running = withStepTimeout(() => WORK[kind](plan, step()), saver).invoke({}, newThread());
-    expect(await running.then(() => "done", (error) => (error.cause ?? error).name)).toBe("done");
-  });
+  knownBug(
+    `a stalled save in ${kind} does not count in a step's timeout`,
+    /TimeoutError/,
+    async () => {
+      const [saver, plan, stalls] = [new Disturbed(client), step(), [5 * TIMEOUT_MS]];
+      saver.before = () => sleep((plan.mock.calls.length && stalls.pop()) ?? 0);
+      const running = withStepTimeout(() => WORK[kind](plan, step()), saver).invoke(
+        {},
+        newThread(),
+      );
+      expect(
+        await running.then(
+          () => "done",
+          (error) => (error.cause ?? error).name,
+        ),
+      ).toBe("done");
+    },
+  );
 }
 
 test("a step that hangs still meets its timeout", async () => {

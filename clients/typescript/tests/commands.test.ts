@@ -629,3 +629,75 @@ knownBug("an update is there after an edit with no values", /to include 'note'/,
   await graph.updateState(thread, null);
   expect(await log()).toContain("note");
 });
+
+/** Gives a function that answers the first question of a graph of one node, and says how that ended. */
+async function answering(node: (state: Log) => object, how: string) {
+  const graph = new StateGraph(State)
+    .addNode("node", node)
+    .addEdge(START, "node")
+    .compile({ checkpointer });
+  const thread = newThread();
+  await graph.invoke({}, thread);
+  const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+  return (it: unknown, signal = new AbortController().signal) =>
+    graph
+      .invoke(new Command({ resume: how === "by id" ? { [id]: it } : it }), { ...thread, signal })
+      .then(
+        ({ log }) => log.join(),
+        (error) => error.code ?? error.message,
+      );
+}
+
+test.for(
+  ["error abort", "abort error", "error abort error", "error error"].flatMap((ends) => [
+    [ends, "plain"],
+    [ends, "by id"],
+  ]) as [string, string][],
+)(
+  "another answer is refused if a run with the first has left no note: %s, %s",
+  async ([ends, how]) => {
+    let [end, stop] = ["", new AbortController()];
+    const send = await answering(async () => {
+      const payee: string = interrupt("whom?");
+      if (end === "error") throw new Error("down");
+      const receipt = await task("pay", async () => payee)();
+      if (end === "abort") await new Promise(() => stop.abort());
+      return { log: [payee, receipt] };
+    }, how);
+    for (end of ends.split(" ")) {
+      stop = new AbortController();
+      await send("ann", stop.signal);
+    }
+    end = "success";
+    if (!ends.includes("abort")) return expect(await send("bob")).toBe("bob,bob");
+    expect([await send("bob"), await send("ann")]).toEqual(["ANSWER_IN_USE", "ann,ann"]);
+  },
+);
+
+test.for(["plain", "by id"])(
+  "the same answer is taken though its copy differs: %s",
+  async (how) => {
+    let outages = 3;
+    const send = await answering(async () => {
+      Object(interrupt(await task("draft", async () => "a draft")())).currency = "EUR";
+      if (outages-- > 0) throw new Error("down");
+      return { log: ["paid"] };
+    }, how);
+    const ends: string[] = [];
+    for (const pay of [5, 6, 6, 5, 5, 6, 5]) ends.push(await send({ pay, at: new Date(0) }));
+    const refused = "ANSWER_IN_USE";
+    expect(ends).toEqual(["down", refused, refused, "down", "down", refused, "paid"]);
+  },
+);
+
+// See journal/bugs/no_after_a_later_error_is_taken_for_yes.md.
+knownBug("a no to a question that a task has left pays nothing", /'paid' not to be/, async () => {
+  let outages = 1;
+  const send = await answering(async () => {
+    const answer = await task("ask", async () => interrupt("pay?"))();
+    if (outages-- > 0) throw new Error("down");
+    return { log: [answer === "yes" ? "paid" : "unpaid"] };
+  }, "plain");
+  await send("yes");
+  expect(await send("no")).not.toBe("paid");
+});

@@ -54,6 +54,11 @@ export class Answers {
     this.#given.set(id, answers.length - 1);
   }
 
+  /** Whether an earlier run saved an answer by id to this question of a task. */
+  wasGivenEarlier(taskId: string, question: number): boolean {
+    return this.#stored.get(PREFIX + taskId)?.[0] === question;
+  }
+
   /** Drops an answer that was not valid. After any other error it may have been acted on. */
   afterError({ id, writes }: Task, error: unknown): void {
     const question = this.#given.get(id);

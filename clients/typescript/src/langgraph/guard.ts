@@ -19,7 +19,7 @@
 
 import { setImmediate } from "node:timers/promises";
 import type { RunnableConfig } from "@langchain/core/runnables";
-import { isCommand } from "@langchain/langgraph";
+import { isCommand, isGraphBubbleUp } from "@langchain/langgraph";
 import { ERROR, INTERRUPT, type PendingWrite } from "@langchain/langgraph-checkpoint";
 import { noteEnd } from "./aborts.js";
 import { Answers } from "./answers.js";
@@ -27,7 +27,7 @@ import { Abandoned, ATTEMPT, Attempt, countAsWorkOf } from "./attempts.js";
 import { guardedCallbacks, ToolGate } from "./callbacks.js";
 import { keepUpdates, noteStops, saveUpdatesOnceTaken } from "./commands.js";
 import { LOOP_FIELDS, type Loop, NULL_TASK_ID, type Runner, type Task } from "./private-types.js";
-import { noteFailure, Questions } from "./questions.js";
+import { hasFailedAlone, Questions, retractFailure } from "./questions.js";
 import { resumeOnlyThisCall } from "./resuming.js";
 import { type Caller, type Run, unguarded } from "./runs.js";
 import { takeOverTimeout } from "./timeouts.js";
@@ -226,11 +226,19 @@ class Guard {
     const refusal = Questions.replaceFailedAnswer(this.#loop, task, save);
     if (refusal) this.#run.failure ??= { error: refusal };
     answers.before(task);
+    const attempts: Attempt[] = [];
+    let isNoted = hasFailedAlone(this.#loop, task.id);
     const invoke = (input: unknown, config: RunnableConfig): Promise<unknown> => {
       const signals = this.#loop.config.configurable?.__pregel_abort_signals;
       const attempt = new Attempt(outer, config.signal, signals);
+      attempts.push(attempt);
       return timed(attempt.clock, config, async () => {
-        if (waitsInAttempt) await this.#untilOutcomeIsSaved(attempt);
+        if (waitsInAttempt || isNoted) await this.#untilOutcomeIsSaved(attempt);
+        if (isNoted && attempt.givenUpFor === undefined) {
+          isNoted = false;
+          retractFailure(task.id, save);
+          await this.#untilOutcomeIsSaved(attempt);
+        }
         this.#run.stopIfFailed();
         try {
           attempt.stopIfGivenUp();
@@ -238,7 +246,10 @@ class Guard {
         } catch (error) {
           answers.afterError(task, error);
           // Once its attempt is given up, a save could come after its run.
-          if (attempt.givenUpFor === undefined) noteFailure(task, error, attempt.hasCalled, save);
+          if (attempt.givenUpFor === undefined && !isGraphBubbleUp(error)) {
+            const how = { hasCalled: attempts.some((it) => it.hasCalled), kept: answers };
+            isNoted = Questions.noteFailure(this.#loop, task, how, save);
+          }
           const isCalledTask = outer !== this.#calledBy;
           throw isCalledTask && error === outer?.givenUpFor ? this.#abandoned(error) : error;
         }

@@ -15,10 +15,11 @@
 
 import { isDeepStrictEqual } from "node:util";
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
-import { interrupt, isCommand, isGraphBubbleUp, isGraphInterrupt } from "@langchain/langgraph";
+import { interrupt, isCommand, isGraphInterrupt } from "@langchain/langgraph";
 import { ERROR, INTERRUPT } from "@langchain/langgraph-checkpoint";
 import { Rejected } from "../errors.js";
-import type { Save } from "./answers.js";
+import type { Answers, Save } from "./answers.js";
+import { digestOf } from "./digests.js";
 import { type BeforeEdit, beforeEdit } from "./edits.js";
 import { type Loop, NULL_TASK_ID, RESUME, type Task } from "./private-types.js";
 import { wasEdited } from "./resuming.js";
@@ -35,6 +36,8 @@ const PLAIN_ANSWER = "plain-answer";
 // Among those ids: the next question of an edited or replayed subgraph.
 const NEXT = "next";
 // With a task's id, these make the ids of writes that say how it failed after an answer.
+// The first is true until the task runs again. The second has the count of the task's answers, and
+// the digest of the last as it was given.
 const [FAILED_ALONE, HAS_CALLED] = ["failed-alone:", "has-called:"];
 
 type Kept = [ids: string[], answer: unknown];
@@ -45,6 +48,10 @@ export class Questions {
   /** Whether this run has brought the answer. */
   readonly #isNew: boolean;
   readonly #given: unknown;
+  /** Those of this run's answers, from before a node could change them in place. */
+  readonly #digests: Map<unknown, string | undefined>;
+  /** The ids of those that an earlier run's plain answer was given to. */
+  readonly #answeredEarlier: string[];
   readonly #store: (() => Promise<void>) | undefined;
   #isTaken = false;
   /** The graph that has been given a new answer, until that is saved. */
@@ -88,8 +95,11 @@ export class Questions {
     const plain: Questions | undefined = configurable[QUESTIONS];
     const given = asked in byId ? byId[asked] : plain ? plain.#newAnswerTo(asked) : undefined;
     if (given === undefined || isDeepStrictEqual(given, answers.at(-1))) return;
-    const isNoted = (note: string) => loop.checkpointPendingWrites.some(([it]) => it === note + id);
-    if (isNoted(HAS_CALLED) || !isNoted(FAILED_ALONE)) {
+    // The stored answer has been through the serializer, and its node may have changed it.
+    const [digest, called] = [digestOf(given), noted(loop, HAS_CALLED + id)];
+    const isAsNoted = isDeepStrictEqual(called, [answers.length, digest]);
+    if (digest && (digest === digestOf(answers.at(-1)) || isAsNoted)) return;
+    if (called || !hasFailedAlone(loop, id)) {
       return new Rejected(
         "ANSWER_IN_USE",
         "the node has failed after another answer, on which its tasks or subgraphs may have " +
@@ -102,6 +112,35 @@ export class Questions {
     return undefined;
   }
 
+  /**
+   * Saves what `replaceFailedAnswer` needs, if the task has failed after an answer. True if that
+   * lets another answer in, so `retractFailure` must come before its next attempt.
+   */
+  static noteFailure(
+    loop: Loop,
+    { id, config }: Task,
+    { hasCalled, kept }: { hasCalled: boolean; kept: Answers },
+    save: Save,
+  ): boolean {
+    const configurable = Object(config.configurable);
+    const answers: unknown[] = configurable.__pregel_scratchpad.resume;
+    const questions: Questions | undefined = configurable[QUESTIONS];
+    if (answers.length === 0 || !questions) return false;
+    if (hasCalled) {
+      const digest = questions.#digests.get(answers.at(-1));
+      const note = digest ? [answers.length, digest] : (noted(loop, HAS_CALLED + id) ?? true);
+      save(HAS_CALLED + id, [[RESUME, note]]);
+      return false;
+    }
+    const last = answers.length - 1;
+    const asked = questionId(configurable.checkpoint_ns, last);
+    const wasTried = questions.#answeredEarlier.includes(asked) || kept.wasGivenEarlier(id, last);
+    // A run that had an answer to this question, and left no note, may have called something.
+    if (wasTried && !hasFailedAlone(loop, id)) return false;
+    save(FAILED_ALONE + id, [[RESUME, true]]);
+    return true;
+  }
+
   #newAnswerTo(id: string): unknown {
     // If the thread shows several questions, it may be meant for one that has no answer yet.
     const isOnly = [...this.#answered].filter((it) => it !== NEXT).join() === id;
@@ -112,6 +151,9 @@ export class Questions {
     const [given, shown] = [answerOf(loop), loop._pendingInterruptIds()];
     this.#given = given;
     this.#isNew = given != null && !isById(given);
+    const all = given == null ? [] : this.#isNew ? [given] : Object.values(given);
+    this.#digests = new Map(all.map((it) => [it, digestOf(it)]));
+    this.#answeredEarlier = (noted(loop, PLAIN_ANSWER) as Kept | undefined)?.[0] ?? [];
     const kept = this.#isNew ? undefined : loadPlainAnswer(loop);
     const [ids, answer] = kept ?? [this.#isNew ? [...shown] : [], given];
     this.#answered = new Set(ids);
@@ -210,14 +252,18 @@ export class Questions {
   }
 }
 
-/** Saves what `replaceFailedAnswer` needs, if the task has failed after an answer. */
-export function noteFailure(task: Task, error: unknown, hasCalled: boolean, save: Save): void {
-  if (
-    isGraphBubbleUp(error) ||
-    Object(task.config.configurable).__pregel_scratchpad.resume.length === 0
-  )
-    return;
-  save((hasCalled ? HAS_CALLED : FAILED_ALONE) + task.id, [[RESUME, true]]);
+export function hasFailedAlone(loop: Loop, taskId: string): boolean {
+  return noted(loop, FAILED_ALONE + taskId) === true;
+}
+
+/** Call it before such a task starts again, since it may then call something and leave no note. */
+export function retractFailure(taskId: string, save: Save): void {
+  save(FAILED_ALONE + taskId, [[RESUME, false]]);
+}
+
+/** As the loop read it. */
+function noted(loop: Loop, key: string): unknown {
+  return loop.checkpointPendingWrites.find(([it]) => it === key)?.[2];
 }
 
 /**

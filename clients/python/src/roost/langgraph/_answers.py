@@ -52,6 +52,10 @@ class Answers:
             return
         self._given[task.id] = len(answers) - 1
 
+    def was_given_earlier(self, task_id: str, number: int) -> bool:
+        stored = self._stored.get(_PREFIX + task_id)
+        return bool(stored and stored[0] == number)
+
     def after(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:
         """Drops an answer that was not valid. After any other error it may have been acted on."""
         number, last = self._given.pop(task_id, None), dict(writes)

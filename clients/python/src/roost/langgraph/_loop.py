@@ -72,6 +72,7 @@ from ._questions import (
     note_failure,
     note_questions,
     replace_failed_answer,
+    retract_failure,
     withhold_stray_answers,
 )
 from ._resuming import alast_step_before_edits, last_step_before_edits, resume_only_this_call
@@ -226,6 +227,8 @@ class _Loop(PregelLoop):
                     withhold_stray_answers(task, self._holds_plain_answer)
                     if refusal := replace_failed_answer(self, task, self._save_writes):
                         self._run.failure = self._run.failure or refusal
+                    else:
+                        retract_failure(self, task.id, self._save_writes)
                     self._answers.before(task)
                     self._guard(task)
             if is_first_step:
@@ -324,8 +327,8 @@ class _Loop(PregelLoop):
     def put_writes(self, task_id: str, writes: Any, **options: Any) -> None:
         if self._answers is not None:
             self._answers.after(task_id, writes)
-        if attempt := latest_attempt(self.tasks.get(task_id)) if self._answers else None:
-            note_failure(task_id, writes, attempt.has_called, self._save_writes)
+            if task := self.tasks.get(task_id):
+                note_failure(self, task, writes, self._answers, self._save_writes)
         if self._holds_plain_answer:
             note_questions(self, writes, self._save_writes)
         has_updates = task_id == NULL_TASK_ID and any(it[0] != RESUME for it in writes)

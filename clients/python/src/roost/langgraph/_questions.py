@@ -33,6 +33,8 @@ from langgraph.pregel._utils import is_xxh3_128_hexdigest
 from langgraph.types import Command, PregelExecutableTask, _interrupt_id
 
 from .._errors import Rejected
+from ._answers import Answers
+from ._attempts import latest_attempt
 from ._commands import is_by_id
 from ._edits import Edit, question_ids
 from ._fingerprints import fingerprint
@@ -46,6 +48,8 @@ PLAIN_ANSWER = "plain-answer"
 # that begins afresh in each run needs one, since it will ask again under another id.
 _ASKED_AT = "asked-at:"
 # With a task's id, these make the ids of writes that say how it failed after an answer.
+# The first is true until the task runs again. The second has the count of the task's answers, and
+# the fingerprint of the last as it was given.
 _FAILED_ALONE, _HAS_CALLED = "failed-alone:", "has-called:"
 # In a config: the namespace of the outermost graph that is never saved, or found its thread empty.
 _AFRESH_KEY = "__pregel_roost_afresh"
@@ -74,6 +78,10 @@ class Questions:
     """This run has brought the answer."""
     places: set[str]
     """Where those questions were asked, if that was in a subgraph that begins afresh."""
+    answered_earlier: Sequence[str]
+    """The ids of those that an earlier run's plain answer was given to."""
+    as_given: list[tuple[Any, str]]
+    """Each answer of this run, and its fingerprint from before a node could change it in place."""
     asked_at: dict[str, str] = field(default_factory=dict)
     """The place of each such question of this run, by its id."""
     visits: dict[str, dict[str, int]] = field(default_factory=dict)
@@ -99,6 +107,8 @@ def bind_questions(loop: PregelLoop, has_own_thread: bool, save: Save) -> bool:
     kept = next((it for key, _, it in writes if key == PLAIN_ANSWER), None)
     is_new = answer is not None and not is_by_id(answer)
     is_open = not shown
+    answered_earlier = kept[0] if kept else ()
+    given = [answer] if is_new else (answer or {}).values()
     if not is_new:
         kept = _load_plain_answer(writes, kept)
         ids, answer = kept or ([], None)
@@ -112,6 +122,8 @@ def bind_questions(loop: PregelLoop, has_own_thread: bool, save: Save) -> bool:
         stored_ids=answered,
         is_new=is_new,
         places={place for key, _, place in writes if key in notes},
+        answered_earlier=answered_earlier,
+        as_given=[(it, fingerprint(it)) for it in given],
     )
     if is_new and questions.config:
         save(PLAIN_ANSWER, questions.writes(shown))
@@ -198,12 +210,39 @@ def _is_same(one: Any, other: Any) -> bool:
 
 
 def note_failure(
-    task_id: str, writes: Sequence[tuple[str, Any]], has_called: bool, save: Save
+    loop: PregelLoop,
+    task: PregelExecutableTask,
+    writes: Sequence[tuple[str, Any]],
+    kept: Answers,
+    save: Save,
 ) -> None:
     """Saves what `replace_failed_answer` needs, if `writes` are of a task that has failed so."""
-    last = dict(writes)
-    if ERROR in last and last.get(RESUME):
-        save((_HAS_CALLED if has_called else _FAILED_ALONE) + task_id, [(RESUME, True)])
+    last, configurable, attempt = dict(writes), task.config["configurable"], latest_attempt(task)
+    questions: Questions | None = configurable.get(QUESTIONS_KEY)
+    if ERROR not in last or not (answers := last.get(RESUME)) or not attempt or not questions:
+        return
+    if attempt.has_called:
+        notes = [[len(answers), digest] for it, digest in questions.as_given if it is answers[-1]]
+        key = _HAS_CALLED + task.id
+        save(key, [(RESUME, notes[0] if notes else _noted(loop, key) or True)])
+        return
+    number = len(answers) - 1
+    asked = _interrupt_id(configurable["checkpoint_ns"], number)
+    was_tried = asked in questions.answered_earlier or kept.was_given_earlier(task.id, number)
+    # A run that had an answer to this question, and left no note, may have called something.
+    if not was_tried or _noted(loop, _FAILED_ALONE + task.id):
+        save(_FAILED_ALONE + task.id, [(RESUME, True)])
+
+
+def retract_failure(loop: PregelLoop, task_id: str, save: Save) -> None:
+    """Call it before a task starts again, since it may then call something and leave no note."""
+    if _noted(loop, _FAILED_ALONE + task_id):
+        save(_FAILED_ALONE + task_id, [(RESUME, False)])
+
+
+def _noted(loop: PregelLoop, key: str) -> Any:
+    """As the loop read it."""
+    return next((it[2] for it in loop.checkpoint_pending_writes if it[0] == key), None)
 
 
 def replace_failed_answer(
@@ -228,8 +267,10 @@ def replace_failed_answer(
         given = plain.answer
     if _is_same(answers[-1], given := by_id.get(asked, given)):
         return None
-    notes = {it[0] for it in loop.checkpoint_pending_writes}
-    if _HAS_CALLED + task.id in notes or _FAILED_ALONE + task.id not in notes:
+    # The node may have changed the stored answer in place.
+    if (called := _noted(loop, _HAS_CALLED + task.id)) == [len(answers), fingerprint(given)]:
+        return None
+    if called or not _noted(loop, _FAILED_ALONE + task.id):
         return Rejected(
             "ANSWER_IN_USE",
             "the node has failed after another answer, on which its tasks or subgraphs may have "
