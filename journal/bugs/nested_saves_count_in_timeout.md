@@ -1,6 +1,6 @@
 # nested_saves_count_in_timeout: a stall timed out the node that called a task or a subgraph
 
-**Status:** fixed. **Kind:** wrong answer. **Found by** a tester of the savers' fixes.
+**Status:** fixed in part. **Kind:** wrong answer. **Found by** a tester of the savers' fixes.
 
 **How it showed.** A node with a `timeout` and a retry policy called two tasks. The first one's save stalled, the node timed out, and its retry ran that task again.
 
@@ -18,10 +18,8 @@ A clock for the whole run would have been simpler, but a busy neighbour's saves 
 **Second fix.** A Python graph that a node calls with a wholly new config now stops that node's clock too, which it finds by its context. `test_nor_do_the_saves_of_a_graph_with_a_new_config_time_a_node_out` failed before.
 A queue that a node began has that context as well, so its saves can lengthen that node's timeout.
 
-**Third fix.** A step has a clock too, which stands still while any of its tasks or subgraphs waits for the saver, and a graph's step timeout goes by that.
-Python's runner gets a deadline that reads this clock, and its two waits begin again if the clock has stood still. LangGraph.js's runner gets a signal of ours in place of its timer. So in both, LangGraph's own code still ends the step.
-`test_a_stalled_save_does_not_count_in_a_steps_timeout` failed before in all eight forms, sync and async, as did its twin in `attempts.test.ts`.
-
+**A third fix, which was undone.** Commit `9fc1c4c1` gave a step a clock too, which stood still while any of its tasks or subgraphs waited for the saver, and a graph's step timeout went by that.
+[A busy step then never timed out](busy_step_never_times_out.md), which is worse.
 A clock for each task of the step was ruled out by reading: a task that had queued behind a stalled one would have counted that stall.
 
-**Its cost.** A step timeout is no longer a limit by the wall clock, and a busy neighbour's saves delay it for a hung node. Python replaces two names in the module of LangGraph's runner, and JavaScript wraps one more private method.
+**What is left.** A graph's step timeout, which retries nothing, counts the waits. `test_a_stalled_save_does_not_count_in_a_steps_timeout` is expected to fail, as is its twin in `attempts.test.ts`.

@@ -1,15 +1,21 @@
-# update_state_erases_command_update: an edit erases the update of a `Command` whose step has not ended
+# update_state_erases_command_update: an edit erased the update of a `Command` whose step had not ended
 
-**Status:** open; a regression within it is fixed in Python. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed in Python, and in part in JavaScript. **Kind:** lost data. **Found by** an independent tester.
 
 **How it showed.** A `Command` answered a node's first question and added a note, which `get_state` showed. `update_state` of another field then removed the note. LangGraph's own savers do the same.
-In JavaScript it takes an edit whose config names the checkpoint.
+In JavaScript it took an edit whose config names the checkpoint. The same `Command`, sent again by id, then passed for [a copy](resent_command_counts_at_next_step.md), which was a regression.
 
 **Cause.** Until its step ends, an update is only among the checkpoint's pending writes, which LangGraph's edit leaves out.
 
-**The regression.** The same `Command`, sent again by id, used to bring the note back. [The search for copies](resent_command_counts_at_next_step.md) found its mark, and so dropped it. Python now ignores the marks of a step that an edit has cut short.
-JavaScript does not, since most of its edits keep the update, which would then count twice. There the note must be sent in a different `Command` or an edit.
+**Fix.** An edit of the latest checkpoint applies the updates first. In Python, the function that loads its channels does so. In JavaScript, an edit that names the latest checkpoint begins again without the name, and is shown no pending writes but the updates.
+A `goto` is not kept, since the edit decides what runs next. Nor is an update that its channel refuses, which earlier releases could store.
+An edit of an earlier checkpoint is a branch from before the update, so there the `Command` counts if it is sent again.
 
-**Test.** `test_an_update_is_there_after_an_edit` passes with the `Command` sent again, and is expected to fail without. So is its twin in `commands.test.ts`.
+**Ruled out by reading.** A first step that clears the tasks, or in JavaScript just dropping the checkpoint's name, would take the asking node for finished, and so skip it. A refusal would break programs that edit a stopped thread.
 
-**What is left.** No fix of the loss has been tried, for lack of time. The saver's wrapper of `bulk_update_state` could have the channels take those writes first.
+**Test.** `test_an_update_is_there_after_an_edit` and the three that follow it, and their twins in `commands.test.ts`: 20 cases failed before in Python, and 4 in JavaScript. Of 210 cases of an earlier tester, only those of this bug changed their results.
+
+**Cost.** Python wraps two more of LangGraph's private functions. JavaScript runs the reducers of those updates once more. A program that made up for the loss, in its edit or with a plain `Command`, now adds its update twice.
+If an earlier release's edit has erased an update, the same `Command` by id does not bring it back.
+
+**What is left.** In JavaScript an edit with no values and no node, or as `__input__`, still erases the update, and the same `Command` by id then passes for a copy. LangGraph has no path that applies pending writes for those, so beginning again does not help, and nothing else was tried. "an update is there after an edit with no values" is expected to fail.
