@@ -31,8 +31,8 @@ const SPARE_COPIES: [(Duration, Duration); 2] = [
     (Duration::from_secs(60), Duration::from_secs(90)),
     (Duration::from_secs(300), Duration::from_secs(470)),
 ];
-/// A spare copy of a larger import or export could take the disk that the first needs.
-pub const LARGEST_SPARE_BYTES: u64 = 256 << 20;
+/// A spare copy of a larger export could take the disk that the first needs.
+const LARGEST_SPARE_BYTES: u64 = 256 << 20;
 const MAX_PATIENCE: Duration = Duration::from_secs(240);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// The fourth. By then a person wonders.
@@ -531,7 +531,7 @@ fn patience(text: &str) -> std::result::Result<Duration, String> {
 }
 
 /// A fork has nothing to send, so its progress has no length.
-pub fn is_all_sent(progress: &ProgressBar) -> bool {
+fn is_all_sent(progress: &ProgressBar) -> bool {
     progress.length().is_none_or(|length| length == progress.position())
 }
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::stream;
-use indicatif::{HumanBytes, ProgressBar};
+use indicatif::HumanBytes;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder};
 use roost_format::DatabaseName;
@@ -20,7 +20,7 @@ use tokio::fs;
 use tokio::time::Instant;
 
 use super::{TRANSFER, confirm_loss, log_beside, reindex};
-use crate::client::{Client, Connection, LARGEST_SPARE_BYTES, is_all_sent, longest_silence};
+use crate::client::{Client, Connection, longest_silence};
 use crate::error::{Error, Result};
 use crate::output::Output;
 use crate::sql::dump;
@@ -180,8 +180,8 @@ async fn upload(client: &Client, db: &DatabaseName, file: &File, output: Output)
     let file = Arc::new(file.try_clone().map_err(unreadable)?);
     let progress = output.progress(TRANSFER);
     progress.set_length(size_bytes);
-    let body = |sent: ProgressBar| {
-        let file = file.clone();
+    let body = || {
+        let (file, sent) = (file.clone(), progress.clone());
         // By offset, since an attempt that was given up may still be reading.
         let read = move |offset: u64| {
             let mut chunk = vec![0; CHUNK_BYTES.min((size_bytes - offset) as usize)];
@@ -197,20 +197,15 @@ async fn upload(client: &Client, db: &DatabaseName, file: &File, output: Output)
         };
         Body::wrap_stream(stream::iter((0..size_bytes).step_by(CHUNK_BYTES).map(read)))
     };
-    let spare_body = || {
-        (size_bytes <= LARGEST_SPARE_BYTES && is_all_sent(&progress))
-            .then(|| body(ProgressBar::hidden()))
-    };
     let attempt = async |request: RequestBuilder| {
         progress.reset();
         progress.set_message("");
         let first_look = OnceCell::new();
         let may_be_under_way =
             async || first_look.get_or_init(Instant::now).elapsed() < longest_silence(size_bytes);
-        let (request, first) = (request.header(CONTENT_LENGTH, size_bytes), body(progress.clone()));
-        client
-            .send_long::<IgnoredAny>(request, first, spare_body, &progress, may_be_under_way)
-            .await
+        let request = request.header(CONTENT_LENGTH, size_bytes);
+        // No spare copy: the node would check it beside the first, with the live database's share of memory.
+        client.send_long::<IgnoredAny>(request, body(), || None, &progress, may_be_under_way).await
     };
     client.persist(Method::PUT, &format!("db/{db}/file"), attempt).await?;
     progress.finish_and_clear();
