@@ -3,7 +3,7 @@
 **Status:** open. **Kind:** hang (P5). **Found by** an independent tester.
 
 **How it showed.** One of three real nodes was cut off from its peers and from clients, but reached the bucket, and was sealed. The other two were stopped for 10 s, so it joined.
-When they were back, neither could join, and writes through them waited for over a minute. Nothing was lost. In a fleet of two, one restart of 6 s is enough. `f8073616` has it too.
+When they were back, neither could join, and writes through them waited for over a minute. Nothing was lost. In a fleet of two, one restart of 6 s is enough, or a pause of 14 s. `f8073616` has it too.
 It lasts as long as the cut, or until that node is stopped.
 
 **Cause.** Only members are jurors. That node is the whole jury of both newcomers, which do not know of each other. With no term, neither can seal it.

@@ -22,4 +22,4 @@ A minority seals all the others at once, and a node that has been in a minority 
 **Test.** In the simulator's `partitions.rs`: `a_lone_node_that_has_carried_on_is_not_sealed_by_a_side_that_it_sealed`, `the_smallest_side_carries_on_if_clients_reach_no_other` and `a_stall_of_the_bucket_lets_no_sealed_side_back_in`.
 The earlier commit's own test missed this: it gives the clients to a largest side, and stops at the first success.
 
-**Cost.** If the survivor dies during the split, the sealed nodes must look at its log before they join, which at first brought [dead_sealer_replaced_late](dead_sealer_replaced_late.md). The fix also brought [cut_off_sealer_keeps_node_out](cut_off_sealer_keeps_node_out.md). Nodes of an earlier build still let each other in.
+**Cost.** If the survivor dies during the split, the sealed nodes need about 5 s longer to join ([dead_sealer_replaced_late](dead_sealer_replaced_late.md)). The fix also brought [cut_off_sealer_keeps_node_out](cut_off_sealer_keeps_node_out.md). Nodes of an earlier build still let each other in.

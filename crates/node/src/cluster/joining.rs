@@ -15,9 +15,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join, join_all, pending};
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
-use roost_format::{Member, Reason, TermId, TermState};
+use roost_format::{Member, TermId, TermState};
 use roost_protocol::health::PEERS_FOR_A_DECISION;
 use roost_protocol::padding;
 
@@ -26,7 +26,6 @@ use super::envelope::is_answered_for;
 use super::membership::refresh;
 use super::probe::{padded_ping, ping};
 use super::roster::Peer;
-use crate::runtime::tasks::unless;
 use crate::world::{CallError, Instant};
 
 /// If a third of a large fleet is split off, about one in eleven of its nodes has a jury that lets it in. That
@@ -93,9 +92,8 @@ impl Cluster {
 }
 
 /// Returns once most of the living jurors can reach this node, and no other member answers at its address.
-/// `cut_off_from` names the node that sealed its last term for being out of reach. If that node dies, this
-/// waits until its term is over, so the caller must see that it is sealed. A record that is not renewed is no
-/// proof, since a stall of the bucket stops renewals too, and must not let a sealed side back in.
+/// `cut_off_from` names the node that sealed its last term for being out of reach. That node is returned
+/// if it is still out of touch, and counts as dead only because its record has not been renewed.
 ///
 /// It calls `when_turned_away` after each attempt that fails, once the jury has had time to answer.
 pub(crate) async fn wait_until_reachable(
@@ -104,7 +102,7 @@ pub(crate) async fn wait_until_reachable(
     joiner: Joiner,
     cut_off_from: Option<&str>,
     mut when_turned_away: impl FnMut(),
-) {
+) -> Option<Arc<Peer>> {
     let (began, mut renewals) = (cluster.tasks.now(), Renewals::default());
     let mut may_be_early = joiner == Joiner::JustStarted;
     loop {
@@ -128,14 +126,10 @@ pub(crate) async fn wait_until_reachable(
         let is_taken = is_taken.await.contains(&true);
         let arrive =
             async { !is_taken && do_pings_arrive(cluster, us, &living, needed, joiner).await };
-        let attempt = join(arrive, is_in_touch(cluster, us, must_reach, &living));
-        let Some((is_reached, is_in_touch)) =
-            unless(until_found_dead(cluster, sealer), attempt).await
-        else {
-            continue;
-        };
+        let (is_reached, is_in_touch) =
+            join(arrive, is_in_touch(cluster, us, must_reach, &living)).await;
         if is_reached
-            && is_in_touch
+            && (is_in_touch || !is_sealer_alive)
             && (joiner != Joiner::WasCutOff
                 || needed == 0
                 || do_large_messages_pass(cluster, us, &living).await)
@@ -147,7 +141,7 @@ pub(crate) async fn wait_until_reachable(
                 peer.unreachable.store(true, Ordering::Relaxed);
                 cluster.roster.suspect(peer);
             }
-            return;
+            return sealer.filter(|_| !is_in_touch).cloned();
         }
         if cluster.tasks.now() - began >= ANSWER_LIMIT {
             when_turned_away();
@@ -167,27 +161,14 @@ pub(crate) async fn wait_until_reachable(
         let now = cluster.tasks.now();
         let pause = ((now - began) / 10).clamp(PAUSES.0, PAUSES.1);
         // An attempt that begins just before a verdict would only put that off.
-        let pause = match renewals.next_verdict(now).filter(|&due| due - now < pause + ANSWER_LIMIT)
-        {
-            Some(due) => cluster.tasks.sleep(due - now),
-            None => cluster.tasks.sleep_about(pause),
-        };
-        unless(until_found_dead(cluster, sealer), pause).await;
+        match renewals.next_verdict(now).filter(|&due| due - now < pause + ANSWER_LIMIT) {
+            Some(due) => cluster.tasks.sleep(due - now).await,
+            None => cluster.tasks.sleep_about(pause).await,
+        }
         let sealer = sealer.filter(|sealer| !jury.iter().any(|juror| Arc::ptr_eq(juror, sealer)));
         let records =
             join_all(jury.iter().chain(sealer).map(|peer| cluster.read_term(peer.member.term)));
         join(records, refresh(cluster)).await;
-    }
-}
-
-/// Returns once the `sealer` is being sealed for its silence. One whose term ends in another way may only be
-/// restarting, and a node that is cut off and joined ahead of it would keep it out.
-async fn until_found_dead(cluster: &Cluster, sealer: Option<&Arc<Peer>>) {
-    let Some(sealer) = sealer else { return pending().await };
-    sealer.over.cancelled().await;
-    let record = cluster.roster.record(sealer.member.term);
-    if record.and_then(|it| Some(it.seal_note.as_ref()?.reason)) != Some(Reason::Silent) {
-        pending().await
     }
 }
 

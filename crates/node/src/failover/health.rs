@@ -21,7 +21,7 @@ use roost_protocol::health::{
 use tokio::sync::Notify;
 
 use super::Failover;
-use super::last_alive::{sound_out_a_silent_fleet, watch_sealer};
+use super::last_alive::{seal_if_silent, sound_out_a_silent_fleet};
 use super::seal::Leads;
 use super::seal::seal;
 use crate::cluster::envelope::ask;
@@ -99,9 +99,14 @@ pub(crate) async fn until_fit_to_join(
     };
     for attempt in 1.. {
         until(changed, || failover.health.is_clear().then_some(())).await;
-        let reachable =
-            wait_until_reachable(&failover.cluster, us, joiner, cut_off_from, &mut turned_away);
-        unless(reachable, watch_sealer(failover, cut_off_from, us.term)).await;
+        // A stall of the bucket stops renewals too, and must not let a sealed side back in.
+        if let Some(sealer) =
+            wait_until_reachable(&failover.cluster, us, joiner, cut_off_from, &mut turned_away)
+                .await
+            && !seal_if_silent(failover, &[sealer], us.term).await
+        {
+            continue;
+        }
         let mut sprints = Sprint::of_every_commit(us.term);
         sprints.extend(state.lock().gave_up_over.clone());
         let run = |sprint| race(failover, sprint, Rules::TO_JOIN, PEERS_FOR_A_DECISION);

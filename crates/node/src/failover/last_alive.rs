@@ -1,5 +1,4 @@
-//! Sealing the peers that keep a node from joining, if all of them have fallen silent. That node has just started,
-//! gave up as unwell, or was cut off and must reach its sealer.
+//! Sealing the peers of a node that has just started, or gave up as unwell, if all of them have fallen silent.
 //!
 //! Such a node has no term, and so no [watch](super::watch). It would first have to outwait its silent peers in
 //! every race and in its jury, then join, and only then begin to look at their logs. So it looks at once, and asks
@@ -8,19 +7,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, pending};
+use futures::future::{join, join_all};
 use roost_format::{Reason, TermId};
 use roost_protocol::health::Rules;
 
 use super::Failover;
 use super::seal::{Leads, seal};
-use super::watch::READ_EVERY;
 use crate::cluster::probe::ping;
 use crate::cluster::roster::{NEIGHBOURS, Peer};
-use crate::runtime::tasks::unless;
 use crate::storage::store::{Sprint, Sprinter};
-use crate::wal::{LONGEST_RENEWAL_GAP, Look, look};
-use crate::world::{Instant, Runtime};
+use crate::wal::{Look, look};
+use crate::world::Runtime;
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// As long as a watcher allows a peer that is known to pause.
@@ -69,47 +66,12 @@ pub(super) fn sound_out_a_silent_fleet(failover: &Arc<Failover>, own: TermId) {
     }
 }
 
-/// For a node that was cut off, and waits to be in touch with the node named `sealer`. It seals that one if a
-/// renewal of its record is overdue, and none comes while its log is found to be silent. It never returns.
-///
-/// Attempts to join read that record too, but they are so far apart that a death would be found seconds late.
-pub(super) async fn watch_sealer(failover: &Arc<Failover>, sealer: Option<&str>, own: TermId) {
-    let Some(name) = sealer else { return pending().await };
-    let Failover { cluster, tasks, .. } = &**failover;
-    let mut last_news = tasks.now();
-    loop {
-        let Some(peer) = cluster.others_after(own).into_iter().find(|it| it.member.name == name)
-        else {
-            tasks.sleep(READ_EVERY).await;
-            last_news = tasks.now();
-            continue;
-        };
-        let judge = async {
-            tasks.sleep(last_news + LONGEST_RENEWAL_GAP + READ_EVERY - tasks.now()).await;
-            seal_if_silent(failover, std::slice::from_ref(&peer), own).await;
-        };
-        let renewed = unless(judge, until_renewed(failover, &peer)).await;
-        last_news = renewed.unwrap_or_else(|| tasks.now());
-    }
-}
-
-/// Reads the peer's record until it has been renewed, or its term is over. Returns when the last read was sent.
-async fn until_renewed(Failover { cluster, tasks, .. }: &Failover, peer: &Peer) -> Instant {
-    let term = peer.member.term;
-    let revision = || cluster.roster.record(term).map(|record| record.revision);
-    let known = revision();
-    loop {
-        let sent = tasks.now();
-        cluster.read_term(term).await;
-        if revision() != known || peer.over.is_cancelled() {
-            return sent;
-        }
-        tasks.sleep(sent + READ_EVERY - tasks.now()).await;
-    }
-}
-
 /// Begins the seals of all these `peers`, unless one answers or its log moves.
-async fn seal_if_silent(failover: &Arc<Failover>, peers: &[Arc<Peer>], own: TermId) -> bool {
+pub(super) async fn seal_if_silent(
+    failover: &Arc<Failover>,
+    peers: &[Arc<Peer>],
+    own: TermId,
+) -> bool {
     let Some(dead) = leads_if_all_are_silent(failover, peers, own).await else { return false };
     for (term, leads) in dead {
         let sealer = failover.clone();

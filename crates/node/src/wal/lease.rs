@@ -18,9 +18,6 @@ use crate::world::{Condition, Instant, Version};
 /// Some stores refuse to write one key more often. Those take tens of milliseconds over a write, so their
 /// logs never use a quarter of the ring in this time. A log that does must have its watermark sooner.
 const MIN_GAP: Duration = Duration::from_secs(1);
-const LONGEST_PERIOD: Duration = Duration::from_secs(3);
-/// The longest that a holder leaves between the end of one renewal and the next, whatever its settings.
-pub(crate) const LONGEST_RENEWAL_GAP: Duration = MIN_GAP.saturating_add(LONGEST_PERIOD);
 
 pub(crate) struct Lease {
     state: Mutex<State>,
@@ -92,7 +89,7 @@ impl Lease {
 
 /// How often packs are rolled. The lease is renewed with each, or a little later without one.
 pub(super) fn period(lease: Duration) -> Duration {
-    (lease * 3 / 10).clamp(MIN_GAP, LONGEST_PERIOD)
+    (lease * 3 / 10).clamp(MIN_GAP, Duration::from_secs(3))
 }
 
 pub(super) async fn keep(wal: Arc<Wal>) {

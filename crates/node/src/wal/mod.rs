@@ -37,7 +37,6 @@ use self::epochs::LoggedEpochs;
 pub(crate) use self::fence::{Unfenced, behind_fence, fence_without_record};
 use self::garbage::Series;
 pub(crate) use self::gate::{Gate, PASSED_OVER_FOR};
-pub(crate) use self::lease::LONGEST_RENEWAL_GAP;
 use self::lease::Lease;
 pub(crate) use self::look::look;
 use self::overflow::Overflows;
