@@ -168,6 +168,7 @@ When you add a file, add its line here.
 - [testers-after-0629eded](testers-after-0629eded.md): The same for the round's last testers.
 - [savers-against-langgraphs-own](savers-against-langgraphs-own.md): Why some random graphs end differently under our savers.
 - [stopped-turns](stopped-turns.md): What judges a saver on a turn that is stopped.
+- [savers-across-releases](savers-across-releases.md): What earlier savers make of the threads that today's store.
 - [round-of-correctness](round-of-correctness.md): The bugs that were found or worked on after `f8073616`, who found each, and its state.
 - [bugs](bugs.md): The early bugs that tests found, and why earlier tests missed them.
 - [bugs/](bugs/README.md): One file for each bug since `b536d18`, mended or open, and [what the fixes cost together](cost-of-the-fixes.md).

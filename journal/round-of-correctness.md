@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 381 bugs here, 274 are fixed, 72 fixed in part and 35 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 391 bugs here, 277 are fixed, 77 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
 
@@ -299,7 +299,7 @@ These are the bugs:
 | [js_refused_update_applies](bugs/js_refused_update_applies.md) | wrong answer | an independent tester | during it | fixed |
 | [js_second_update_wedges_thread](bugs/js_second_update_wedges_thread.md) | broken promise | a developer, trying the fix of js_second_update_not_saved | during it | fixed |
 | [large_writes_hang_on_a_slow_bucket](bugs/large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | a review of the tests | during it | open |
-| [nested_saves_count_in_timeout](bugs/nested_saves_count_in_timeout.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
+| [nested_saves_count_in_timeout](bugs/nested_saves_count_in_timeout.md) | wrong answer | a tester of the savers' fixes | during it | fixed in part |
 | [new_commits_wait_behind_retries](bugs/new_commits_wait_behind_retries.md) | broken promise (D70) | a review of the tests | during it | open |
 | [orphan_subgraph_takes_approval](bugs/orphan_subgraph_takes_approval.md) | wrong answer | the developer of the stamp, by asking what it leaves | during it | fixed |
 | [owner_asked_in_a_handover](bugs/owner_asked_in_a_handover.md) | weak test | a developer | during it | fixed |
@@ -326,7 +326,7 @@ These are the bugs:
 | [breakpoint_answer_used_twice](bugs/breakpoint_answer_used_twice.md) | wrong answer | an independent tester | during it | fixed |
 | [command_applies_twice_after_keys_lost](bugs/command_applies_twice_after_keys_lost.md) | wrong answer | an independent tester | during it | fixed |
 | [cut_off_sealer_keeps_node_out](bugs/cut_off_sealer_keeps_node_out.md) | hang (P5) | an independent tester | during it | fixed |
-| [dead_sealer_replaced_late](bugs/dead_sealer_replaced_late.md) | hang (P5) | an independent tester | during it | fixed |
+| [dead_sealer_replaced_late](bugs/dead_sealer_replaced_late.md) | hang (P5) | an independent tester | during it | open |
 | [deleted_fork_keeps_loan](bugs/deleted_fork_keeps_loan.md) | leak (D37, D114) | the check of history, whose last wait was sometimes many minutes | during it | fixed in part |
 | [drill_command_refused](bugs/drill_command_refused.md) | documentation | an independent tester | during it | fixed |
 | [dry_run_skips_deferred_key](bugs/dry_run_skips_deferred_key.md) | misleading report | an independent tester of the fixes to jobs, before they were released | during it | fixed |
@@ -342,7 +342,7 @@ These are the bugs:
 | [job_commit_skips_deferred_key](bugs/job_commit_skips_deferred_key.md) | wrong answer | an independent tester | during it | fixed |
 | [job_in_deploy_lifts_restrict](bugs/job_in_deploy_lifts_restrict.md) | lost data | an independent tester | during it | fixed |
 | [job_rebuild_before_index_refused](bugs/job_rebuild_before_index_refused.md) | needless refusal | an independent tester of the fixes to jobs, before they were released | during it | fixed |
-| [job_rebuild_leaves_orphans](bugs/job_rebuild_leaves_orphans.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed |
+| [job_rebuild_leaves_orphans](bugs/job_rebuild_leaves_orphans.md) | wrong answer | the testers of `05a408a2`, as a lead | during it | fixed in part |
 | [job_refuses_deferred_rekey](bugs/job_refuses_deferred_rekey.md) | needless refusal | an independent tester of the fixes to jobs, before they were released | during it | fixed |
 | [js_aborted_subgraph_refuses_next_turn](bugs/js_aborted_subgraph_refuses_next_turn.md) | broken promise | independent testers | during it | fixed |
 | [js_breakpoint_update_erased](bugs/js_breakpoint_update_erased.md) | lost data | an independent tester | during it | fixed |
@@ -371,16 +371,19 @@ These are the bugs:
 | [unsaved_subgraph_takes_later_yes](bugs/unsaved_subgraph_takes_later_yes.md) | wrong answer | independent testers | during it | fixed |
 | [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
 | [backup_drops_unreadable_rename](bugs/backup_drops_unreadable_rename.md) | lost data | an independent tester | during it | fixed in part |
+| [busy_step_never_times_out](bugs/busy_step_never_times_out.md) | hang | a tester of the third fix of nested_saves_count_in_timeout, which caused it | during it | fixed |
 | [cancelled_subgraph_refuses_next_turn](bugs/cancelled_subgraph_refuses_next_turn.md) | needless refusal | an independent tester | during it | fixed |
 | [command_counts_twice_across_upgrade](bugs/command_counts_twice_across_upgrade.md) | wrong answer | a tester of the fixes that changed the digest | during it | fixed |
+| [command_counts_twice_after_end](bugs/command_counts_twice_after_end.md) | wrong answer | a tester of the savers' last fixes | during it | fixed |
 | [command_for_another_message_passes_for_a_repeat](bugs/command_for_another_message_passes_for_a_repeat.md) | lost data | an independent tester | during it | fixed |
 | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md) | hang (P5) | an independent tester | during it | open |
 | [dump_shifts_rtree](bugs/dump_shifts_rtree.md) | wrong answer | an independent tester | during it | fixed in part |
 | [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | an independent tester | during it | fixed |
 | [full_disk_refuses_restore](bugs/full_disk_refuses_restore.md) | broken promise (D43, D113) | an independent tester | during it | open |
 | [import_skips_unreadable_wal](bugs/import_skips_unreadable_wal.md) | lost data | an independent tester | during it | fixed |
+| [import_starves_its_own_probe](bugs/import_starves_its_own_probe.md) | needless refusal | an independent tester | during it | open |
 | [job_in_deploy_drops_children](bugs/job_in_deploy_drops_children.md) | lost data | an independent tester | during it | fixed |
-| [job_mended_key_hides_orphans](bugs/job_mended_key_hides_orphans.md) | wrong answer, and a regression from `0629eded`, which refused the job with "foreign key mismatch" | an independent tester | during it | open |
+| [job_mended_key_hides_orphans](bugs/job_mended_key_hides_orphans.md) | wrong answer, and a regression from `0629eded`, which refused the job with "foreign key mismatch" | an independent tester | during it | fixed |
 | [job_rename_hides_orphans](bugs/job_rename_hides_orphans.md) | wrong answer | an independent tester | during it | fixed |
 | [js_default_is_never_saved](bugs/js_default_is_never_saved.md) | lost data | an independent tester | during it | fixed in part |
 | [js_finished_thread_update_erased](bugs/js_finished_thread_update_erased.md) | lost data | an independent tester | during it | fixed |
@@ -389,15 +392,22 @@ These are the bugs:
 | [js_yes_to_neighbour_replaces_a_no](bugs/js_yes_to_neighbour_replaces_a_no.md) | wrong answer | a tester of the fix of no_after_an_error_is_taken_for_yes, which caused it | during it | fixed |
 | [many_threads_outgrow_node](bugs/many_threads_outgrow_node.md) | broken promise (D68, and P6 under a container's limit) | an independent tester | during it | open |
 | [new_answer_gets_old_results](bugs/new_answer_gets_old_results.md) | wrong answer | a tester of the fix of no_after_an_error_is_taken_for_yes, which caused it | during it | fixed |
+| [no_after_a_later_error_is_taken_for_yes](bugs/no_after_a_later_error_is_taken_for_yes.md) | wrong answer | a tester of the savers' last fixes | during it | open |
 | [no_after_an_error_is_taken_for_yes](bugs/no_after_an_error_is_taken_for_yes.md) | wrong answer | an independent tester | during it | fixed |
+| [old_loan_defeats_backup_order](bugs/old_loan_defeats_backup_order.md) | lost data | an independent tester | during it | open |
 | [overwrite_sum_keeps_its_wrapper](bugs/overwrite_sum_keeps_its_wrapper.md) | wrong answer | a tester of the fix of js_update_after_overwrite_is_dropped, which caused it | during it | fixed |
 | [repeated_begin_loses_temp](bugs/repeated_begin_loses_temp.md) | broken promise (D9, D22) | an independent tester | during it | fixed |
 | [replies_refuse_restore](bugs/replies_refuse_restore.md) | broken promise (D113, N51) | an independent tester | during it | fixed in part |
 | [resent_command_counts_at_next_step](bugs/resent_command_counts_at_next_step.md) | wrong answer | an independent tester | during it | fixed |
 | [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md) | broken promise (P5) | an independent tester | during it | fixed |
+| [same_answer_is_refused](bugs/same_answer_is_refused.md) | needless refusal | a tester of the fix of new_answer_gets_old_results, which caused it | during it | fixed |
 | [saves_reorder_parallel_calls](bugs/saves_reorder_parallel_calls.md) | wrong answer | an independent tester | during it | fixed in part |
-| [sound_dump_with_vectors_refused](bugs/sound_dump_with_vectors_refused.md) | needless refusal, and a regression from `0629eded` by the fix for dump_shifts_rtree | an independent tester | during it | open |
-| [swallowed_reply_hangs_command](bugs/swallowed_reply_hangs_command.md) | hang | an independent tester, by reading | during it | fixed |
+| [short_pause_locks_out_pair](bugs/short_pause_locks_out_pair.md) | hang (P5) | an independent tester | during it | fixed |
+| [sound_dump_with_vectors_refused](bugs/sound_dump_with_vectors_refused.md) | needless refusal, and a regression from `0629eded` by the fix for dump_shifts_rtree | an independent tester | during it | fixed in part |
+| [spare_import_refuses_live_database](bugs/spare_import_refuses_live_database.md) | needless refusal, and a regression from `0629eded` | an independent tester | during it | fixed |
+| [stale_note_gives_old_results](bugs/stale_note_gives_old_results.md) | wrong answer | a tester of the fix of new_answer_gets_old_results | during it | fixed |
+| [stall_times_out_error_handler](bugs/stall_times_out_error_handler.md) | wrong answer | an independent tester | during it | open |
+| [swallowed_reply_hangs_command](bugs/swallowed_reply_hangs_command.md) | hang | an independent tester, by reading | during it | fixed in part |
 | [table_shadows_builtin](bugs/table_shadows_builtin.md) | wrong answer | an independent tester, as a needless refusal | during it | fixed |
-| [update_state_erases_command_update](bugs/update_state_erases_command_update.md) | lost data | an independent tester | during it | open |
+| [update_state_erases_command_update](bugs/update_state_erases_command_update.md) | lost data | an independent tester | during it | fixed in part |
 | [upgrade_breaks_regexp_index](bugs/upgrade_breaks_regexp_index.md) | wrong answer | an independent tester | during it | open |

@@ -22,15 +22,18 @@ The machine was busy, so times are rough.
 | tester of | runs | what held | finds |
 |---|---|---|---|
 | the savers, on `b6e934cc` | 191 random programs in each language, against `0629eded`, and begun under `f8073616`. Resent and late `Command`s in 512 Python threads with 767 deaths of workers, and in 670 JavaScript threads with 1,089 failed savers. About 25 shapes of edits, 100 parallel subgraphs, and 120 cancelled runs | Each update counted once, and no answer was misplaced. Three Python threads raised `InvalidUpdateError`, presumably because two of the tester's subgraphs wrote one field. The random programs differed first by the intended replacement of an answer. After an upgrade, two asked a question again, as documented, and one kept an update that the new saver alone replaces | Four regressions: [new_answer_gets_old_results](bugs/new_answer_gets_old_results.md), [js_yes_to_neighbour_replaces_a_no](bugs/js_yes_to_neighbour_replaces_a_no.md), [overwrite_sum_keeps_its_wrapper](bugs/overwrite_sum_keeps_its_wrapper.md) and [command_counts_twice_across_upgrade](bugs/command_counts_twice_across_upgrade.md). One older bug: [update_state_erases_command_update](bugs/update_state_erases_command_update.md) |
+| the savers again, on `b4bf2e2f` and `57ab3e4e` | Step timeouts under a paused bucket, 201 random graphs in each language against `0629eded`, and 475 random threads with 321 killed Python workers, 403 refused saves in TypeScript, pauses and a killed node. Then the scripts of its regressions once more, and 20 shapes of edit in each language | The sample of differences that was read was intended. Four threads ended in `InvalidUpdateError`, from the generator's parallel writes. On `57ab3e4e` the regressions' scripts hold | Four regressions: [stale_note_gives_old_results](bugs/stale_note_gives_old_results.md), [busy_step_never_times_out](bugs/busy_step_never_times_out.md), [same_answer_is_refused](bugs/same_answer_is_refused.md) and [command_counts_twice_after_end](bugs/command_counts_twice_after_end.md). Two older bugs: [no_after_a_later_error_is_taken_for_yes](bugs/no_after_a_later_error_is_taken_for_yes.md) and [stall_times_out_error_handler](bugs/stall_times_out_error_handler.md) |
+| SQL, commands and splits, on `e862c4e8` | Imports whose first copy trickled or was held for up to 760 s. Four minutes of keyed writes, restores, imports and forks among kills and pauses, also in a mixed fleet. 36 jobs on four owners, and 55 splits of two to five nodes | No write was lost, no reply or state was wrong, and `verify` passed | Four regressions: [job_mended_key_hides_orphans](bugs/job_mended_key_hides_orphans.md), [short_pause_locks_out_pair](bugs/short_pause_locks_out_pair.md), [sound_dump_with_vectors_refused](bugs/sound_dump_with_vectors_refused.md) and [spare_import_refuses_live_database](bugs/spare_import_refuses_live_database.md). One older bug: [import_starves_its_own_probe](bugs/import_starves_its_own_probe.md) |
+| forks and backups, on `afd1e89d` | Random forks, deletions, imports, restores and backups through four generations of restored fleets, also mixed with three earlier releases and on a lossy bucket. Garbage, times, memory, and an outage of a backup's store | All of these. After 16 names had been used again, a backup on the `harsh` bucket took 71 s, where `0629eded` takes 29 | Two regressions: `backup_withholds_sound_source` and, in part, `first_forks_queue_on_marker`. One older bug: [old_loan_defeats_backup_order](bugs/old_loan_defeats_backup_order.md) |
 
 ## Verdicts on changed tests
 
-A reviewer who had written none of them read the changes to tests, checkers and CI's scripts from `76f49bab` to `356e4c10`. Nothing was run.
+A reviewer who had written none of them read the changes to tests, checkers and CI's scripts from `76f49bab` to `8f4a2f27`. Nothing was run.
 
 - **Weaker:** none. No fault test's limit, timing or seed changed, but for one new expected failure in `memory.rs`, which went from one seed to eight.
 - **Stricter:** the simulator's check of keys under `clocks/`, the oracle of streams, `losses.rs`, `window.rs`, `cpu.rs`, `overload.rs`, `partitions.rs`, `test_refills.py`, the test of a step's timeout, and four scripts of jobs, dumps and Azure.
 - **A changed workload:** the scenario of a budget for one zone, in `headroom.rs`, now creates its databases before its load, since a creation takes one more read. It injects no fault, and its budget and assertion are the same.
-- **A risk:** the Rust tests that judge by the wall clock now run at a lower priority than the release build beside them. A shallow clone now skips `second_restore_revives_revoked.py`.
+- **Risks:** `many_threads_outgrow_node.py` is expected to fail, but does so by chance, in 13 runs of 13. `forks_by_time_queue.py` must end within 5 s by the wall clock. The Rust tests that judge by the wall clock now run at a lower priority than the release build beside them. A shallow clone now skips `second_restore_revives_revoked.py`.
 - **Stored with no new version:** the field `roost_defaults` in LangGraph.js's checkpoints, new kinds of pending write in both savers, an epoch in a backup's `serial`, and the lender's marker. The reviewer saw no harm in them, but no test has an earlier saver read the first two.
 
 ## Leads that nobody followed
@@ -43,6 +46,7 @@ A reviewer who had written none of them read the changes to tests, checkers and 
 - In a mixed fleet with no quota, writes got 429 for up to 136 s beside 25 MB of replies. That is [smaller_successor](bugs/smaller_successor.md) or [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md).
 - In a fleet that its load had overloaded, requests with attempts of 3 s waited 20 to 38 s after a kill or a stall, and calm clients at most 7 s. [recovery_needs_cpu](bugs/recovery_needs_cpu.md) is presumed.
 - Through a node that was cut off from the bucket, one attempt at a restore or an export by `txid` took 21 to 27 s.
+- With 30 to 42 MB of replies that a node of 2 GB wrote, a node of 256 MB answers 429 to a second and a third restore, which `0629eded` made. That is within [replies_refuse_restore](bugs/replies_refuse_restore.md).
 
 ### Imports, backups and jobs
 
@@ -51,6 +55,7 @@ A reviewer who had written none of them read the changes to tests, checkers and 
 - A job whose script ends in an unclosed comment fails with "a transaction was left open".
 - A backup under load once counted 33 databases among 32 names.
 - A backup that is killed across `roost upgrade` restores as format 3, with records of format 4. It served rightly, but no older node was tried on it.
+- A job's rebuild that drops the unique index behind an empty child's key passed on `e862c4e8`, and left the key malformed. Read: orphans that a job mends offset those that it makes.
 - Read: two fleets that are restored from two backups of one original get the same epochs and txids.
 
 ### Savers
@@ -67,11 +72,14 @@ None has a script. The first five are of Python, where injected failures of save
 - Read: a summed update of over 15 MiB would fail every late `Command` of its thread.
 - Read: in JavaScript, two late `Command`s that edit different messages to the same text pass for one.
 - Read: after a worker's death, a different answer can get its tasks' old results.
+- The update of a `Command` that is refused with `ANSWER_IN_USE` runs with the old answer. Read: a refused map of answers still saves its other answers.
+- In Python, a `Command`'s node raises, the thread is edited, and the same update goes with the answer to the new question. It counts twice, where `0629eded`'s edit erased the first.
 
 [The earlier leads](testers-after-76f49bab.md#leads-that-nobody-followed) stand too, but for those that now have a row in the round's table.
 
 ### What no tester ran
 
 - **Nodes:** a limit on memory that the kernel enforces, since the machine's control groups were not the tester's to change. Floods over HTTP/2, shedding, and fleets of over seven nodes.
-- **Clients:** parallel tools that each interrupt, compaction, cuts of the network, Rust's and npm's `libsql`, Drizzle, SQLAlchemy, and saves of over 16 MiB. The savers' fixes met no pause, partition or return to an earlier saver.
+- **Clients:** parallel tools that each interrupt, compaction, cuts of the network, Rust's and npm's `libsql`, Drizzle, SQLAlchemy, and saves of over 16 MiB. The savers' fixes met no partition.
 - **Operations:** `npx roost` and a release's folder, a killed conversion in `roost dev`, `--to-endpoint`, `sqlite-vec` tables, Azure and Google.
+- **The fixes:** an export's spare copy, `08a7fd3a`, `388a5c50`, an unreadable `-wal`, and Python's import. Apart from the savers' above, no tester had the fixes of the regressions, and no recorded history was checked on the final code.

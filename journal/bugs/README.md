@@ -26,6 +26,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [cut_off_node_locks_out_fleet](cut_off_node_locks_out_fleet.md) | hang (P5) | A node that is cut off takes the fleet while the others are down, and keeps them out |
 | [damage_hides_earlier_states](damage_hides_earlier_states.md) | broken promise | While the latest state was damaged, nodes gave no earlier one (fixed for an export and a fork; open for a restore and for the history's extent) (fixed in part) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) (fixed in part) |
+| [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | hang (P5) | If the survivor of a split vanishes on a slow bucket, the sealed node serves after 21 to 23 s |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) (fixed in part) |
 | [deleted_fork_keeps_loan](deleted_fork_keeps_loan.md) | leak (D37, D114) | A deleted database's layers stayed for a whole retention after its last fork had gone (fixed in part) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) (fixed in part) |
@@ -49,7 +50,8 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) (fixed in part) |
 | [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
 | [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made (fixed in part) |
-| [job_mended_key_hides_orphans](job_mended_key_hides_orphans.md) | wrong answer, and a regression from `0629eded`, which refused the job with "foreign key mismatch" | A job that mends a malformed key can leave new orphans |
+| [import_starves_its_own_probe](import_starves_its_own_probe.md) | needless refusal | A long check that holds much memory ends its own keyed import |
+| [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans (fixed in part) |
 | [js_default_is_never_saved](js_default_is_never_saved.md) | lost data | A node acted on a field's default, which was never stored (fixed in part) |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) (fixed in part) |
 | [killed_backup_loses_rotation](killed_backup_loses_rotation.md) | lost data | A killed backup lacked contents that had moved between two names in use (fixed in part) |
@@ -67,7 +69,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [mildly_sick_node_stays](mildly_sick_node_stays.md) | broken promise (D48) | A node with a slow route keeps its databases |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) (fixed in part) |
+| [nested_saves_count_in_timeout](nested_saves_count_in_timeout.md) | wrong answer | A stall timed out the node that called a task or a subgraph (fixed in part) |
 | [new_commits_wait_behind_retries](new_commits_wait_behind_retries.md) | broken promise (D70) | While a fleet works off a backlog, a new commit can wait for seconds (made rarer, and open) |
+| [no_after_a_later_error_is_taken_for_yes](no_after_a_later_error_is_taken_for_yes.md) | wrong answer | A "no" to a question that a task or a subgraph has left is dropped |
+| [old_loan_defeats_backup_order](old_loan_defeats_backup_order.md) | lost data | A killed backup lacks contents that were renamed onto a name with an old loan |
 | [older_owner_trusts_its_lease](older_owner_trusts_its_lease.md) | wrong answer (D10) | An earlier release's owner describes a database on the word of its clock |
 | [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens (fixed in part) |
 | [older_record_is_served](older_record_is_served.md) | lost data | An older copy of a database's record was served as its latest state (fixed on a node that has written a later one; open on every other) (fixed in part) |
@@ -104,11 +109,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [slow_bucket_is_down](slow_bucket_is_down.md) | broken promise (D54) | A very slow bucket stops the fleet |
 | [small_disk_leaves_unanswered](small_disk_leaves_unanswered.md) | broken promise (D1, D30) | With a small disk and few reads, requests time out |
 | [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota, and for layers that an earlier build wrote) (fixed in part) |
-| [sound_dump_with_vectors_refused](sound_dump_with_vectors_refused.md) | needless refusal, and a regression from `0629eded` by the fix for [dump_shifts_rtree](dump_shifts_rtree.md) | `roost import` refuses some sound dumps that have vectors or an R-tree |
+| [sound_dump_with_vectors_refused](sound_dump_with_vectors_refused.md) | needless refusal, and a regression from `0629eded` by the fix for [dump_shifts_rtree](dump_shifts_rtree.md) | `roost import` refuses some sound dumps that have vectors or an R-tree (fixed in part) |
 | [sound_node_is_sealed](sound_node_is_sealed.md) | broken promise (D47) | A short pause can cost a node its term |
 | [sound_record_called_a_backups](sound_record_called_a_backups.md) | false alarm | A sound database answers `DAMAGED` in a restored fleet (fixed in part) |
 | [sqlite_crash_ends_nodes](sqlite_crash_ends_nodes.md) | crash | Given a bug in SQLite, one statement can end three nodes |
 | [sqlite_vec_takeover](sqlite_vec_takeover.md) | security (P6) | With `--sqlite-vec`, SQL is assumed able to take over a node |
+| [stall_times_out_error_handler](stall_times_out_error_handler.md) | wrong answer | A stall times out a step whose node has an error handler |
 | [status_says_yes_too_readily](status_says_yes_too_readily.md) | broken promise (N87) | `roost status` promises 20 s that the fleet cannot keep |
 | [stock_clients_are_refused](stock_clients_are_refused.md) | other broken promise | A lone `BEGIN`, savepoint, TEMP table or setting fails with a stock client |
 | [stock_python_drops_errors](stock_python_drops_errors.md) | lost data | Python's `libsql` discards the errors of `Connection.executescript` (open, in the client) (fixed in part) |
@@ -117,6 +123,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor (fixed in part) |
 | [subgraph_stores_whole_list](subgraph_stores_whole_list.md) | cost | A subgraph stores its parent's whole list in each call |
 | [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed in part) |
+| [swallowed_reply_hangs_command](swallowed_reply_hangs_command.md) | hang | `roost import` and `roost export` waited for ever behind a proxy (fixed in part) |
 | [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault (fixed in part) |
 | [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation (fixed in part) |
 | [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases (fixed for up to seven nodes) (fixed in part) |
@@ -133,7 +140,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (fixed for `doctor`; a node still starts on such a store) (fixed in part) |
 | [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
 | [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end (fixed in part) |
-| [update_state_erases_command_update](update_state_erases_command_update.md) | lost data | An edit erases the update of a `Command` whose step has not ended |
+| [update_state_erases_command_update](update_state_erases_command_update.md) | lost data | An edit erased the update of a `Command` whose step had not ended (fixed in part) |
 | [upgrade_breaks_regexp_index](upgrade_breaks_regexp_index.md) | wrong answer | An index on REGEXP from `f8073616` disagrees with its rows |
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
@@ -178,6 +185,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [borrowers_fill_memory](borrowers_fill_memory.md) | refusal | A small successor refused wakes while it held borrowed commits |
 | [breakpoint_answer_used_twice](breakpoint_answer_used_twice.md) | wrong answer | One answer at a breakpoint approved two questions |
 | [bucket_listing_never_ends](bucket_listing_never_ends.md) | hang | `roost list --bucket` asked for the same objects for ever |
+| [busy_step_never_times_out](busy_step_never_times_out.md) | hang | A step whose nodes kept calling tasks never timed out |
 | [bytearray_fails_run](bytearray_fails_run.md) | broken promise (D92) | A `bytearray` in the state failed every run |
 | [cancelled_subgraph_refuses_next_turn](cancelled_subgraph_refuses_next_turn.md) | needless refusal | A subgraph saved after its cancelled run, and the next turn got `Conflict` |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
@@ -192,6 +200,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [cold_start_violations_unread](cold_start_violations_unread.md) | a possible loss, of which none was found | Two runs had violations that nobody read (fixed, as far as it can be: those two runs' records were not kept) |
 | [command_applies_twice_after_keys_lost](command_applies_twice_after_keys_lost.md) | wrong answer | A command's write applied twice when its key was lost between a proxy's copies |
 | [command_counts_twice_across_upgrade](command_counts_twice_across_upgrade.md) | wrong answer | A repeat had another digest than the copy that `0629eded` stored |
+| [command_counts_twice_after_end](command_counts_twice_after_end.md) | wrong answer | A late copy of a `Command` counted twice after an edit as `END` |
 | [command_for_another_message_passes_for_a_repeat](command_for_another_message_passes_for_a_repeat.md) | lost data | A second `RemoveMessage` undid the first |
 | [command_forgets_doubt](command_forgets_doubt.md) | wrong answer | A command said that it was refused, though its first copy had applied |
 | [commit_repeated_late](commit_repeated_late.md) | wrong answer | A COMMIT that was repeated after ten minutes was told that it had not committed |
@@ -225,7 +234,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [damaged_not_confirmed](damaged_not_confirmed.md) | broken promise, lost data | On a terminal, `import` and `delete` refused a damaged database, and with `--json` asked nothing |
 | [data_version_misses_import](data_version_misses_import.md) | wrong answer | Data_version stayed the same across an import that changed every row |
 | [dead_heralds_delay_news](dead_heralds_delay_news.md) | a slow failover | Four dead heralds in a row held news up for two seconds |
-| [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | hang (P5) | If the survivor of a split vanishes on a slow bucket, the sealed node serves after 21 to 23 s |
 | [deep_where_overflows](deep_where_overflows.md) | security, crash | A read-only token overflowed a fiber's stack |
 | [deferral_outlives_transaction](deferral_outlives_transaction.md) | wrong answer | Foreign keys stayed deferred after a lost transaction |
 | [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
@@ -339,8 +347,8 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [job_in_deploy_lifts_restrict](job_in_deploy_lifts_restrict.md) | lost data | Amid a rolling upgrade, a job deleted rows that `RESTRICT` protects |
 | [job_lifts_restrict](job_lifts_restrict.md) | lost data | A job replaced a parent that `ON DELETE RESTRICT` protects |
 | [job_marks_for_temp_table](job_marks_for_temp_table.md) | wrong answer | A report with a TEMP view printed rows only once |
+| [job_mended_key_hides_orphans](job_mended_key_hides_orphans.md) | wrong answer, and a regression from `0629eded`, which refused the job with "foreign key mismatch" | A job that mends a malformed key could leave new orphans |
 | [job_rebuild_before_index_refused](job_rebuild_before_index_refused.md) | needless refusal | A job refused a rebuild whose unique index came after the rename |
-| [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans |
 | [job_recreates_or_skips](job_recreates_or_skips.md) | wrong answer | A job brought a deleted database back |
 | [job_refuses_deferred_rekey](job_refuses_deferred_rekey.md) | needless refusal | A job refused a rebuild whose children were mended later |
 | [job_refuses_drizzle_migration](job_refuses_drizzle_migration.md) | wrong error, lost data | A job refused a migration that rebuilds two tables (fixed, before any release had it) |
@@ -426,7 +434,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
 | [negative_limit_hides_session](negative_limit_hides_session.md) | lost data | A limit of -1 hid the whole session |
 | [neighbours_refused](neighbours_refused.md) | broken promise (P6) | Beside greedy tenants, a calm tenant's small commits got 429 |
-| [nested_saves_count_in_timeout](nested_saves_count_in_timeout.md) | wrong answer | A stall timed out the node that called a task or a subgraph |
 | [new_answer_gets_old_results](new_answer_gets_old_results.md) | wrong answer | A new answer was given what tasks had done for the old one |
 | [new_secret_hides_databases](new_secret_hides_databases.md) | wrong answer | Replacing an upgraded fleet's secret made every database look empty |
 | [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
@@ -532,6 +539,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [rule_change_repeated](rule_change_repeated.md) | security | A change of the rules applied twice, or applied though it was refused |
 | [runaways_near_their_limit](runaways_near_their_limit.md) | hang | Runaways that shared their threads were answered late, or got 504 |
 | [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice | A deletion of a damaged database once ended with its outcome unknown |
+| [same_answer_is_refused](same_answer_is_refused.md) | needless refusal | The same answer, sent again after a node's error, got `ANSWER_IN_USE` |
 | [saved_keys_file_drops_keys](saved_keys_file_drops_keys.md) | other broken promise | A byte order mark locked every client out |
 | [scan_and_writer_deadlock](scan_and_writer_deadlock.md) | hang | Ordinary transactions on a database that had just woken deadlocked |
 | [scan_turns_unfair](scan_turns_unfair.md) | hang | One tenant's runaway queries failed every other tenant's cold reads |
@@ -559,6 +567,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [shell_drops_write_to_view](shell_drops_write_to_view.md) | wrong answer | A piped script exited 0 though its write was rolled back |
 | [shell_fails_open_read](shell_fails_open_read.md) | wrong answer | A piped script that only read exited 1 |
 | [short_lease_flaps_ready](short_lease_flaps_ready.md) | other broken promise | An idle node with `--lease 1s` was often not ready |
+| [short_pause_locks_out_pair](short_pause_locks_out_pair.md) | hang (P5) | A pause of 7 to 11 s let a node that was cut off take a fleet of two |
 | [shorter_retention_ignored](shorter_retention_ignored.md) | security | A shortened retention did not apply to a database that stayed awake |
 | [silent_rollback](silent_rollback.md) | lost data | SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself |
 | [sixteenth_message_wedges_thread](sixteenth_message_wedges_thread.md) | broken promise (D92) | A large thread took no sixteenth message |
@@ -581,9 +590,11 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [socket_commit_unread](socket_commit_unread.md) | hang | Writes that waited for a transaction kept its `COMMIT` from being read |
 | [socket_pong_unread](socket_pong_unread.md) | hang | A full socket did not read the pong that a BEGIN waited for |
 | [socket_writes_refuse_commit](socket_writes_refuse_commit.md) | hang | A socket's waiting writes get its COMMIT refused |
+| [spare_import_refuses_live_database](spare_import_refuses_live_database.md) | needless refusal, and a regression from `0629eded` | The spare copy of an import got a live database refused |
 | [sprints_starve_commits](sprints_starve_commits.md) | hang | On a narrow bucket, the tests of health kept large commits from landing |
 | [stacks_keep_memory](stacks_keep_memory.md) | crash | Stacks kept the pages that a deep recursion had touched |
 | [stale_index](stale_index.md) | wrong answer | SQL could leave an index that disagreed with its table |
+| [stale_note_gives_old_results](stale_note_gives_old_results.md) | wrong answer | The note of an earlier failure let a new answer take the old answer's results |
 | [stale_read_after_hidden_pause](stale_read_after_hidden_pause.md) | wrong answer | An owner that was paused with its clock answered from its old state |
 | [stale_statistics](stale_statistics.md) | wrong answer | The plan of a query depended on which pooled connection it got |
 | [stale_view](stale_view.md) | wrong answer | A view that reads no table kept its old rows after it had been replaced |
@@ -611,7 +622,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [summary_of_a_response](summary_of_a_response.md) | lost data | `run_compaction` erased a turn that the summarised response had not seen |
 | [summary_of_a_stale_read](summary_of_a_stale_read.md) | lost data | `run_compaction` erased turns that were added before the reads that the session checked |
 | [summary_of_an_earlier_response](summary_of_an_earlier_response.md) | lost data | `run_compaction` from a response erased what its own worker had added since |
-| [swallowed_reply_hangs_command](swallowed_reply_hangs_command.md) | hang | `roost import` and `roost export` waited for ever behind a proxy |
 | [sweep_outgrows_node](sweep_outgrows_node.md) | other | The sweep read dead logs side by side, and was charged for almost none of it |
 | [table_shadows_builtin](table_shadows_builtin.md) | wrong answer | Roost's own queries read a user's table in place of a pragma |
 | [task_outlives_compaction](task_outlives_compaction.md) | lost data | A task that began during a compaction had all its later additions thrown away |
