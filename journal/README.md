@@ -100,6 +100,7 @@ When you add a file, add its line here.
 - [holding-at-the-door](holding-at-the-door.md): A backlog waits as bytes, retries take what new requests leave, and a large fleet narrows its windows further.
 - [cost-of-admission-and-checks](cost-of-admission-and-checks.md): Under a steady load, the fixes on a commit's path show no cost to commits or CPU, and creates took 13 ms longer.
 - [cost-of-keys-jobs-and-joining](cost-of-keys-jobs-and-joining.md): Under a steady load, the next fixes show no cost that three runs can tell from noise.
+- [cost-of-the-lenders-marker](cost-of-the-lenders-marker.md): Under a steady load, the last fixes add 8% to the bucket's reads, and probably 18 ms to a creation.
 - [overload](overload.md): An overloaded node makes work wait before it refuses it.
 - [ending-an-overload](ending-an-overload.md): New requests go ahead of a backlog of retries, and what still does not recover.
 - [one-way-in](one-way-in.md): Every point at which a commit can wait, three lanes in place of two windows and a shedder, and a sieve for hopeless retries.
