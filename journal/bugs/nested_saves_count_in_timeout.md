@@ -23,3 +23,4 @@ A queue that a node began has that context as well, so its saves can lengthen th
 A clock for each task of the step was ruled out by reading: a task that had queued behind a stalled one would have counted that stall.
 
 **What is left.** A graph's step timeout, which retries nothing, counts the waits. `test_a_stalled_save_does_not_count_in_a_steps_timeout` is expected to fail, as is its twin in `attempts.test.ts`.
+A tester's stall_times_out_error_handler is the same: the wait for an error's save, before its handler, counts too.

@@ -4,6 +4,7 @@ import asyncio
 import random
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
@@ -12,6 +13,7 @@ from conversation import thread
 from disturbed import Disturbed
 from graphs import Turns, turns
 from langchain_core.tools import StructuredTool
+from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
 from langgraph.config import get_config
 from langgraph.func import task
 from langgraph.graph import START, StateGraph
@@ -385,3 +387,22 @@ def test_a_subgraph_stores_only_what_it_adds_to_its_parents_list(
     before = size()
     graph.invoke({"log": ["more"]}, thread(name))
     assert size() - before < 50_000
+
+
+def test_writes_that_grow_while_they_are_serialized_are_saved(
+    client: roost.Client, name: str
+) -> None:
+    writes = deque([("log", ["result"])])
+
+    class Racing(JsonPlusSerializer):
+        def dumps_typed(self, obj: Any) -> tuple[str, bytes]:
+            writes.append(("log", ["late"]))
+            return super().dumps_typed(obj)
+
+    graph = of(lambda _: None, saver := RoostSaver(client))
+    graph.invoke({"log": []}, thread(name))
+    config = graph.get_state(thread(name)).config
+    RoostSaver(client, serde=Racing()).put_writes(config, writes, "task")
+    saved = saver.get_tuple(config)
+    assert saved is not None
+    assert saved.pending_writes == [("task", "log", ["result"])]

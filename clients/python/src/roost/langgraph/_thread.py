@@ -101,6 +101,8 @@ class Thread(Reader):
         self, config: RunnableConfig, writes: Sequence[tuple[str, Any]], task: str, path: str
     ) -> Plan[None]:
         ns, checkpoint_id = namespace(config), config["configurable"]["checkpoint_id"]
+        # These may be a task's own, to which LangGraph can add in another thread.
+        writes = [*writes]
         batch: list[Statement] = [(sql.MARK_LAST_WRITE, [ns, checkpoint_id])]
         if isinstance(checkpoint_id, ReadId) and (_is_of_a_run(config) or update_of(config)):
             results = {
