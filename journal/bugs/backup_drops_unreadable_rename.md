@@ -10,6 +10,6 @@
 
 **Test.** `the_copy_of_a_renamed_database_stays_until_its_new_name_can_be_read_or_is_deleted`.
 
-**Cost.** Those deletions wait until the damaged database is repaired or deleted. A source whose name is in use again gets a `NOT COPIED` line of its own meanwhile.
+**Cost.** Those deletions wait until the damaged database is repaired or deleted. A source whose name is in use again, and whose copy shares a layer with the fork, gets a `NOT COPIED` line of its own meanwhile.
 
-**Limits.** If the source is unknown and its name is in use again, its copy is replaced. Keeping every such copy would let one damaged record stop the backup of sound databases.
+**Limits.** If the source's name is in use again, its copy is replaced unless it [provably holds a layer of the fork](backup_withholds_sound_source.md). It does not if the source is unknown, or if merges have left the two no layer in common. Keeping every such copy would let one damaged record stop the backup of sound databases.

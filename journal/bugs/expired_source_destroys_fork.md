@@ -9,6 +9,7 @@
 **Fix.** Before a database first lends a layer it gets a [lender's marker](../lenders-marker.md), which is read beside the creation marker. A name that has one is never unused. It answers `DAMAGED`, and its deletion or import keeps the layers, as after any loss of a record.
 
 **Test.** `a_lender_that_loses_its_record_and_marker_keeps_its_forks_layers_and_deletes_later_ones`, and the script of this name.
+`a_budget_that_would_do_for_one_zone_is_said_to_be_short_for_a_restart` in `headroom.rs` now creates its databases before its load, with the same budget and assertion, because at three reads a second the extra read made creation outlast that load.
 
 **Cost.** One more read for each creation and each fork, beside those that they made already, and one write for each database that is ever forked. The layers that such a name had [stay for good](deleted_data_lingers.md). Those that it writes later go as usual.
 

@@ -107,11 +107,18 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
 }
 
 fn summary(
-    Totals { copied, unchanged, deleted, written_bytes, .. }: Totals,
+    Totals { copied, unchanged, deleted, deletions_held_back, written_bytes, .. }: Totals,
     to: &Location,
 ) -> String {
+    let held_back = match deletions_held_back {
+        0 => String::new(),
+        some => format!(
+            "\nNOT DELETED: the backup keeps {}, until each that was not copied is repaired or deleted.",
+            count(some, "deleted database")
+        ),
+    };
     format!(
-        "Backed up {} to {to}: {copied} copied ({}), {unchanged} unchanged. Deleted since the last backup: {deleted}.",
+        "Backed up {} to {to}: {copied} copied ({}), {unchanged} unchanged. Deleted since the last backup: {deleted}.{held_back}",
         count(copied + unchanged, "database"),
         HumanBytes(written_bytes),
     )

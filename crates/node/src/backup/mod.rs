@@ -74,6 +74,8 @@ pub struct Totals {
     pub copied: u64,
     pub unchanged: u64,
     pub deleted: u64,
+    /// Deleted databases whose copies stay, since an unreadable one may be a fork of them.
+    pub deletions_held_back: u64,
     /// The target keeps its last copy of each. If it has none, the database is damaged there too.
     pub unreadable: u64,
     pub written_bytes: u64,

@@ -148,10 +148,12 @@ impl<T: FnMut(Event)> Passes<'_, T> {
         }
         let mut names = Vec::new();
         for (name, exists) in replaced {
-            match self.spared.reason_to_keep(&name) {
-                Some(damaged) if exists => self.note_not_copied(name, damaged.clone()),
-                _ if exists || self.spared.may_delete(&name) => names.push(name),
-                _ => {}
+            if !exists && !self.spared.may_delete(&name) {
+                self.totals.deletions_held_back += u64::from(!name.is_internal());
+            } else if let Some(damaged) = self.spared.reason_to_keep(self.backup, &name).await {
+                self.note_not_copied(name, damaged);
+            } else {
+                names.push(name);
             }
         }
         self.visit(Pass::Applying, entries(names)).await
@@ -160,7 +162,6 @@ impl<T: FnMut(Event)> Passes<'_, T> {
     fn note_not_copied(&mut self, name: DatabaseName, damaged: Damaged) {
         if self.unreadable.insert(name.clone()) {
             self.totals.unreadable += 1;
-            self.spared.note_unreadable(name.clone(), damaged.clone());
             (self.tell)(Event::Unreadable(name, damaged));
         }
     }
@@ -197,7 +198,10 @@ impl<T: FnMut(Event)> Passes<'_, T> {
                     {
                         outrun.push(name);
                     }
-                    Err(Stopped::Unreadable(damaged)) => self.note_not_copied(name, damaged),
+                    Err(Stopped::Unreadable(damaged)) => {
+                        self.spared.note_unreadable(name.clone(), damaged.clone());
+                        self.note_not_copied(name, damaged);
+                    }
                     Err(stopped) => return Err(stopped),
                 }
                 (self.tell)(Event::Progress(self.totals));

@@ -10,6 +10,8 @@
 //! A rule that expires old objects would take them all. It would also take `fleet`, which is the oldest of
 //! all. So while that is missing, no name is taken to be unused.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join};
@@ -27,6 +29,9 @@ use crate::runtime::tasks::unless;
 use crate::storage::record::{Creation, has_marker, is_a_lender, is_marked, record_or_mark};
 use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Runtime};
+
+/// How often a fork whose writes of its parent's markers are unanswered looks whether another's have landed.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 /// A database's record, for a client. If it has none, a conditional write or a listing must confirm
 /// that before the client is told anything.
@@ -101,15 +106,26 @@ pub(crate) async fn write(
 /// Makes sure that the loss of the database's record cannot hide that it has pins. False if the marker is damaged.
 pub(super) async fn note_lending(backend: &Backend, account: &Account) -> bool {
     let (store, why, name) = (&backend.store, Purpose::Client(account), &account.database);
+    let look = || join(read(backend, account), is_a_lender(store, why, name));
+    // Some stores answer one write of a key a second, and a burst of first forks all write the same two.
+    let until_noted = || async {
+        loop {
+            backend.tasks.sleep(LOOK_AGAIN).await;
+            let ((found, _), is_a_lender) = look().await;
+            if is_a_lender && found.is_ok_and(|it| it.verdicts.has_lent) {
+                return;
+            }
+        }
+    };
     loop {
-        let (found, is_a_lender) =
-            join(read(backend, account), is_a_lender(store, why, name)).await;
+        let (found, is_a_lender) = look().await;
         let (Ok(mut marker), when) = found else { return false };
         // Earlier releases look only at the creation marker.
         let has_lent = std::mem::replace(&mut marker.verdicts.has_lent, true);
         let is_noted = async { has_lent || write(backend, account, &marker, when).await };
         let second = (!is_a_lender).then(|| mark_as_lender(store, why, name));
-        if join(is_noted, OptionFuture::from(second)).await.0 {
+        let writes = join(is_noted, OptionFuture::from(second));
+        if unless(until_noted(), writes).await.is_none_or(|(is_noted, _)| is_noted) {
             return true;
         }
     }

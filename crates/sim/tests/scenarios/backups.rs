@@ -323,10 +323,12 @@ fn the_copy_of_a_renamed_database_stays_until_its_new_name_can_be_read_or_is_del
                 if hides_loans { keys::database(&name(3)) } else { keys::layers(&name(0)) };
             stage.bucket.keys(&damaged).iter().for_each(|key| stage.bucket.tamper(key, |_| None));
 
-            let Totals { unreadable, deleted, .. } = back_up(&stage, &backup, false).await.unwrap();
+            let Totals { unreadable, deleted, deletions_held_back, .. } =
+                back_up(&stage, &backup, false).await.unwrap();
             assert_eq!(sound_txid(&backup, 0).await, txid);
             assert_eq!(unreadable, 1 + u64::from(is_reused));
-            assert_eq!(deleted, u64::from(!is_reused && !hides_loans));
+            assert_eq!(deleted, u64::from(!hides_loans));
+            assert_eq!(deleted + deletions_held_back, 2 - u64::from(is_reused));
 
             stage.delete(3).await.unwrap();
             assert_eq!(back_up(&stage, &backup, false).await.unwrap().unreadable, 0);
