@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 391 bugs here, 277 are fixed, 77 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 394 bugs here, 279 are fixed, 78 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
 
@@ -371,14 +371,17 @@ These are the bugs:
 | [unsaved_subgraph_takes_later_yes](bugs/unsaved_subgraph_takes_later_yes.md) | wrong answer | independent testers | during it | fixed |
 | [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
 | [backup_drops_unreadable_rename](bugs/backup_drops_unreadable_rename.md) | lost data | an independent tester | during it | fixed in part |
+| [backup_withholds_sound_source](bugs/backup_withholds_sound_source.md) | lost data | an independent tester | during it | fixed in part |
 | [busy_step_never_times_out](bugs/busy_step_never_times_out.md) | hang | a tester of the third fix of nested_saves_count_in_timeout, which caused it | during it | fixed |
 | [cancelled_subgraph_refuses_next_turn](bugs/cancelled_subgraph_refuses_next_turn.md) | needless refusal | an independent tester | during it | fixed |
+| [cancelled_task_fails_its_save](bugs/cancelled_task_fails_its_save.md) | wrong error | a developer, with a tester's script | during it | fixed |
 | [command_counts_twice_across_upgrade](bugs/command_counts_twice_across_upgrade.md) | wrong answer | a tester of the fixes that changed the digest | during it | fixed |
 | [command_counts_twice_after_end](bugs/command_counts_twice_after_end.md) | wrong answer | a tester of the savers' last fixes | during it | fixed |
 | [command_for_another_message_passes_for_a_repeat](bugs/command_for_another_message_passes_for_a_repeat.md) | lost data | an independent tester | during it | fixed |
 | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md) | hang (P5) | an independent tester | during it | open |
 | [dump_shifts_rtree](bugs/dump_shifts_rtree.md) | wrong answer | an independent tester | during it | fixed in part |
 | [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | an independent tester | during it | fixed |
+| [first_forks_queue_on_marker](bugs/first_forks_queue_on_marker.md) | hang | an independent tester | during it | fixed |
 | [full_disk_refuses_restore](bugs/full_disk_refuses_restore.md) | broken promise (D43, D113) | an independent tester | during it | open |
 | [import_skips_unreadable_wal](bugs/import_skips_unreadable_wal.md) | lost data | an independent tester | during it | fixed |
 | [import_starves_its_own_probe](bugs/import_starves_its_own_probe.md) | needless refusal | an independent tester | during it | open |

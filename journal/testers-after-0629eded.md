@@ -24,17 +24,19 @@ The machine was busy, so times are rough.
 | the savers, on `b6e934cc` | 191 random programs in each language, against `0629eded`, and begun under `f8073616`. Resent and late `Command`s in 512 Python threads with 767 deaths of workers, and in 670 JavaScript threads with 1,089 failed savers. About 25 shapes of edits, 100 parallel subgraphs, and 120 cancelled runs | Each update counted once, and no answer was misplaced. Three Python threads raised `InvalidUpdateError`, presumably because two of the tester's subgraphs wrote one field. The random programs differed first by the intended replacement of an answer. After an upgrade, two asked a question again, as documented, and one kept an update that the new saver alone replaces | Four regressions: [new_answer_gets_old_results](bugs/new_answer_gets_old_results.md), [js_yes_to_neighbour_replaces_a_no](bugs/js_yes_to_neighbour_replaces_a_no.md), [overwrite_sum_keeps_its_wrapper](bugs/overwrite_sum_keeps_its_wrapper.md) and [command_counts_twice_across_upgrade](bugs/command_counts_twice_across_upgrade.md). One older bug: [update_state_erases_command_update](bugs/update_state_erases_command_update.md) |
 | the savers again, on `b4bf2e2f` and `57ab3e4e` | Step timeouts under a paused bucket, 201 random graphs in each language against `0629eded`, and 475 random threads with 321 killed Python workers, 403 refused saves in TypeScript, pauses and a killed node. Then the scripts of its regressions once more, and 20 shapes of edit in each language | The sample of differences that was read was intended. Four threads ended in `InvalidUpdateError`, from the generator's parallel writes. On `57ab3e4e` the regressions' scripts hold | Four regressions: [stale_note_gives_old_results](bugs/stale_note_gives_old_results.md), [busy_step_never_times_out](bugs/busy_step_never_times_out.md), [same_answer_is_refused](bugs/same_answer_is_refused.md) and [command_counts_twice_after_end](bugs/command_counts_twice_after_end.md). Two older bugs: [no_after_a_later_error_is_taken_for_yes](bugs/no_after_a_later_error_is_taken_for_yes.md) and [stall_times_out_error_handler](bugs/stall_times_out_error_handler.md) |
 | SQL, commands and splits, on `e862c4e8` | Imports whose first copy trickled or was held for up to 760 s. Four minutes of keyed writes, restores, imports and forks among kills and pauses, also in a mixed fleet. 36 jobs on four owners, and 55 splits of two to five nodes | No write was lost, no reply or state was wrong, and `verify` passed | Four regressions: [job_mended_key_hides_orphans](bugs/job_mended_key_hides_orphans.md), [short_pause_locks_out_pair](bugs/short_pause_locks_out_pair.md), [sound_dump_with_vectors_refused](bugs/sound_dump_with_vectors_refused.md) and [spare_import_refuses_live_database](bugs/spare_import_refuses_live_database.md). One older bug: [import_starves_its_own_probe](bugs/import_starves_its_own_probe.md) |
-| forks and backups, on `afd1e89d` | Random forks, deletions, imports, restores and backups through four generations of restored fleets, also mixed with three earlier releases and on a lossy bucket. Garbage, times, memory, and an outage of a backup's store | All of these. After 16 names had been used again, a backup on the `harsh` bucket took 71 s, where `0629eded` takes 29 | Two regressions: `backup_withholds_sound_source` and, in part, `first_forks_queue_on_marker`. One older bug: [old_loan_defeats_backup_order](bugs/old_loan_defeats_backup_order.md) |
+| forks and backups, on `afd1e89d` | Random forks, deletions, imports, restores and backups through four generations of restored fleets, also mixed with three earlier releases and on a lossy bucket. Garbage, times, memory, and an outage of a backup's store | All of these. After 16 names had been used again, a backup on the `harsh` bucket took 71 s, where `0629eded` takes 29 | Two regressions: [backup_withholds_sound_source](bugs/backup_withholds_sound_source.md) and, in part, [first_forks_queue_on_marker](bugs/first_forks_queue_on_marker.md). One older bug: [old_loan_defeats_backup_order](bugs/old_loan_defeats_backup_order.md) |
 
 ## Verdicts on changed tests
 
-A reviewer who had written none of them read the changes to tests, checkers and CI's scripts from `76f49bab` to `8f4a2f27`. Nothing was run.
+A reviewer who had written none of them read the changes to tests, checkers and CI's scripts from `76f49bab` to `9d4efd87`. Nothing was run.
 
 - **Weaker:** none. No fault test's limit, timing or seed changed, but for one new expected failure in `memory.rs`, which went from one seed to eight.
 - **Stricter:** the simulator's check of keys under `clocks/`, the oracle of streams, `losses.rs`, `window.rs`, `cpu.rs`, `overload.rs`, `partitions.rs`, `test_refills.py`, the test of a step's timeout, and four scripts of jobs, dumps and Azure.
 - **A changed workload:** the scenario of a budget for one zone, in `headroom.rs`, now creates its databases before its load, since a creation takes one more read. It injects no fault, and its budget and assertion are the same.
 - **Risks:** `many_threads_outgrow_node.py` is expected to fail, but does so by chance, in 13 runs of 13. `forks_by_time_queue.py` must end within 5 s by the wall clock. The Rust tests that judge by the wall clock now run at a lower priority than the release build beside them. A shallow clone now skips `second_restore_revives_revoked.py`.
 - **Stored with no new version:** the field `roost_defaults` in LangGraph.js's checkpoints, new kinds of pending write in both savers, an epoch in a backup's `serial`, and the lender's marker. The reviewer saw no harm in them, but no test has an earlier saver read the first two.
+- **Changed with an undone fix:** the tests of a stalled step's timeout and of a sealed node's takeover are expected failures again, as are the import's checks in `swallowed_reply_hangs_command.py`.
+- **Not reviewed:** `the_copy_of_a_renamed_database_stays_until_its_new_name_can_be_read_or_is_deleted` had asserted a bug, and now expects an unrelated deletion to be carried over.
 
 ## Leads that nobody followed
 

@@ -15,6 +15,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [backup_misses_a_rename](backup_misses_a_rename.md) | lost data | A database that was renamed during a backup was in it under neither name (fixed in part) |
 | [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed in part) |
 | [backup_revives_revoked_tokens](backup_revives_revoked_tokens.md) | security | A restored fleet accepted tokens that had been revoked (fixed in part) |
+| [backup_withholds_sound_source](backup_withholds_sound_source.md) | lost data | A damaged fork stopped the backup of its sound source, and of all deletions (fixed in part) |
 | [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) (fixed in part) |
 | [binding_takes_the_turn](binding_takes_the_turn.md) | broken promise (D3, D16) | A TEMP table or a failed pragma ended another stream's transaction (fixed for the writer's turn; open for a request that is refused after it has begun to run) (fixed in part) |
 | [bucket_reader_becomes_a_node](bucket_reader_becomes_a_node.md) | security | Reading the bucket was enough to pass for a node (fixed in part) |
@@ -188,6 +189,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [busy_step_never_times_out](busy_step_never_times_out.md) | hang | A step whose nodes kept calling tasks never timed out |
 | [bytearray_fails_run](bytearray_fails_run.md) | broken promise (D92) | A `bytearray` in the state failed every run |
 | [cancelled_subgraph_refuses_next_turn](cancelled_subgraph_refuses_next_turn.md) | needless refusal | A subgraph saved after its cancelled run, and the next turn got `Conflict` |
+| [cancelled_task_fails_its_save](cancelled_task_fails_its_save.md) | wrong error | A run that timed out raised `RuntimeError` in place of `TimeoutError` |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
 | [check_all_spreads_damage](check_all_spreads_damage.md) | lost data | `backup --check-all` destroyed the only sound copy of a part |
 | [check_holds_too_much](check_holds_too_much.md) | wrong answer | An import held at once what SQL had needed only one at a time, and ran out of memory |
@@ -277,6 +279,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
 | [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
 | [fast_clock_drops_revocations](fast_clock_drops_revocations.md) | security | An edit through a node with a fast clock revived tokens |
+| [first_forks_queue_on_marker](first_forks_queue_on_marker.md) | hang | A burst of a template's first forks was mostly refused |
 | [first_write_after_upgrade_has_no_before](first_write_after_upgrade_has_no_before.md) | wrong answer | No time could undo a database's first write after an upgrade |
 | [fleet_set_over_lost_settings](fleet_set_over_lost_settings.md) | lost data, and security | Changing one setting while `settings` was missing loosened the others |
 | [fleet_version_not_raised](fleet_version_not_raised.md) | availability, in a mixed fleet or after a rollback | An earlier build started on a bucket that held objects which it could not read |
