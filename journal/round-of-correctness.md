@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 394 bugs here, 279 are fixed, 78 fixed in part and 37 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 398 bugs here, 279 are fixed, 78 fixed in part and 41 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
 
@@ -370,6 +370,7 @@ These are the bugs:
 | [subgraph_stores_whole_list](bugs/subgraph_stores_whole_list.md) | cost | an independent tester | during it | open |
 | [unsaved_subgraph_takes_later_yes](bugs/unsaved_subgraph_takes_later_yes.md) | wrong answer | independent testers | during it | fixed |
 | [update_saved_after_its_reducer](bugs/update_saved_after_its_reducer.md) | wrong answer | a tester of the savers' fixes | during it | fixed |
+| [answer_after_kill_gets_old_results](bugs/answer_after_kill_gets_old_results.md) | wrong answer | an independent tester | during it | open |
 | [backup_drops_unreadable_rename](bugs/backup_drops_unreadable_rename.md) | lost data | an independent tester | during it | fixed in part |
 | [backup_withholds_sound_source](bugs/backup_withholds_sound_source.md) | lost data | an independent tester | during it | fixed in part |
 | [busy_step_never_times_out](bugs/busy_step_never_times_out.md) | hang | a tester of the third fix of nested_saves_count_in_timeout, which caused it | during it | fixed |
@@ -379,7 +380,9 @@ These are the bugs:
 | [command_counts_twice_after_end](bugs/command_counts_twice_after_end.md) | wrong answer | a tester of the savers' last fixes | during it | fixed |
 | [command_for_another_message_passes_for_a_repeat](bugs/command_for_another_message_passes_for_a_repeat.md) | lost data | an independent tester | during it | fixed |
 | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md) | hang (P5) | an independent tester | during it | open |
+| [deleted_repeat_waits_20_s](bugs/deleted_repeat_waits_20_s.md) | needless wait | an independent tester | during it | open |
 | [dump_shifts_rtree](bugs/dump_shifts_rtree.md) | wrong answer | an independent tester | during it | fixed in part |
+| [edit_then_answer_by_id_doubles_update](bugs/edit_then_answer_by_id_doubles_update.md) | wrong answer | an independent tester | during it | open |
 | [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | an independent tester | during it | fixed |
 | [first_forks_queue_on_marker](bugs/first_forks_queue_on_marker.md) | hang | an independent tester | during it | fixed |
 | [full_disk_refuses_restore](bugs/full_disk_refuses_restore.md) | broken promise (D43, D113) | an independent tester | during it | open |
@@ -403,6 +406,7 @@ These are the bugs:
 | [replies_refuse_restore](bugs/replies_refuse_restore.md) | broken promise (D113, N51) | an independent tester | during it | fixed in part |
 | [resent_command_counts_at_next_step](bugs/resent_command_counts_at_next_step.md) | wrong answer | an independent tester | during it | fixed |
 | [restore_undoes_key_tables](bugs/restore_undoes_key_tables.md) | broken promise (P5) | an independent tester | during it | fixed |
+| [retry_shifts_task_results](bugs/retry_shifts_task_results.md) | wrong answer | an independent tester | during it | open |
 | [same_answer_is_refused](bugs/same_answer_is_refused.md) | needless refusal | a tester of the fix of new_answer_gets_old_results, which caused it | during it | fixed |
 | [saves_reorder_parallel_calls](bugs/saves_reorder_parallel_calls.md) | wrong answer | an independent tester | during it | fixed in part |
 | [short_pause_locks_out_pair](bugs/short_pause_locks_out_pair.md) | hang (P5) | an independent tester | during it | fixed |

@@ -10,6 +10,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | bug | kind | what went wrong |
 |---|---|---|
 | [admin_key_shared_with_agent](admin_key_shared_with_agent.md) | wrong answer | An agent was given an admin's reply (fixed in part) |
+| [answer_after_kill_gets_old_results](answer_after_kill_gets_old_results.md) | wrong answer | After a worker's death, a different answer gets what tasks did for the first |
 | [azure_listing_drops_dots](azure_listing_drops_dots.md) | broken promise (D41) | On Azure, a node's listing may show a name without its final dots |
 | [backup_drops_unreadable_rename](backup_drops_unreadable_rename.md) | lost data | A run that could not copy a renamed database deleted its only sound copy (fixed in part) |
 | [backup_misses_a_rename](backup_misses_a_rename.md) | lost data | A database that was renamed during a backup was in it under neither name (fixed in part) |
@@ -30,10 +31,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | hang (P5) | If the survivor of a split vanishes on a slow bucket, the sealed node serves after 21 to 23 s |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) (fixed in part) |
 | [deleted_fork_keeps_loan](deleted_fork_keeps_loan.md) | leak (D37, D114) | A deleted database's layers stayed for a whole retention after its last fork had gone (fixed in part) |
+| [deleted_repeat_waits_20_s](deleted_repeat_waits_20_s.md) | needless wait | The repeat of a write to a deleted database waits 20 s for a frozen owner |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) (fixed in part) |
 | [dump_shifts_rtree](dump_shifts_rtree.md) | wrong answer | An imported dump renumbered the rows behind an R-tree (fixed in part) |
 | [dump_shifts_unchecked_search](dump_shifts_unchecked_search.md) | wrong answer | An imported dump searched the wrong rows (fixed where the dump shows the link) (fixed in part) |
 | [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view (fixed, but for some search tables that have no content) (fixed in part) |
+| [edit_then_answer_by_id_doubles_update](edit_then_answer_by_id_doubles_update.md) | wrong answer | An update that is sent again after an edit counts twice |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) (fixed in part) |
 | [expired_seal_lets_owner_back](expired_seal_lets_owner_back.md) | lost data | A replaced owner acknowledged writes once its seals had expired (fixed; open if its clock has not counted its pause either) (fixed in part) |
 | [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers (fixed in part) |
@@ -97,6 +100,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [restored_epoch_is_lower](restored_epoch_is_lower.md) | wrong answer | A restored fleet's epoch could be below the original's (fixed in part) |
 | [resumed_job_flags_the_middle](resumed_job_flags_the_middle.md) | wrong answer | After several resumptions, a rerun of a job was skipped and exited 0 (fixed in part) |
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s) |
+| [retry_shifts_task_results](retry_shifts_task_results.md) | wrong answer | After a node's retry, a later call of a task gets an earlier call's result |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) (fixed in part) |
 | [revocation_takes_7_s](revocation_takes_7_s.md) | security (D77) | A node that missed the announcement honours a revoked token |
 | [saves_reorder_parallel_calls](saves_reorder_parallel_calls.md) | wrong answer | After a resume, parallel calls got each other's answers and results (fixed in part) |

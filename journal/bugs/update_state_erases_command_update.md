@@ -15,7 +15,7 @@ An edit of an earlier checkpoint is a branch from before the update, so there th
 
 **Test.** `test_an_update_is_there_after_an_edit` and the three that follow it, and their twins in `commands.test.ts`: 20 cases failed before in Python, and 4 in JavaScript. Of 210 cases of an earlier tester, only those of this bug changed their results.
 
-**Cost.** Python wraps two more of LangGraph's private functions. JavaScript runs the reducers of those updates once more. A program that made up for the loss, in its edit or with a plain `Command`, now adds its update twice.
+**Cost.** Python wraps two more of LangGraph's private functions. JavaScript runs the reducers of those updates once more. A program that made up for the loss, in its edit or with a `Command`, now [adds its update twice](edit_then_answer_by_id_doubles_update.md).
 If an earlier release's edit has erased an update, the same `Command` by id does not bring it back.
 
 **What is left.** In JavaScript an edit with no values and no node, or as `__input__`, still erases the update, and the same `Command` by id then passes for a copy. LangGraph has no path that applies pending writes for those, so beginning again does not help, and nothing else was tried. "an update is there after an edit with no values" is expected to fail.
