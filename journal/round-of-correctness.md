@@ -2,7 +2,7 @@
 
 The work after `f8073616` added no features. It began with the bugs that independent testers had shown on that commit, and with those that were known already. Other testers went on looking while those were fixed.
 
-Of the 398 bugs here, 279 are fixed, 78 fixed in part and 41 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
+Of the 399 bugs here, 279 are fixed, 78 fixed in part and 42 open. Earlier bugs that nobody worked on are only in [the known issues](../docs/known-issues.md), which also say what is left of these.
 
 Fixes changed the words of seven [promises](../tests/promises/PROMISES.md) in a way that gives something up, and [the changelog](../CHANGELOG.md) has each. They are not counted as broken.
 
@@ -382,6 +382,7 @@ These are the bugs:
 | [cut_off_node_locks_out_fleet](bugs/cut_off_node_locks_out_fleet.md) | hang (P5) | an independent tester | during it | open |
 | [deleted_repeat_waits_20_s](bugs/deleted_repeat_waits_20_s.md) | needless wait | an independent tester | during it | open |
 | [dump_shifts_rtree](bugs/dump_shifts_rtree.md) | wrong answer | an independent tester | during it | fixed in part |
+| [edit_doubles_message_with_no_id](bugs/edit_doubles_message_with_no_id.md) | wrong answer | an independent tester | during it | open |
 | [edit_then_answer_by_id_doubles_update](bugs/edit_then_answer_by_id_doubles_update.md) | wrong answer | an independent tester | during it | open |
 | [edited_subgraph_gives_yes_to_refused_question](bugs/edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | an independent tester | during it | fixed |
 | [first_forks_queue_on_marker](bugs/first_forks_queue_on_marker.md) | hang | an independent tester | during it | fixed |

@@ -25,8 +25,10 @@ The machine was busy, so times are rough.
 | the savers again, on `b4bf2e2f` and `57ab3e4e` | Step timeouts under a paused bucket, 201 random graphs in each language against `0629eded`, and 475 random threads with 321 killed Python workers, 403 refused saves in TypeScript, pauses and a killed node. Then the scripts of its regressions once more, and 20 shapes of edit in each language | The sample of differences that was read was intended. Four threads ended in `InvalidUpdateError`, from the generator's parallel writes. On `57ab3e4e` the regressions' scripts hold | Four regressions: [stale_note_gives_old_results](bugs/stale_note_gives_old_results.md), [busy_step_never_times_out](bugs/busy_step_never_times_out.md), [same_answer_is_refused](bugs/same_answer_is_refused.md) and [command_counts_twice_after_end](bugs/command_counts_twice_after_end.md). Two older bugs: [no_after_a_later_error_is_taken_for_yes](bugs/no_after_a_later_error_is_taken_for_yes.md) and [stall_times_out_error_handler](bugs/stall_times_out_error_handler.md) |
 | SQL, commands and splits, on `e862c4e8` | Imports whose first copy trickled or was held for up to 760 s. Four minutes of keyed writes, restores, imports and forks among kills and pauses, also in a mixed fleet. 36 jobs on four owners, and 55 splits of two to five nodes | No write was lost, no reply or state was wrong, and `verify` passed | Four regressions: [job_mended_key_hides_orphans](bugs/job_mended_key_hides_orphans.md), [short_pause_locks_out_pair](bugs/short_pause_locks_out_pair.md), [sound_dump_with_vectors_refused](bugs/sound_dump_with_vectors_refused.md) and [spare_import_refuses_live_database](bugs/spare_import_refuses_live_database.md). One older bug: [import_starves_its_own_probe](bugs/import_starves_its_own_probe.md) |
 | forks and backups, on `afd1e89d` | Random forks, deletions, imports, restores and backups through four generations of restored fleets, also mixed with three earlier releases and on a lossy bucket. Garbage, times, memory, and an outage of a backup's store | All of these. After 16 names had been used again, a backup on the `harsh` bucket took 71 s, where `0629eded` takes 29 | Two regressions: [backup_withholds_sound_source](bugs/backup_withholds_sound_source.md) and, in part, [first_forks_queue_on_marker](bugs/first_forks_queue_on_marker.md). One older bug: [old_loan_defeats_backup_order](bugs/old_loan_defeats_backup_order.md) |
+| the savers' last fixes, on `9a5d7e46` | 126 random cases in each language, against `0629eded` and begun under `f8073616`. 404 runs with 848 deaths of workers, edits, late copies and a killed node. 243 more random runs in Python, and 400 in JavaScript. Not run: asynchronous Python under kills, timeouts, prunes, pauses and partitions | No thread was stuck. Three runs ended in `InvalidUpdateError`, from the tester's own graphs | Two regressions: [edit_then_answer_by_id_doubles_update](bugs/edit_then_answer_by_id_doubles_update.md) and [edit_doubles_message_with_no_id](bugs/edit_doubles_message_with_no_id.md). Two older bugs: [answer_after_kill_gets_old_results](bugs/answer_after_kill_gets_old_results.md) and [retry_shifts_task_results](bugs/retry_shifts_task_results.md) |
 
-Testers of the last fixes then found [answer_after_kill_gets_old_results](bugs/answer_after_kill_gets_old_results.md), [retry_shifts_task_results](bugs/retry_shifts_task_results.md) and the regression [edit_then_answer_by_id_doubles_update](bugs/edit_then_answer_by_id_doubles_update.md) in the savers, and [deleted_repeat_waits_20_s](bugs/deleted_repeat_waits_20_s.md) in a node.
+The tester who prepared the closing check of a recorded history found [deleted_repeat_waits_20_s](bugs/deleted_repeat_waits_20_s.md) on `afd1e89d`.
+
 ## Verdicts on changed tests
 
 A reviewer who had written none of them read the changes to tests, checkers and CI's scripts from `76f49bab` to `9d4efd87`. Nothing was run.
@@ -83,4 +85,4 @@ None has a script. The first five are of Python, where injected failures of save
 - **Nodes:** a limit on memory that the kernel enforces, since the machine's control groups were not the tester's to change. Floods over HTTP/2, shedding, and fleets of over seven nodes.
 - **Clients:** parallel tools that each interrupt, compaction, cuts of the network, Rust's and npm's `libsql`, Drizzle, SQLAlchemy, and saves of over 16 MiB. The savers' fixes met no partition.
 - **Operations:** `npx roost` and a release's folder, a killed conversion in `roost dev`, `--to-endpoint`, `sqlite-vec` tables, Azure and Google.
-- **The fixes:** an export's spare copy, `08a7fd3a`, `388a5c50`, an unreadable `-wal`, and Python's import.
+- **The fixes:** an export's spare copy, `08a7fd3a`, `388a5c50`, `9a5d7e46`'s backups and forks, an unreadable `-wal`, and Python's import.

@@ -36,6 +36,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [dump_shifts_rtree](dump_shifts_rtree.md) | wrong answer | An imported dump renumbered the rows behind an R-tree (fixed in part) |
 | [dump_shifts_unchecked_search](dump_shifts_unchecked_search.md) | wrong answer | An imported dump searched the wrong rows (fixed where the dump shows the link) (fixed in part) |
 | [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view (fixed, but for some search tables that have no content) (fixed in part) |
+| [edit_doubles_message_with_no_id](edit_doubles_message_with_no_id.md) | wrong answer | An edit that writes the state back doubles a `Command`'s message |
 | [edit_then_answer_by_id_doubles_update](edit_then_answer_by_id_doubles_update.md) | wrong answer | An update that is sent again after an edit counts twice |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) (fixed in part) |
 | [expired_seal_lets_owner_back](expired_seal_lets_owner_back.md) | lost data | A replaced owner acknowledged writes once its seals had expired (fixed; open if its clock has not counted its pause either) (fixed in part) |

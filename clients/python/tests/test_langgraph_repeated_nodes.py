@@ -5,8 +5,9 @@ from typing import Annotated, Any, TypedDict
 
 import pytest
 from conversation import thread
+from langgraph.channels import DeltaChannel
 from langgraph.func import task
-from langgraph.graph import START, StateGraph
+from langgraph.graph import START, StateGraph, add_messages
 from langgraph.types import Command, RetryPolicy, interrupt
 
 import roost
@@ -72,3 +73,27 @@ def test_an_update_counts_once_if_it_is_sent_again_after_an_edit(
     graph.update_state(thread(name), {"result": "mended"}, START)
     graph.invoke(None, thread(name))
     assert answer()["log"] == ["note"]
+
+
+def _add_batches(messages: Any, batches: Any) -> Any:
+    return add_messages(messages, [message for batch in batches for message in batch])
+
+
+class Chat(TypedDict):
+    messages: Annotated[list[Any], DeltaChannel(_add_batches, snapshot_frequency=99)]
+
+
+@open_bug("edit_doubles_message_with_no_id")
+def test_an_edit_that_writes_the_state_back_doubles_no_message(
+    client: roost.Client, name: str
+) -> None:
+    def node(state: Chat) -> None:
+        interrupt("first?")
+        interrupt("second?")
+
+    builder = StateGraph(Chat).add_node("node", node).add_edge(START, "node")
+    graph: Any = builder.compile(RoostSaver(client))
+    graph.invoke({"messages": []}, thread(name))
+    graph.invoke(Command(resume="yes", update={"messages": [("user", "note")]}), thread(name))
+    graph.update_state(thread(name), graph.get_state(thread(name)).values, START)
+    assert [it.content for it in graph.get_state(thread(name)).values["messages"]] == ["note"]
