@@ -174,7 +174,7 @@ Forms that a fix misses: read_behind_commit_is_stale, socket_pong_unread, socket
 
 ### Recorded runs
 
-Checker: scratch/check-core/checker: record's, plus `--old` for a rolling upgrade. With no old node, default reads are held to the strict rule. Its self-test reported 18 planted lies caught and none missed (under a 70 s cap).
+Checker: that of the recorded histories, plus `--old` for a rolling upgrade. With no old node, default reads are held to the strict rule. Its self-test reported 18 planted lies caught and none missed (under a 70 s cap).
 | run | requests | result |
 |---|---|---|
 | new: 5 nodes, mixed faults | 12,862 | clean; longest gap 7.6 s |
