@@ -29,6 +29,28 @@ The machine was busy, so times are rough.
 
 The tester who prepared the closing check of a recorded history found [deleted_repeat_waits_20_s](bugs/deleted_repeat_waits_20_s.md) on `afd1e89d`.
 
+## The closing check, on `58d5e55e`
+
+A tester who had written none of the fixes ran five nodes for 270 s three times, on new seeds, with every kind of request. Its own checker caught all seven doctorings of each record, a second checker found each history linearizable, and `verify` passed.
+
+| kind of fault | operations | faults | longest wait, s | violations |
+|---|---|---|---|---|
+| kills, wiped disks and drains | 16,701 | 32 | 25.7, which is deleted_repeat_waits_20_s | none |
+| pauses and cuts | 9,219 | 14 | 29.6, during a freeze | 4 |
+| the bucket's, and a node that stutters | 13,570 | 17 | 51.1 | none |
+
+No commit was lost or applied twice, and no read was stale. The waits were measured and not judged. Two things were not isolated:
+
+- The four violations are repeats of a `COMMIT` that had got `TRANSACTION_LOST`. Each got the same body with a later `Roost-Txid`, where D115 promises the first copy's.
+- Eleven requests over HTTP/2 through the stuttering node timed out. The tester suspects its own client.
+
+It then backed up four nodes twice, under 69,112 writes, 91 forks and 84 deletions, with databases of 1 to 50 MB and one at 520 writes a second. The backups took 36 and 42 s.
+Fleets that were started on them matched the clients' record in all 81 databases and 85 absent names, and `verify` passed. The second backup counted 46 databases where it held 45.
+
+The check did not reach leases' timing, stopped clocks, the expiry of keys, client libraries, upgrades, damage, garbage, overload, most promises of security, or backups under faults.
+
+`peak-kill` at full size, on `0629eded` and beside builds and other tests, collapsed in its warm-up: 667,226 requests were answered in 372 s, and the bucket's process was seconds late. It was stopped before its check, so it has no verdict.
+
 ## Verdicts on changed tests
 
 A reviewer who had written none of them read the changes to tests, checkers and CI's scripts from `76f49bab` to `9d4efd87`. Nothing was run.
